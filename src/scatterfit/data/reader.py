@@ -155,9 +155,11 @@ class RowReader:
         """With a `request` for other features, the rows and their order stay the same."""
         request = request or dataset.request
         self._request = request
-        self._columns = request.columns
         self._is_counted = dataset.is_exact and request == dataset.request
         """Other features may find other rows malformed."""
+        if dataset.order.sorts_by_time:
+            request = request._replace(columns=request.columns._replace(has_times=True))
+        self._columns = request.columns
         self.dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)
         self._file_ends = list_file_ends(dataset)
@@ -260,7 +262,8 @@ class RowReader:
                 row_counts = [sum(batch.row_count for batch in batches) for batches in contents]
                 if dataset.is_exact:
                     rows = hash_as_one_sequence(rows, self._request, dataset.files, row_counts)
-                self._resident_rows = ResidentRows(rows, row_counts, dataset.order)
+                has_times = self._request.columns.has_times
+                self._resident_rows = ResidentRows(rows, row_counts, dataset.order, has_times)
             return self._resident_rows
 
 

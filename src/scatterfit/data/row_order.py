@@ -43,6 +43,8 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the harmful runs of a resident input, if any, are read beside its other rows."""
     shuffles_blocks: bool = False
     """Whether the blocks of each group are permuted. In a resident input, a block is a row."""
+    sorts_by_time: bool = False
+    """Whether a resident input is sorted by `data.time`. The other fields order equal times."""
     seed: int = 0
     reason: str = ""
     """The evidence or setting that decided, for the user."""
@@ -79,6 +81,8 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
             )
         if self.file_periods:
             text += f" within each of {len(set(self.file_periods)):,} periods"
+        if self.sorts_by_time:
+            text = "sorted by data.time" + f", and otherwise {text}" * self.is_mixed
         return f"{text} ({self.reason})" if self.reason else text
 
 

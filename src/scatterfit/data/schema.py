@@ -116,6 +116,13 @@ def list_job_steps(config: DataConfig, has_label: bool) -> list[Step]:
     return list_steps(config, _list_used_names(config, has_label), has_filter=has_label)
 
 
+def list_time_sources(config: DataConfig) -> list[str]:
+    """Return the columns of the input on which `data.time` depends."""
+    if config.time in config.derived:
+        return list_input_names(list_steps(config, [config.time], has_filter=False))
+    return [] if config.time is None else [config.time]
+
+
 def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
     """Return the columns that are hashed. Without the label, it needs no weight or segment."""
     names = config.list_feature_columns()

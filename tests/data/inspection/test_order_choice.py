@@ -13,7 +13,7 @@ from scatterfit.core.rows import RowOptions
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.order.path_times import assign_path_times
-from scatterfit.data.order.paths import list_partition_values, parse_path_dates
+from scatterfit.data.order.paths import list_partition_values
 from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.errors import InvalidInputError
@@ -283,24 +283,6 @@ def test_explicit_setting_wins():
     config = replace(CONFIG, shuffle=True)
     assert choose_order(files, config=config) == (True, True, 1)
     assert choose_order(split_rows(rows, "day_{}"), config=config) == (False, True, 1)
-
-
-@pytest.mark.parametrize(
-    ("paths", "expected"),
-    [
-        (["a/20260301.gz", "a/2026-02-28-01.gz"], [(2026, 3, 1, 0), (2026, 2, 28, 0)]),
-        (["dt=2026-03-01/hour=7/a", "dt=2026-03-01/hour=08/a"], [(2026, 3, 1, 7), (2026, 3, 1, 8)]),
-        (
-            ["year=2026/month=3/day=9/a", "year=2026/month=3/day=1/a"],
-            [(2026, 3, 9, 0), (2026, 3, 1, 0)],
-        ),
-        (["2026-04-01/day_2", "2026-04-01/day_10"], [(2, 0), (10, 0)]),
-        (["2026-04-01/part-0", "2026-04-01/part-1"], None),
-        (["2026-04-01", "2026-04-02", "rest"], None),
-    ],
-)
-def test_dates_in_paths(paths, expected):
-    assert parse_path_dates(paths) == expected
 
 
 @pytest.mark.parametrize("size_limit", [0, 10**8], ids=["ranges", "resident"])

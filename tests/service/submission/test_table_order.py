@@ -2,11 +2,13 @@
 
 import datetime
 import random
+from functools import partial
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from msgspec.structs import replace
 from pyiceberg.manifest import write_manifest_list
 
 from tests.service.submission.test_table_selection import create_iceberg_table
@@ -14,6 +16,7 @@ from tests.service.submission.time_helpers import (
     assert_ascending,
     assert_needs_time,
     inspect_job,
+    list_row_ids,
     read_rows,
 )
 
@@ -31,9 +34,15 @@ def check_order(path="table", *, needs_time):
     """With a time, the rows of a small input are in its order, whichever files have them."""
     (assert_needs_time if needs_time else assert_ascending)(path)
     dataset = inspect_job(path, time="row_id", numeric=["row_id"]).train
+    # In so few rows, any positive label is a run.
+    dataset = replace(dataset, order=replace(dataset.order, spreads_runs=False))
     row_ids = read_rows(dataset).times.tolist()
     assert row_ids == sorted(row_ids)
     return row_ids
+
+
+def get_path(iceberg_table):
+    return iceberg_table.metadata_location.removeprefix("file://") if iceberg_table else "table"
 
 
 class Table:
@@ -46,7 +55,7 @@ class Table:
 
     @property
     def path(self):
-        return self.iceberg.metadata_location.removeprefix("file://") if self.iceberg else "table"
+        return get_path(self.iceberg)
 
     def append_rows(self, row_ids):
         rows = create_rows(row_ids, self.has_time)
@@ -190,7 +199,7 @@ def test_hour_of_the_day_orders_only_the_files_of_one_commit(is_delta):
             write_deltalake("table", day_rows, mode="append", partition_by=["hour"])
         else:
             table.append(day_rows)
-    assert check_order(needs_time=False) == sorted(row_ids)
+    assert check_order(get_path(table), needs_time=False) == sorted(row_ids)
 
 
 @pytest.mark.parametrize("has_time", [True, False])
@@ -238,7 +247,7 @@ def test_rewritten_file_keeps_its_position_in_a_partition_of_several_days(key, v
         else:
             table.append(rows[start : start + 3])
     (table or DeltaTable("table")).delete("row_id IN (1, 7)")
-    assert check_order(needs_time=True) == [0, *range(2, 7), *range(8, 12)]
+    assert check_order(get_path(table), needs_time=True) == [0, *range(2, 7), *range(8, 12)]
 
 
 @pytest.mark.parametrize("keys", [["day_of_week"], ["weekDay"], ["month", "day", "dayOfWeek"]])
@@ -302,3 +311,27 @@ def test_overwritten_table_needs_no_time():
     write_deltalake("table", create_rows(range(20, 24)), mode="overwrite")
     table.append_rows([24, 25])
     assert check_order(needs_time=False) == list(range(20, 26))
+
+
+@pytest.mark.parametrize("is_delta", [True, False])
+@pytest.mark.parametrize("keys", [None, ["site"]])
+@pytest.mark.parametrize(
+    "values",
+    [
+        range(10**6, 10**6 + 16),
+        [datetime.date(2026, 3, 1 + index // 2) for index in range(16)],
+        [datetime.datetime(2037 if i == 7 else 2026, 3, 1, i) for i in range(16)],
+        [(17 + index // 2) % 24 for index in range(16)],
+    ],
+)
+def test_rewritten_file_keeps_its_position(values, is_delta, keys):
+    rows = pa.table({"row_id": [float(index) for index in range(16)], "value": values})
+    rows = rows.append_column("site", [["a"] * 16])
+    table = None if is_delta else create_iceberg_table("table", rows.schema, keys or ())
+    append_delta_rows = partial(write_deltalake, "table", mode="append", partition_by=keys)
+    append_rows = append_delta_rows if is_delta else table.append
+    for start in range(0, 16, 2):
+        append_rows(rows[start : start + 2])
+    (table or DeltaTable("table")).delete("row_id = 2")
+    assert_needs_time(get_path(table))
+    assert list_row_ids(get_path(table), time="row_id") == [0, 1, *range(3, 16)]

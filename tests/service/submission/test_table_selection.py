@@ -8,7 +8,6 @@ import random
 import re
 import uuid
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 import pyarrow as pa
@@ -276,29 +275,6 @@ def test_iceberg_version_1_keeps_its_order_after_snapshots_expire():
     ids = [snapshot.snapshot_id for snapshot in table.snapshots()]
     table.maintenance.expire_snapshots().by_ids([*ids[:2], *ids[3:-1]]).commit()
     assert read_row_ids("table") == list(range(9))
-
-
-@pytest.mark.parametrize("is_delta", [True, False])
-@pytest.mark.parametrize("keys", [None, ["site"]])
-@pytest.mark.parametrize(
-    "values",
-    [
-        range(10**6, 10**6 + 16),
-        [datetime.date(2026, 3, 1 + index // 2) for index in range(16)],
-        [datetime.datetime(2037 if i == 7 else 2026, 3, 1, i) for i in range(16)],
-        [(17 + index // 2) % 24 for index in range(16)],
-    ],
-)
-def test_rewritten_file_keeps_its_position(values, is_delta, keys):
-    rows = pa.table({"row_id": [float(index) for index in range(16)], "value": values})
-    rows = rows.append_column("site", [["a"] * 16])
-    table = None if is_delta else create_iceberg_table("table", rows.schema, keys or ())
-    append_delta_rows = partial(write_deltalake, "table", mode="append", partition_by=keys)
-    append_rows = append_delta_rows if is_delta else table.append
-    for start in range(0, 16, 2):
-        append_rows(rows[start : start + 2])
-    (table or DeltaTable("table")).delete("row_id = 2")
-    assert read_row_ids("table") == [0, 1, *range(3, 16)]
 
 
 @pytest.mark.xfail(

@@ -12,10 +12,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, WriterProperties, write_deltalake
+from msgspec.structs import replace
 from pyiceberg.transforms import DayTransform
 
 import scatterfit
 from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant
+from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError
 from scatterfit.service.submission.inputs import select_inputs
@@ -124,7 +126,8 @@ def test_ranges_have_the_rows_of_duckdb_in_time_order(layout, time_name, monkeyp
     is_large = rng.random() < 0.5
     if is_large:
         monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
-        monkeypatch.setattr("scatterfit.data.order.declared_times.MAX_SCANNED_SIZE", 0)
+        monkeypatch.setattr("scatterfit.data.times.declared.MAX_SCANNED_SIZE", 0)
+        monkeypatch.setattr("scatterfit.data.sampling.sampler.SAMPLE_COUNT", 4)
     first = rng.randrange(DAY_COUNT - 2)
     compacted = rng.sample(range(first, first + 3), 3)
     others = rng.sample(sorted({*range(DAY_COUNT)} - {*compacted}), DAY_COUNT - 3)
@@ -140,7 +143,8 @@ def test_ranges_have_the_rows_of_duckdb_in_time_order(layout, time_name, monkeyp
         rows = read_rows(dataset, part_count=7)
         pairs = zip(rows.numeric_values[:, 0].tolist(), rows.times.tolist(), strict=True)
         assert sorted(pairs) == query_times(pa.concat_tables(days), sql, bounds)
-    trained_days = read_rows(inputs.train).numeric_values[:, 0] // 120
+    train = replace(inputs.train, order=FILE_ORDER) if is_large else inputs.train
+    trained_days = read_rows(train).numeric_values[:, 0] // 120
     if is_large:  # The rows of the compacted file keep their order.
         trained_days[np.isin(trained_days, compacted)] = first
     assert (np.diff(trained_days) >= 0).all()

@@ -23,6 +23,8 @@ MIN_TIME_AGREEMENT = 1 / 4096
 """A finer time field has too few rows for each value for their order to matter."""
 MIN_ALTERNATION_COUNT = 8
 """Values that occur in this many separate ranges are mixed well enough in file order."""
+MIN_ADVANCE_RATIO = 8
+"""Rows are in time order if `data.time` advances this many times as often as it goes back."""
 
 _RELEASE_NAME = re.compile(
     r"((server|service|software|code|config|schema|model)[ _]?)?"
@@ -89,6 +91,11 @@ def detect_grouping(
     is_key = is_clustered & ~is_time
     if not is_key.any():
         return GroupingResult(time_indices=time_indices)
+    time_steps = _list_time_steps(blocks, file_groups[file_indices], dataset.config)
+    is_time_ordered = np.count_nonzero(time_steps > 0) > MIN_ADVANCE_RATIO * np.sum(time_steps < 0)
+    time_reason = "rows are in the order of data.time"
+    if is_time_ordered and np.mean(time_steps > 0) > 0.5:
+        return GroupingResult(reason=time_reason, time_indices=time_indices)
     key_index = int(np.argmax(is_key * (within_blocks - agreements.compute_mean(pairs))))
     # Files that are sorted alike, such as one for each day, may follow each other in time.
     between_files = agreements.compute_mean(pairs & ~same_file)[key_index]
@@ -106,8 +113,22 @@ def detect_grouping(
     if is_ascending.any() and not (has_periods or (is_recurring[key_index] and is_label_sorted)):
         reason = f"rows are in the order of {names[is_ascending.argmax()]!r}"
         return GroupingResult(reason=reason, time_indices=time_indices)
+    if is_time_ordered and not has_periods:
+        return GroupingResult(reason=time_reason, time_indices=time_indices)
     reason = f"rows are grouped by {names[key_index]!r}"
     return GroupingResult(True, reason, bool(file_periods is None and are_files_alike))
+
+
+def _list_time_steps(
+    blocks: Sequence[RowSample], groups: NDArray[np.int64], config: DataConfig
+) -> NDArray[np.float64]:
+    """Return the differences of `data.time` between consecutive blocks of each group."""
+    times = np.array(
+        [np.sort(b.rows.times)[BLOCK_ROW_COUNT // 2] for b in blocks if b.rows.times is not None]
+    )
+    if config.time is None or len(times) < len(blocks):
+        return np.empty(0)
+    return np.concatenate([np.diff(times[groups == group]) for group in np.unique(groups)])
 
 
 def _compare_pairs(values: NDArray[np.int64]) -> Mask:
@@ -118,7 +139,7 @@ def _is_time_field(field: Field, config: DataConfig) -> bool:
     """A cross, a struct field or a derived column counts as time if one of its parts does."""
     names = list(field.members or [field.name])
     expressions = " ".join(config.derived.get(name, "") for name in names)
-    return any(map(is_time_name, names + re.findall(r"\w+", expressions)))
+    return config.time in names or any(map(is_time_name, names + re.findall(r"\w+", expressions)))
 
 
 def _cut_blocks(samples: Sequence[RowSample], is_exact: bool) -> list[RowSample]:

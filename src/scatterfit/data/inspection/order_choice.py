@@ -14,8 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from scatterfit.config.job import list_patterns
-from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.input_files import FileSource
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
@@ -23,7 +22,7 @@ from scatterfit.data.inspection.repeats import is_aggregated
 from scatterfit.data.inspection.sortedness import are_labels_sorted
 from scatterfit.data.order.label_ranges import hash_times
 from scatterfit.data.order.mixing import list_moved_runs
-from scatterfit.data.order.paths import list_partition_values, parse_path_dates
+from scatterfit.data.order.paths import list_partition_values
 from scatterfit.data.order.plan import Stream
 from scatterfit.data.order.times import rank_periods
 from scatterfit.data.reader import RangeReader, list_whole_ranges
@@ -31,7 +30,7 @@ from scatterfit.data.row_order import LABEL_REASON, LabelCounting, RowOrder
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
 from scatterfit.data.sampling.sampler import Sampler
 from scatterfit.data.sampling.summary import summarize_samples
-from scatterfit.data.schema import fold_name
+from scatterfit.data.schema import fold_name, list_time_sources
 from scatterfit.errors import InvalidInputError
 
 MAX_GROUP_COUNT = 16
@@ -56,6 +55,8 @@ def choose_order(
         dataset = replace(dataset, is_resident=True)
     if dataset.is_resident and is_binary:
         order = _mix_resident_labels(dataset, samples, order, grouping)
+    if dataset.is_resident and dataset.config.time is not None and not dataset.config.shuffle:
+        order = replace(order, sorts_by_time=True)
     if not replace(order, file_periods=()).is_mixed:
         return replace(dataset, order=_keep_file_order(dataset, samples, order))
     dataset = replace(dataset, order=order)
@@ -80,7 +81,9 @@ def _mix_groups(
     """Return the order that undoes the partitions and what sorts the samples."""
     config = dataset.config
     is_binary = not dataset.options.has_real_labels
-    partitions = list_partition_values([file.name for file in dataset.files])
+    partitions = list_partition_values(
+        [file.name for file in dataset.files], list_time_sources(config)
+    )
 
     def number_partitions(keys: Iterable[str]) -> NDArray[np.int64]:
         return _rank_values(
@@ -180,12 +183,7 @@ def _has_several_times(dataset: Dataset, time_indices: Sequence[int], source: Fi
 
 
 def _keep_file_order(dataset: Dataset, samples: Sequence[RowSample], order: RowOrder) -> RowOrder:
-    has_stated_order = len(list_patterns(dataset.config.train)) > 1
-    if order.file_periods and not has_stated_order and _has_recurring_dates(dataset.files):
-        order = replace(order, reason="the dates of the paths recur")
-    else:
-        order = replace(order, file_periods=())
-    return _spread_excluded_rows(dataset, samples) or order
+    return _spread_excluded_rows(dataset, samples) or replace(order, file_periods=())
 
 
 def _is_sorted_by_count(dataset: Dataset, samples: Sequence[RowSample]) -> bool:
@@ -218,17 +216,6 @@ def _spread_excluded_rows(dataset: Dataset, samples: Sequence[RowSample]) -> Row
 def _fits_in_memory(dataset: Dataset) -> bool:
     parsed_size = dataset.summary.row_count * dataset.parsed_row_size
     return max(parsed_size, dataset.size * dataset.layout.read_fraction) <= MAX_RESIDENT_SIZE
-
-
-def _has_recurring_dates(files: Sequence[InputFile]) -> bool:
-    """Return whether the paths return to a full date, as `REGION/DATE.parquet` does.
-
-    Numbers of days may start again, and a table states its own order.
-    """
-    dates = parse_path_dates([file.name for file in files if file.size]) or []
-    if files[0].table_key or not all(len(date) == 4 and date[2] for date in dates):
-        return False
-    return len(list(groupby(dates))) > len(set(dates))
 
 
 def _rank_values(values: Sequence[tuple[Any, ...]]) -> NDArray[np.int64]:

@@ -3,6 +3,7 @@
 `RandomState` is the generator whose output NumPy guarantees never to change.
 """
 
+import dataclasses
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
@@ -77,9 +78,17 @@ def _drain_shuffled(pending: list[StreamBatch], columns: Columns, seeds: list[in
 class ResidentRows:
     """All rows of an input, of which row i of n is at position i / n."""
 
-    def __init__(self, rows: RowBatch, file_row_counts: Sequence[int], order: RowOrder) -> None:
-        self._rows = rows
-        self._indices = order_rows(rows, file_row_counts, order) if order.is_mixed else None
+    def __init__(
+        self,
+        rows: RowBatch,
+        file_row_counts: Sequence[int],
+        order: RowOrder,
+        has_times: bool = True,
+    ) -> None:
+        """Without `has_times`, the times of `rows` only order them."""
+        self._rows = rows if has_times else dataclasses.replace(rows, times=None)
+        is_reordered = order.is_mixed or order.sorts_by_time
+        self._indices = order_rows(rows, file_row_counts, order) if is_reordered else None
 
     def read_rows(self, interval: Interval) -> Iterator[RowBatch]:
         """Yield the rows of `interval`. The one at position 0 reports the dropped rows."""
@@ -113,6 +122,8 @@ def order_rows(
             generator.shuffle(period)
         else:
             period[:] = period[_interleave_groups(groups[period])]
+    if order.sorts_by_time and rows.times is not None:
+        indices = indices[_sort_times(rows.times[indices])]
     return indices[_interleave_groups(is_spread[indices])] if is_spread.any() else indices
 
 
@@ -140,6 +151,12 @@ def list_moved_runs(
         for r, subgroup in zip(ranges, runs.list_subgroups(len(ranges)), strict=True)
         if subgroup is not None and (subgroup == SPREAD_SUBGROUP or not order.interleaves_labels)
     ]
+
+
+def _sort_times(times: NDArray[np.float64]) -> NDArray[np.intp]:
+    """Return a stable permutation, in which a row without a time follows its predecessor."""
+    last_valid_indices = np.maximum.accumulate(np.arange(len(times)) * ~np.isnan(times))
+    return np.argsort(np.nan_to_num(times[last_valid_indices], nan=-np.inf), kind="stable")
 
 
 def _interleave_groups(groups: NDArray[np.int64 | np.bool_]) -> NDArray[np.intp]:

@@ -4,7 +4,8 @@ import re
 from collections.abc import Iterable, Sequence
 from itertools import groupby, pairwise, product, takewhile
 
-from scatterfit.data.schema import parse_partitions
+from scatterfit.data.date_notations import find_time_unit
+from scatterfit.data.schema import fold_name, parse_partitions
 
 Date = tuple[int, ...]
 
@@ -14,7 +15,6 @@ _TIME_NAME = re.compile(
     r"([ _]?of[ _]?(day|week|month|year)|[ _]?(id|index|utc|year|month|day|hour))?",
     re.IGNORECASE,
 )
-_TIME_KEYS = ("y", "m", "d", "h")
 _TIME_VALUE = re.compile(r"(19|20)[0-9]{2}-?(0[1-9]|1[0-2])(-?[0-3][0-9]([-T _]?[0-9:.+Z-]*)?)?")
 _YEAR = r"((?:19|20)(?<![0-9]{3})[0-9]{2})"
 _HOUR = r"(?:(?:[^/]*+/)+?(?:hour|hr|h)=([0-9]+))?"
@@ -138,15 +138,24 @@ def is_time_name(name: str) -> bool:
     return bool(_TIME_NAME.fullmatch(name.split(".")[-1].strip(" _")))
 
 
-def list_partition_values(paths: Sequence[str]) -> dict[str, list[str]]:
+def list_partition_values(
+    paths: Sequence[str], time_keys: Iterable[str] = ()
+) -> dict[str, list[str]]:
     """Return each path's value of the partition keys that vary and are not a time."""
     directories = [path.rpartition("/")[0] for path in paths]
     partitions = {name: parse_partitions(f"{name}/") for name in dict.fromkeys(directories)}
     keys = dict.fromkeys(key for values in partitions.values() for key in values)
+    folded_time_keys = set(map(fold_name, time_keys))
     result = {}
     for key in keys:
         values = {values[key] for values in partitions.values() if key in values}
-        is_time = is_time_name(key) or key in _TIME_KEYS or all(map(_TIME_VALUE.fullmatch, values))
+        is_time = fold_name(key) in folded_time_keys or _is_time_partition(key, values)
         if len(values) > 1 and not is_time:
             result[key] = [partitions[name].get(key, "") for name in directories]
     return result
+
+
+def _is_time_partition(key: str, values: set[str]) -> bool:
+    if is_time_name(key) or (find_time_unit(key) and "".join(values).isdecimal()):
+        return True
+    return all(map(_TIME_VALUE.fullmatch, values))

@@ -96,6 +96,8 @@ class Sampler:
 
     def read_samples(self, request: RowRequest) -> list[RowSample]:
         """Return samples in input order. Raises `InvalidInputError` for what is invalid in them."""
+        if request.config.time is not None:  # The choice of the order needs them.
+            request = request._replace(columns=request.columns._replace(has_times=True))
         is_first_call = self.size and self.layout == Layout()
         if is_first_call:
             self._set_layout(request)

@@ -127,8 +127,8 @@ def _read_footers(
     """Return the bounds of each file's non-empty row groups. Other formats have one without any."""
 
     def read_bounds(file: InputFile) -> list[ColumnBounds | None]:
-        reader, _, magic = read_trailer(FileReader(file, source))
-        if magic != b"PAR1":
+        reader, footer_size = read_trailer(FileReader(file, source))
+        if not footer_size:
             return [None]
         with translate_parquet_errors(file.name):
             footer = read_footer(reader)

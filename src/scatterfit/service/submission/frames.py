@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, JobSource, is_frame, list_patterns, load_job
-from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.core.input_files import InputFile
+from scatterfit.data.schema import list_time_sources
 
 FRAME_PREFIX = "frame://"
 """Precedes the path of a frame's file. `load_job` refuses it in a user's job."""
@@ -57,9 +57,7 @@ def describe_frame_file(pattern: str) -> InputFile:
 
 
 def _make_time_optional(config: DataConfig) -> DataConfig:
-    names = list(filter(None, [config.time]))
-    names += list_input_names(list_steps(config, names, has_filter=False))
-    return replace(config, optional_columns=(*config.optional_columns, *names))
+    return replace(config, optional_columns=(*config.optional_columns, *list_time_sources(config)))
 
 
 def _get_frame_name(path: str) -> str:

@@ -180,7 +180,7 @@ def open_reader(
     return reader
 
 
-def _read_trailer(reader: FileReader) -> tuple[FileReader, int]:
+def read_trailer(reader: FileReader) -> tuple[FileReader, int]:
     """Return a reader that holds the file's end, and the size of the footer, or 0 if invalid."""
     file = reader.file
     tail_reader = reader.prefetch_ranges([range(max(0, file.size - _TAIL_SIZE), file.size)])
@@ -201,7 +201,7 @@ def _read_trailer(reader: FileReader) -> tuple[FileReader, int]:
 
 
 def _decode_footer(reader: FileReader) -> Footer:
-    tail_reader, size = _read_trailer(reader)
+    tail_reader, size = read_trailer(reader)
     peak_size = _PEAK_SIZE_FACTOR * size
     if peak_size < MIN_CHECKED_SIZE:
         return _decode_metadata(tail_reader, size)
