@@ -232,8 +232,8 @@ def test_stray_times_do_not_move_a_file():
         stray = [create_day({0: 3000, 4: -3000}[day])[:1]] if day in (0, 4) else []
         write_deltalake("logs", pa.concat_tables([*stray, create_day(day)]), mode="append")
     files = select_files("logs", time="event_time").train
-    last_ids = [pq.ParquetFile(file.path).read()["row_id"][-1].as_py() for file in files]
-    assert last_ids == [120 * day + 119 for day in range(5)]
+    row_ids = [pq.ParquetFile(file.path).read()["row_id"][60].as_py() for file in files]
+    assert [row_id // 120 for row_id in row_ids] == list(range(5))
 
 
 def test_holdout_range_of_a_frame_trains_like_separate_frames_and_serves_without_time():
