@@ -90,8 +90,8 @@ class TimeSample:
             return 0
         if file.excluded_intervals or self._request.config.filter is not None:
             return None
-        reader, _, magic = read_trailer(FileReader(file, self._source))
-        return int(read_footer(reader).metadata.num_rows) or None if magic == b"PAR1" else None
+        reader, footer_size = read_trailer(FileReader(file, self._source))
+        return int(read_footer(reader).metadata.num_rows) or None if footer_size else None
 
     def _scan_files(self, files: Sequence[InputFile], count: int) -> tuple[int, Times]:
         """Return the number of rows with a time, and the `count` highest times."""
