@@ -201,7 +201,7 @@ def test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday(tmp_path
 
 @pytest.mark.parametrize("shuffle", [False, True])
 @pytest.mark.parametrize("case", ["trend", "old step", "recent fall", "last hours", "past sale"])
-def test_timestamp_keeps_a_lasting_level_without_a_holdout(case, shuffle):
+def test_timestamp_keeps_a_lasting_level_without_a_holdout(tmp_path, case, shuffle):
     days = np.linspace(0, 14, 50_000)
     rates = {
         "trend": 0.2 + 0.01 * days,
@@ -211,12 +211,15 @@ def test_timestamp_keeps_a_lasting_level_without_a_holdout(case, shuffle):
         "past sale": 0.2 + 0.2 * (abs(days - 9.5) < 1.5),
     }[case]
     labels = np.random.default_rng(0).random(len(days)) < rates
-    offsets = set()
-    for name in ("event_time", "signup_time"):
-        rows = pd.DataFrame({"label": labels, name: 1.77e9 + 86_400 * days})
-        data = {"train": rows, "numeric": [name], "shuffle": shuffle}
-        offsets.add(scatterfit.train_reference({"data": data}).intercept.offset)
-    assert len(offsets) == 1
+    rows = pd.DataFrame({"label": labels, "event_time": 1.77e9 + 86_400 * days})
+    data = {"train": rows, "numeric": ["event_time"], "shuffle": shuffle}
+    if case in ("recent fall", "last hours"):
+        with pytest.raises(scatterfit.errors.InvalidInputError, match="label_delay_seconds"):
+            scatterfit.train_reference({"data": data})
+        data["label_delay_seconds"] = 0
+    scatterfit.train_reference({"data": data}, tmp_path)
+    predictions = scatterfit.load_model(tmp_path).predict(rows[["event_time"]] + 14 * 86_400)
+    assert predictions.mean() == pytest.approx(rates[-1], rel=0.12)
 
 
 def test_timestamp_does_not_give_later_rows_the_peak_of_a_monthly_cycle(tmp_path):
@@ -225,7 +228,7 @@ def test_timestamp_does_not_give_later_rows_the_peak_of_a_monthly_cycle(tmp_path
     labels = np.random.default_rng(0).random(len(days)) < rates
     rows = pd.DataFrame({"label": labels, "time": 1.77e9 + 86_400 * days})
     scatterfit.train_reference({"data": {"train": rows, "numeric": ["time"]}}, tmp_path)
-    prediction = scatterfit.load_model(tmp_path).predict({"time": [1.77e9 + 86_400 * 95]})
+    prediction = scatterfit.load_model(tmp_path).predict(rows[["time"]] + 90 * 86_400).mean()
     assert prediction == pytest.approx(rates.mean(), rel=0.12)
 
 

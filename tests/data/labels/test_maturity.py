@@ -59,10 +59,9 @@ def input_size(request, monkeypatch):
         monkeypatch.setattr("scatterfit.data.times.declared.MAX_SCANNED_SIZE", 0)
 
 
-@pytest.mark.usefixtures("input_size")
 @pytest.mark.parametrize(("suffix", "shuffle"), [("parquet", None), ("csv", True)])
 @pytest.mark.parametrize("cutoff", [None, "2026-03-11T20:00:00"])
-def test_open_rows_are_counted_but_neither_trained_nor_evaluated(tmp_path, suffix, shuffle, cutoff):
+def test_open_rows_are_counted_but_neither_trained_nor_evaluated(input_size, tmp_path, suffix, shuffle, cutoff):
     rows = generate_rows()
     end = (pd.Timestamp(cutoff) if cutoff else get_percentile(rows.time)) - pd.Timedelta(hours=12)
     rows["is_open"] = rows.time > end
@@ -80,7 +79,8 @@ def test_open_rows_are_counted_but_neither_trained_nor_evaluated(tmp_path, suffi
         assert (result.row_count, result.filtered_row_count) == (len(train), 0)
         assert result.labels["label"].immature_row_count == train.is_open.sum() > 0
         assert result.labels["label"].positive_count == result.positive_count == train.label.sum()
-    assert results[0].model_digest == results[1].model_digest
+    if input_size == "small":  # The tasks of a large input depend on the sizes of its files.
+        assert results[0].model_digest == results[1].model_digest
     predictions = scatterfit.load_model(tmp_path / "model").predict(holdout.drop(columns="time"))
     expected = log_loss(holdout.label[~holdout.is_open], predictions[~holdout.is_open])
     assert result.labels["label"].metrics.log_loss == pytest.approx(expected)

@@ -29,7 +29,7 @@ def draw_times(day_count):
 
 
 @pytest.mark.parametrize(
-    ("day_count", "bin_count"), [(1, 24), (5, 24), (7, 168), (28, 168), (90, 168), (1000, 1)]
+    ("day_count", "bin_count"), [(1, 24), (7, 24), (14, 168), (28, 168), (90, 168), (1000, 1)]
 )
 def test_later_times_have_only_trained_bins(day_count, bin_count):
     field, hashes = inspect_times(draw_times(day_count))

@@ -72,7 +72,7 @@ def test_job_with_a_real_fall_is_refused_or_follows_it(monkeypatch, tmp_path, sh
     rows["label"] = random.random(len(rows)) < np.where(days < 13, 0.3, 0.12)
     data = {"train": rows, "time": "time", "categorical": ["site"], "shuffle": shuffle}
     job = {"data": data, "training": {"tune": False, "shard_count": 2}}
-    with pytest.raises(InvalidInputError, match=r"last 7% .* data\.label_delay_seconds"):
+    with pytest.raises(InvalidInputError, match=r"last [78]% .* data\.label_delay_seconds"):
         scatterfit.train_reference(job)
     data["label_delay_seconds"] = 0
     scatterfit.train_reference(job, tmp_path)

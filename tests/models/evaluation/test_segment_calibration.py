@@ -10,7 +10,6 @@ from benchmarks.order.sources import generate_crosses
 ROW_COUNT = 400_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the intercept fits only the mean")
 def test_largest_campaign_is_calibrated(tmp_path):
     source = generate_crosses(1, 5 * ROW_COUNT, 0.05, 0, has_campaign_column=True)
     train, holdout = source.train[:ROW_COUNT], source.train[ROW_COUNT:]

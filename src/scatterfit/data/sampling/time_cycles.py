@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 from scatterfit.config.features import Field
 
 LAST_BIN_HOUR_COUNT = 4 * 168
-MIN_WEEKLY_HOUR_COUNT = 160
-"""A sample of one week spans this many hours. In shorter logs, a weekday would be untrained."""
+MIN_WEEKLY_HOUR_COUNT = 320
+"""A sample of two weeks spans this many hours. In one week, a trend looks like a weekly cycle."""
 MIN_DIVIDED_SHARE = 0.25
 """A last bin with a smaller share of the values has too few rows to be divided."""
 OUTLIER_SHARE = 0.005
