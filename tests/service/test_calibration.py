@@ -232,19 +232,13 @@ def test_timestamp_does_not_give_later_rows_the_peak_of_a_monthly_cycle(tmp_path
     assert prediction == pytest.approx(rates.mean(), rel=0.12)
 
 
-LATE_STEP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a second sale gives the same logs"
-)
-
-
 @pytest.mark.parametrize(
     ("day_count", "sale_day", "time_unit", "expected"),
     [
-        pytest.param(14, 3, 1, 0.3, marks=LATE_STEP),
-        pytest.param(14, 3, 1000, 0.3, marks=LATE_STEP),
-        pytest.param(28, 6, 1, 0.3, marks=LATE_STEP),
+        (14, 3, 1, 0.3),
+        (14, 3, 1000, 0.3),
+        (28, 6, 1, 0.3),
         (14, 6, 1000, 0.2 + 0.1 * 2 / 7),
-        pytest.param(14, 6, 1000, 0.3, marks=LATE_STEP),
     ],
 )
 def test_timestamp_keeps_a_rise_after_an_earlier_sale(
@@ -332,8 +326,10 @@ def train_night(platform, tmp_path):
         job["registry"] = {"warm_start": day_count == 1}
         result = scatterfit.train(job, tmp_path / "model", platform=platform)
         reference = scatterfit.train_reference(job, platform=platform)
-        exported = scatterfit.load_model(tmp_path / "model").description
-        assert result.model_digest == reference.model_digest == exported.model_digest
+        assert result.model_digest == reference.model_digest
+        if result.promotion.is_promoted:
+            exported = scatterfit.load_model(tmp_path / "model").description
+            assert exported.model_digest == result.model_digest
         assert (result.intercept, result.metrics) == (reference.intercept, reference.metrics)
         return result
 

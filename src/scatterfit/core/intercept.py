@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-InterceptBasis = Literal["all rows", "mature rows", "last rows", "last week", "holdout", "earlier weeks"]
+InterceptBasis = Literal["all rows", "mature rows", "last rows", "holdout", "earlier weeks"]
 
 
 class InterceptFit(msgspec.Struct, frozen=True, kw_only=True):

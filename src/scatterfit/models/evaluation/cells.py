@@ -50,6 +50,17 @@ def sum_cells(rows: NDArray[Any], positive_count: int, offset: float) -> Cells |
     return Cells(weights, observed, expected, np.maximum(excess_variances, 0))
 
 
+def average_weeks(cells: Cells, times: Reals) -> Cells:
+    """Return `cells` with one predicted rate for each week.
+
+    The bins of the hour of the week absorb a part of every change within a week, which hides it.
+    """
+    weeks = ((times[-1] - times) // (7 * MICROSECONDS_PER_DAY)).astype(np.int64)
+    indices = np.unique(weeks, return_inverse=True)[1]
+    rates = np.bincount(indices, cells.expected) / np.bincount(indices, cells.weights)
+    return cells._replace(expected=cells.weights * rates[indices])
+
+
 def measure_range(cells: Cells, cell_count: int) -> tuple[float, float]:
     """Return the lowest and the highest calibration that a window has beyond its noise."""
     observed = sum_windows(cells.observed[:cell_count])

@@ -153,13 +153,19 @@ class Evaluator:
         times = None
         if encoded_times := join_rounds([shard.sample_times for shard in shards], self.training):
             rows, times = sort_by_time(rows, np.frombuffer(encoded_times), labels)
+        facts = LogFacts(
+            self.data.label_delay_seconds is not None,
+            times,
+            self.plan.forecast_ratio,
+            any(field.cycle_hour_count > 24 for field in get_features(self.data).fields),
+        )
         return fit_intercept(
             rows,
             sum_first_epoch(self.history, self.training).positive_count,
             holdout,
             not self.data.holdout_fraction,
             self.plan.class_weight_ratio,
-            LogFacts(self.data.label_delay_seconds is not None, times, self.plan.forecast_ratio),
+            facts,
         )
 
     def _create_overlap_sample(self, part_count: int) -> OverlapSample:

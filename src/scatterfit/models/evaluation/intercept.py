@@ -13,9 +13,9 @@ from numpy.typing import NDArray
 
 from scatterfit.core.intercept import InterceptBasis, InterceptFit
 from scatterfit.kernels.arithmetic import compute_log
-from scatterfit.models.evaluation.cells import CELL_COUNT, DEVIATION_COUNT, WINDOW_CELL_COUNT, Cells, Reals, list_changes, measure_range, sum_cells, sum_values, sum_windows
+from scatterfit.models.evaluation.cells import CELL_COUNT, DEVIATION_COUNT, WINDOW_CELL_COUNT, Cells, Reals, average_weeks, list_changes, measure_range, sum_cells, sum_values, sum_windows
 from scatterfit.errors import InvalidInputError
-from scatterfit.models.evaluation.later_level import HoldoutLevel, count_mature_cells, estimate_last_week_change, estimate_lasting_change, limit_change
+from scatterfit.models.evaluation.later_level import HoldoutLevel, count_mature_cells, estimate_weekly_change, estimate_lasting_change, limit_change
 from scatterfit.models.evaluation.plateau import MIN_WEEKEND_CELL_COUNT, Plateau, find_plateau, may_end_in_first_weekend
 from scatterfit.models.evaluation.logit_sums import LogitTotals
 from scatterfit.models.evaluation.metrics import compute_probabilities
@@ -36,6 +36,8 @@ class LogFacts(NamedTuple):
     """The instant in the middle of each cell, if the rows have one."""
     forecast_ratio: float | None = None
     """`InputSummary.forecast_ratio`."""
+    has_weekly_field: bool = False
+    """Whether a timestamp is a feature, and is binned by the hour of the week."""
 
 
 NO_FACTS = LogFacts()
@@ -91,6 +93,8 @@ def fit_intercept(
 
 
 def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -> _Level:
+    if facts.has_weekly_field and facts.times is not None:
+        cells = average_weeks(cells, facts.times)
     may_be_weekend = may_end_in_first_weekend(facts.times)
     plateau = None if may_be_weekend else find_plateau(cells)
     if plateau and (level := _explain_plateau(plateau, holdout, facts)):
@@ -101,8 +105,10 @@ def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -
         return _Level("earlier weeks", facts.forecast_ratio - 1)
     is_fall_real = facts.are_labels_complete and not may_be_weekend
     change = estimate_lasting_change(cells, holdout, is_fall_real)
-    if abs(week_change := estimate_last_week_change(cells, facts.times)) > abs(change):
-        return _Level("last week", week_change)
+    weekly_change = estimate_weekly_change(cells, facts.times, facts.has_weekly_field)
+    is_refuted = holdout and abs(weekly_change - holdout.change) > abs(change - holdout.change)
+    if abs(weekly_change) > abs(change) and not is_refuted:
+        return _Level("last rows", weekly_change)
     return _Level("holdout" if holdout else "last rows", change) if change else _Level()
 
 

@@ -1,12 +1,13 @@
 """Which click rate the rows after the logs have, judged by the cells of the training rows."""
 
 import math
+from statistics import median
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.config.times import MICROSECONDS_PER_DAY
+from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR
 from scatterfit.models.evaluation.metrics import compute_probabilities
 from scatterfit.models.evaluation.cells import CELL_COUNT, DEVIATION_COUNT, WINDOW_CELL_COUNT, Cells, Reals, list_changes, measure_range, sum_cells, sum_values, sum_windows
 
@@ -19,7 +20,7 @@ MAX_HOLDOUT_FACTOR = 1.5
 """The holdout moves the level by at most this multiple of the change in the last training rows."""
 LAST_ROWS_POSITIVE_COUNT = 625
 """The last rows miss the later level by about 4%, as does a holdout with this many positives."""
-MIN_WEEKLY_DAY_COUNT = 10
+MIN_WEEKLY_DAY_COUNT = 12
 """In logs that span this many days, the last week can replace the level of all rows."""
 
 
@@ -50,21 +51,33 @@ def count_mature_cells(cells: Cells) -> int:
     return min(start + WINDOW_CELL_COUNT, CELL_COUNT - 1)
 
 
-def estimate_last_week_change(cells: Cells, times: Reals | None) -> float:
-    """Return the level of the last 7 days relative to all rows, minus 1, or 0 if it is ordinary.
+def estimate_weekly_change(cells: Cells, times: Reals | None, follows_last_day: bool) -> float:
+    """Return the change that a comparison of weeks shows, or 0 if it is small or they are too few.
 
-    The median window must agree with the mean, which a sale of a few days changes too.
+    It is the median of three levels: the last week, the last day, and that day without the effect
+    that it had a week earlier. A weekend, a sale or a step misleads only one of them. Unless
+    `follows_last_day`, the result is limited to the last week's level.
     """
     if times is None or times[-1] - times[1] < MIN_WEEKLY_DAY_COUNT * MICROSECONDS_PER_DAY:
         return 0.0
-    start = int(np.searchsorted(times, times[-1] - 7 * MICROSECONDS_PER_DAY, side="right"))
-    if not len(changes := list_changes(cells)[start:]):
-        return 0.0
-    expected = sum_values(cells.expected[start:])
-    change = sum_values(cells.observed[start:]) / expected - 1
-    error = math.sqrt(expected + sum_values(cells.excess_variances[start:])) / expected
-    is_unusual = abs(change) > max(MAX_GRADUAL_CHANGE, DEVIATION_COUNT * error)
-    return change if is_unusual and change * np.median(changes) > 0 else 0.0
+
+    def select_days(first_age: int, last_age: int) -> slice:
+        bounds = times[-1] - MICROSECONDS_PER_DAY * np.array([first_age, last_age])
+        start, end = np.searchsorted(times, bounds + MICROSECONDS_PER_HOUR)
+        return slice(min(start, end - 1), end)
+
+    def compute_level(part: slice) -> float:
+        return (sum_values(cells.observed[part]) + 1) / (sum_values(cells.expected[part]) + 1)
+
+    week, day = select_days(7, 0), select_days(1, 0)
+    day_effect = compute_level(select_days(8, 7)) / compute_level(select_days(14, 7))
+    levels = compute_level(week), compute_level(day), compute_level(day) / day_effect
+    level = median(levels)
+    level = level if follows_last_day else median((1, level, levels[0]))
+    part = week if level == levels[0] else day
+    expected = sum_values(cells.expected[part])
+    error = math.sqrt(expected + sum_values(cells.excess_variances[part])) / expected
+    return level - 1 if abs(level - 1) > max(MAX_GRADUAL_CHANGE, DEVIATION_COUNT * error) else 0.0
 
 
 def estimate_lasting_change(cells: Cells, holdout: HoldoutLevel | None, is_fall_real: bool) -> float:
