@@ -20,7 +20,7 @@ from pathlib import Path
 
 from scatterfit.config.job import load_job
 from scatterfit.core.grid import create_grid
-from scatterfit.protocol.topology import Step, Topology
+from scatterfit.protocol.topology import Step, Task, TrainingGraph
 from tests.faults.checked_run import run_checked_job
 from tests.faults.random_job import write_random_job
 from tests.jobs import write_job
@@ -35,9 +35,9 @@ def list_seed_cases(arguments):
 
 def list_kill_cases(arguments):
     """Kill before and after each write of a round, with one kill in each round of a job."""
-    topology = Topology(create_grid(arguments.shard_count), round_count=1)
-    tasks = [task for shard in topology.shards for task in topology.list_tasks(1, shard)]
-    tasks.append(topology.get_commit_task(1))
+    graph = TrainingGraph(create_grid(arguments.shard_count))
+    tasks = [task for shard in graph.shards for task in graph.list_tasks(1, shard)]
+    tasks.append(Task(1, Step.MANIFEST, 0))
     kills = [(task, timing) for task in tasks for timing in ("before", "after")]
     for start in range(0, len(kills), KILLS_PER_JOB):
         rules = [

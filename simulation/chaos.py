@@ -29,6 +29,7 @@ RECORD_KEYS = (
 BLOCKED_WRITE_PROBABILITY = 0.12
 ORPHANED_OUTPUT_PROBABILITY = 0.1
 RECORD_PARTITION_PROBABILITY = 0.03
+RESTART_PROBABILITY = 0.15
 WRITTEN_KEYS = (
     "contribution-*",
     "partial-sum-*",
@@ -98,9 +99,16 @@ def create_chaos_scenario(seed: int) -> Scenario:
         resume_times=draw_times(0.05),
         may_stall=is_severe,
     )
+    scenario = _add_stages(scenario, Random(f"{seed}/stages"))
     scenario = _add_orphaned_outputs(scenario, Random(f"{seed}/orphaned outputs"))
     scenario = _add_record_partition(scenario, Random(f"{seed}/record partition"))
     return _add_blocked_writes(scenario, Random(f"{seed}/blocked writes"))
+
+
+def _add_stages(scenario: Scenario, random: Random) -> Scenario:
+    if scenario.real_job is not None:
+        return scenario
+    return replace(scenario, restarts_training=random.random() < RESTART_PROBABILITY)
 
 
 def _add_record_partition(scenario: Scenario, random: Random) -> Scenario:

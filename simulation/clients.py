@@ -236,7 +236,7 @@ class Clients:
     ) -> None:
         version = first_version
         await asyncio.sleep(agent.random.uniform(0, 5))
-        while version <= self._scenario.round_count:
+        while version <= run.spec.round_count:
             is_damaged = False
             try:
                 slices = (await wait_for_version(agent, run, version)).slices
@@ -256,9 +256,9 @@ class Clients:
                     is_damaged=is_damaged,
                 )
             )
-            version += 1
+            version += 1 if run.topology.has_version(version + 1) else 2
             await asyncio.sleep(agent.random.expovariate(1.0))
 
     async def _verify_run(self, agent: SimulatedRuntime, run: Run) -> None:
         self._history.verify_problems = (await verify_run(run)).problems
-        await self._follow_versions(agent, run, self._scenario.round_count)
+        await self._follow_versions(agent, run, run.spec.round_count)

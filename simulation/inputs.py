@@ -14,7 +14,6 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
 from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import RoundKind, get_round_kind
 from scatterfit.storage.interface import Location
 
 if TYPE_CHECKING:
@@ -61,7 +60,7 @@ class InputFiles:
 
     def list_chunks(self, round_index: int, shard_index: int) -> list[Chunk]:
         workload = self._workload
-        is_training = get_round_kind(round_index, self._scenario.round_count) is RoundKind.TRAINING
+        is_training = round_index % (self._scenario.round_count + 1) > 0
         size = workload.input_bytes if is_training else workload.holdout_bytes
         count = math.ceil(size / workload.chunk_bytes)
         labels = ((round_index, shard_index, index) for index in range(count))
@@ -76,7 +75,7 @@ class InputFiles:
 
     def list_reference_batches(self, round_index: int, shard_index: int) -> list[Batch]:
         """Return the rows that a single machine reads from the unchanged input."""
-        chunks = self.list_chunks(round_index, shard_index)
+        chunks = self.list_chunks(self._scenario.base_round_index + round_index, shard_index)
         return [self.create_batch(c, self._content[: self.get_stored_size(c)]) for c in chunks]
 
 

@@ -57,7 +57,7 @@ class LimitMonitor:
         if match := COMMIT_KEY.search(request.key):
             self._latest_version = max(self._latest_version, int(match[1]))
         elif request.key.endswith("/result.json"):
-            self._latest_version = self._world.scenario.round_count + 1
+            self._latest_version = max(self._latest_version, self._world.scenario.round_count + 1)
         if PROGRESS_KEY.search(request.key):
             self.progress_time = request.time
         elif "/control/" in request.key:

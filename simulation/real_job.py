@@ -24,6 +24,7 @@ from scatterfit.errors import ModelError
 from scatterfit.models.factory import create_model
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.stages import Stage
 from scatterfit.service.submission.defaults import resolve_computation
 from scatterfit.service.submission.inputs import ClientStorage, inspect_inputs
 from scatterfit.storage.client import StoreClient
@@ -61,9 +62,11 @@ class RealJob:
             self.reference_digest = asyncio.run(self._compute_reference_digest(client))
             """None if the job diverges, in which case the run must fail."""
 
-    def create_model(self, run: Run) -> Model:
+    def create_model(self, run: Run, stage: Stage) -> Model:
         job = run.spec.job
-        return create_model(job.model, job.training, self.inputs.train.summary, run.topology.grid)
+        return create_model(
+            job.model, job.training, run.get_inputs(stage).train.summary, run.topology.grid
+        )
 
     async def _compute_reference_digest(self, client: StoreClient) -> str | None:
         job = self.job
@@ -85,13 +88,13 @@ class RealRowSource(StoreRowSource):
     loop: the loop waits until the thread needs a request or has a result.
     """
 
-    def __init__(self, run: Run, inputs: Inputs) -> None:
+    def __init__(self, run: Run) -> None:
         self._bridge = _LockstepBridge()
         self._lock = asyncio.Lock()
         bridge = cast(ThreadBridge, self._bridge)
         has_kernels = asyncio.Event()
         has_kernels.set()
-        super().__init__(run, inputs, bridge, Executor(), has_kernels)
+        super().__init__(run, bridge, Executor(), has_kernels)
 
     async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
         async with self._lock:

@@ -16,6 +16,7 @@ from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.failures import QUOTA_FAILURE, Failure
 from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.stages import Stage
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Store
@@ -129,18 +130,19 @@ class SimulatedRuntime(Process):
                 self._has_invoker = True
         await self.world.functions.invoke(self, invocation)
 
-    async def load_model(self, run: Run) -> Model:
+    async def load_model(self, run: Run, stage: Stage) -> Model:
         scenario = self.world.scenario
-        await self.run_serially(lambda: self.charge_cpu(scenario.workload.import_seconds))
+        if not self.has_kernels.is_set():
+            await self.run_serially(lambda: self.charge_cpu(scenario.workload.import_seconds))
         self.has_kernels.set()
         if self.world.real_job is not None:
-            return self.world.real_job.create_model(run)
+            return self.world.real_job.create_model(run, stage)
         # The protocol passes batches through unread, so a toy model takes `Batch` for `RowBatch`.
         return cast(Model, MODEL_TYPES[scenario.model](run.topology.grid, scenario.workload, self))
 
     async def open_rows(self, run: Run) -> RowSource:
         if self.world.real_job is not None:
-            return RealRowSource(run, self.world.real_job.inputs)
+            return RealRowSource(run)
         return cast(RowSource, SimulatedRowSource(self, run))
 
     async def run_blocking(self, function: Callable[[], Result]) -> Result:

@@ -62,6 +62,8 @@ class Scenario:
     shard_count: int = 4
     worker_count: int | None = None
     round_count: int = 4
+    restarts_training: bool = False
+    """Whether the first evaluation of a toy model revises the input. A real job counts labels."""
     max_one_level_shard_count: int = MAX_ONE_LEVEL_SHARD_COUNT
     memory_mb: int = 3008
     lifetime_seconds: int = 900
@@ -99,6 +101,11 @@ class Scenario:
     def has_trace_model(self) -> bool:
         """Whether every attempt writes other bytes, so that no version can be computed again."""
         return self.model == "trace" and self.real_job is None
+
+    @property
+    def base_round_index(self) -> int:
+        """The round before the last training stage of a toy model."""
+        return self.round_count + 1 if self.restarts_training else 0
 
     def get_max_fault_seconds(self) -> float:
         """Return the longest time from the trigger of a fault to its end."""

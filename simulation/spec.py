@@ -16,6 +16,7 @@ from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.data.dataset import Dataset
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
+from scatterfit.protocol.stages import list_training_stages
 from scatterfit.service.submission import start as submission
 
 if TYPE_CHECKING:
@@ -61,5 +62,6 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
         shard_count=scenario.shard_count,
         round_count=scenario.round_count,
         max_one_level_shard_count=scenario.max_one_level_shard_count,
+        stages=list_training_stages(scenario.round_count),
         inputs=msgspec.Raw(msgspec.json.encode(Inputs(train, None))),
     )

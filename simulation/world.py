@@ -22,6 +22,7 @@ from simulation.models import compute_reference_digest
 from simulation.real_job import RealJob
 from simulation.runtime import track_row_tasks
 from simulation.scenario import Scenario
+from simulation.stages import install_stages
 from simulation.store import SimulatedStore, get_object_kind
 
 RUN_ID = "run"
@@ -155,6 +156,7 @@ def simulate(scenario: Scenario) -> World:
         for path, value in scenario.constants.items():
             stack.enter_context(patch(path, value))
         stack.enter_context(track_row_tasks())
+        stack.enter_context(install_stages(scenario))
         world = World(scenario)
         world.run_to_end()
     return world

@@ -22,8 +22,8 @@ def check_commit(ledger: Ledger, round_index: int, body: bytes, time: float) -> 
     if ledger.require(round_index == 0 or parent, 2, f"{name} precedes its parent"):
         parent_digest = parent.manifest.digest if parent else ledger.get_spec().digest
         ledger.require(manifest.fields["parent_digest"] == parent_digest, 2, f"{name} is unchained")
-        if parent and round_index > ledger.round_count:
-            _check_result(ledger, manifest.fields, parent)
+        if parent and not ledger.has_version(round_index):
+            _check_result(ledger, round_index, manifest.fields, parent)
         elif parent:
             parameters = _check_version(ledger, round_index, manifest.fields, parent)
     ledger.commits[round_index] = Commit(time, manifest, parameters)
@@ -65,6 +65,8 @@ def _check_version(
     is_extension = earlier_totals == parent.manifest.fields.get("history", [])
     is_counted = totals.get("row_count", 0) == row_count
     ledger.require(is_extension and is_counted, 1, f"{name} miscounts rows")
+    is_same_input = fields.get("revision") == parent.manifest.fields.get("revision")
+    ledger.require(is_same_input, 1, f"{name} has another revision than its parent")
     parameters = [output.payloads[1] for output in slices]
     if ledger.history.has_trace_model:
         _check_trace(ledger, version, parameters, contributions, parent)
@@ -81,18 +83,24 @@ def _check_trace(
     """Each slice must be its parent plus the stored attempt of each shard, trained on `parent`."""
     attempt_ids = [decode_trace(output.payloads[0])[0].attempt_id for output in contributions]
     fingerprint = parent.compute_fingerprint()
+    round_number = version % ledger.first_result_index  # A restart counts from 1 again.
     for index, data in enumerate(parameters):
         expected = decode_trace(parent.parameters[index]) if parent.parameters else []
         expected += [
-            TraceEntry(version, shard, index, attempt_ids[shard], fingerprint)
+            TraceEntry(round_number, shard, index, attempt_ids[shard], fingerprint)
             for shard in ledger.shards
         ]
         message = f"slice {index} of version {version} is not its parent plus each shard once"
         ledger.require(decode_trace(data) == expected, 1, message)
 
 
-def _check_result(ledger: Ledger, fields: dict[str, Any], parent: Commit) -> None:
-    _read_outputs(ledger, ledger.round_count + 1, fields, "evaluation", parent)
+def _check_result(ledger: Ledger, round_index: int, fields: dict[str, Any], parent: Commit) -> None:
+    _read_outputs(ledger, round_index, fields, "evaluation", parent)
+    if "evaluation" not in fields:
+        is_restart = round_index == ledger.first_result_index and "revision" in fields
+        ledger.require(is_restart, 5, f"round {round_index} has neither a result nor a restart")
+        ledger.require("history" not in fields, 1, "a restart keeps the discarded rows")
+        return
     evaluation = fields["evaluation"]
     expected = ledger.history.reference_digest
     if ledger.history.has_trace_model:

@@ -49,8 +49,19 @@ class Ledger:
         self.prune_times: dict[int, float] = {}
 
     @property
+    def first_result_index(self) -> int:
+        """The round of the first evaluation, which may restart the training."""
+        return int(self.get_spec().fields["round_count"]) + 1
+
+    @property
     def round_count(self) -> int:
-        return int(self.get_spec().fields["round_count"])
+        """The final version, as far as the commits show."""
+        commit = self.commits.get(self.first_result_index)
+        is_restarted = commit is not None and "evaluation" not in commit.manifest.fields
+        return (1 + is_restarted) * self.first_result_index - 1
+
+    def has_version(self, round_index: int) -> bool:
+        return round_index % self.first_result_index > 0
 
     @property
     def shards(self) -> range:
@@ -76,4 +87,4 @@ class Ledger:
 
     def get_latest_version(self, time: float = math.inf) -> int:
         versions = (index for index, commit in self.commits.items() if commit.time <= time)
-        return min(self.round_count, max(versions, default=0))
+        return max(filter(self.has_version, versions), default=0)

@@ -35,7 +35,7 @@ def _is_damaged(ledger: Ledger, round_index: int, time: float) -> bool:
 
 
 def _lacks_manifest(ledger: Ledger, round_index: int, time: float) -> bool:
-    is_result = round_index > ledger.round_count
+    is_result = round_index == ledger.first_result_index
     manifest = "result.json" if is_result else f"manifests/{round_index:04}"
     copies = (manifest, f"backups/commit-{round_index:04}")
     return all(ledger.is_damaged(key, time) for key in copies)

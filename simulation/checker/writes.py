@@ -44,7 +44,7 @@ def _check_write(ledger: Ledger, key: str, request: Request, first_request_time:
     elif key == "spec.json":
         ledger.spec = decode_record(body)
     elif key == "result.json":
-        check_commit(ledger, ledger.round_count + 1, body, request.time)
+        check_commit(ledger, ledger.first_result_index, body, request.time)
     elif key.startswith("manifests/"):
         version = int(key.removeprefix("manifests/").removesuffix(".json"))
         check_commit(ledger, version, body, request.time)

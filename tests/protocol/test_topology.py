@@ -6,52 +6,53 @@ from hypothesis import strategies as st
 from scatterfit.core.grid import create_grid
 from scatterfit.protocol.claims import get_worker_index, get_worker_shards
 from scatterfit.protocol.keys import KeyLayout
-from scatterfit.protocol.topology import Step, Task, Topology
+from scatterfit.protocol.stages import GRAPH_CLASSES, StageKind
+from scatterfit.protocol.topology import Step, Task, TrainingGraph
 
 
-def count_contributions(topology, task):
+def count_contributions(graph, task):
     if task.step is Step.CONTRIBUTION:
         return Counter([task.shard_index])
-    inputs = topology.list_inputs(task)
-    return sum((count_contributions(topology, source) for source in inputs), Counter())
+    inputs = graph.list_inputs(task)
+    return sum((count_contributions(graph, source) for source in inputs), Counter())
 
 
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(st.integers(1, 400), st.sampled_from([1, 48]), st.data())
 def test_each_slice_sums_each_shard_once(shard_count, threshold, data):
-    topology = Topology(create_grid(shard_count, threshold), round_count=1)
+    graph = TrainingGraph(create_grid(shard_count, threshold))
     task = Task(1, Step.SLICE, data.draw(st.integers(0, shard_count - 1)))
-    assert count_contributions(topology, task) == Counter(range(shard_count))
+    assert count_contributions(graph, task) == Counter(range(shard_count))
 
 
 @settings(derandomize=True, deadline=None, max_examples=40)
-@given(st.integers(1, 120), st.sampled_from([1, 48]), st.integers(0, 2))
-def test_each_input_is_a_section_of_a_task_of_an_earlier_step(shard_count, threshold, round_index):
-    topology = Topology(create_grid(shard_count, threshold), round_count=1)
-    tasks = {task for shard in topology.shards for task in topology.list_tasks(round_index, shard)}
+@given(st.integers(1, 120), st.sampled_from([1, 48]), st.sampled_from(StageKind))
+def test_each_input_is_a_section_of_a_task_of_an_earlier_step(shard_count, threshold, kind):
+    graph = GRAPH_CLASSES[kind](create_grid(shard_count, threshold))
+    tasks = {task for shard in graph.shards for task in graph.list_tasks(1, shard)}
     steps = list(Step)
     for task in tasks:
-        for source in topology.list_inputs(task):
+        for source in graph.list_inputs(task):
             assert source in tasks
             assert steps.index(source.step) < steps.index(task.step)
-            assert topology.get_input_section_index(task) < topology.get_section_count(source)
+            assert graph.get_node(task).input_section_index < graph.get_node(source).section_count
 
 
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(st.integers(1, 1200), st.sampled_from([1, 48]), st.integers(0, 1200))
 def test_every_worker_reads_each_delta_once(shard_count, threshold, worker_index):
-    topology = Topology(create_grid(shard_count, threshold), round_count=1)
-    tasks = topology.list_update_inputs(1, worker_index)
-    slices = [index for task in tasks for index in topology.get_updated_slices(task)]
-    assert slices == list(topology.shards)
-    assert all(task in topology.list_tasks(1, task.shard_index) for task in tasks)
+    graph = TrainingGraph(create_grid(shard_count, threshold))
+    tasks = graph.list_update_inputs(1, worker_index)
+    slices = [index for task in tasks for index in graph.get_updated_slices(task)]
+    assert slices == list(graph.shards)
+    assert all(task in graph.list_tasks(1, task.shard_index) for task in tasks)
 
 
 def test_copies_of_a_bundle_are_in_different_buckets_and_share_its_readers():
-    topology = Topology(create_grid(300), round_count=1)
+    graph = TrainingGraph(create_grid(300))
     keys = KeyLayout("run", [f"bucket-{index}" for index in range(8)], 300)
-    for group_index in range(len(topology.grid.slice_groups)):
-        tasks = Counter(topology.list_update_inputs(1, index)[group_index] for index in range(300))
+    for group_index in range(len(graph.grid.slice_groups)):
+        tasks = Counter(graph.list_update_inputs(1, index)[group_index] for index in range(300))
         assert list(tasks.values()) == [75] * 4
         assert len({keys.get_output(task, 0).bucket for task in tasks}) == 4
 

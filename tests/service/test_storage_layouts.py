@@ -15,7 +15,6 @@ ROW_COUNT = 480_000
 FILE_COUNT = 4
 MIN_RETAINED_FRACTION = 0.98
 MIXTURE = ("gzip", "csv", "parquet", "zstd")
-NEEDS_RESTART = pytest.mark.xfail(strict=True, reason="workers do not restart the training yet")
 
 
 def generate_rows(row_count, seed):
@@ -94,9 +93,7 @@ def comparison(tmp_path_factory):
     return Comparison(tmp_path_factory.mktemp("baseline"), ROW_COUNT)
 
 
-@pytest.mark.parametrize(
-    "label_order", ["time", pytest.param("sorted", marks=NEEDS_RESTART), "partitioned"]
-)
+@pytest.mark.parametrize("label_order", ["time", "sorted", "partitioned"])
 @pytest.mark.parametrize("encodings", [*([name] for name in ENCODERS), MIXTURE], ids="+".join)
 def test_layouts_with_reduced_thresholds(comparison, tmp_path, monkeypatch, encodings, label_order):
     """The client treats the input as one that is too large to be resident."""
@@ -123,7 +120,6 @@ def test_layouts_above_the_real_thresholds(comparison, tmp_path, monkeypatch, la
         shutil.rmtree(tmp_path)  # pytest would keep the gigabytes.
 
 
-@NEEDS_RESTART
 def test_a_run_restarts_if_its_counts_contradict_the_sampled_click_rate(tmp_path, monkeypatch):
     for name, value in {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 1, "MAX_EFFORT": 1}.items():
         monkeypatch.setattr(f"scatterfit.data.sampling.sampler.{name}", value)

@@ -42,6 +42,16 @@ def check_seed(seed):
     assert check_history(simulate(create_chaos_scenario(seed)).history) == []
 
 
+STAGE_DRAWS = ["RESTART"]
+
+
+@pytest.fixture(autouse=True)
+def basic_stages(monkeypatch):
+    """Further stages would change the histories of the recorded seeds."""
+    for draw in STAGE_DRAWS:
+        monkeypatch.setattr(f"simulation.chaos.{draw}_PROBABILITY", 0)
+
+
 @pytest.fixture
 def basic_draws(monkeypatch):
     """Leave out the draws that have tests of their own."""
@@ -59,6 +69,14 @@ def test_random_faults_violate_no_promise(seed, basic_draws):
 @pytest.mark.parametrize("draw", ["BLOCKED_WRITE", "ORPHANED_OUTPUT", "RECORD_PARTITION"])
 def test_the_rarer_draws_violate_no_promise(draw, seed, monkeypatch):
     monkeypatch.setattr(f"simulation.chaos.{draw}_PROBABILITY", 1)
+    check_seed(seed)
+
+
+@pytest.mark.parametrize("seed", range(220, 232))
+@pytest.mark.parametrize("draw", STAGE_DRAWS)
+def test_further_stages_violate_no_promise(draw, seed, monkeypatch, basic_draws):
+    monkeypatch.setattr(f"simulation.chaos.{draw}_PROBABILITY", 1)
+    monkeypatch.setattr("simulation.chaos.REAL_JOB_PROBABILITY", 0)
     check_seed(seed)
 
 

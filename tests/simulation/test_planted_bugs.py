@@ -90,7 +90,8 @@ def test_early_garbage_collection(expect_violation):
     commit = Run.commit
 
     async def collect_and_commit(self, manifest):
-        tasks = self.topology.list_tasks(manifest.round_index, 1)[:1]
+        graph = self.topology.get_graph(manifest.round_index)
+        tasks = graph.list_tasks(manifest.round_index, 1)[:1]
         await self.client.delete(self.keys.get_output(task, 0) for task in tasks)
         return await commit(self, manifest)
 
@@ -103,7 +104,7 @@ def test_garbage_collection_of_a_committed_slice(expect_violation):
 
     async def commit_and_collect(self, manifest):
         result = await commit(self, manifest)
-        tasks = self.topology.list_tasks(manifest.round_index, 1)
+        tasks = self.topology.get_graph(manifest.round_index).list_tasks(manifest.round_index, 1)
         await self.client.delete(self.keys.get_output(t, 0) for t in tasks if t.step is Step.SLICE)
         return result
 

@@ -32,10 +32,12 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     version = SlowVersion()
     threads = []
     job = Mock(warm_start_run="base", training=Mock(shard_count=300))
-    run = SimpleNamespace(client=None, spec=SimpleNamespace(job=job, round_count=1))
+    run = SimpleNamespace(
+        client=None, get_inputs=MagicMock(), spec=SimpleNamespace(job=job, round_count=1)
+    )
 
     async def exit_during_load(runtime, invocation, _):
-        model = await runtime.load_model(run)
+        model = await runtime.load_model(run, Mock())
         threads.append(threading.Thread(target=lambda: create_replica(model), daemon=True))
         threads[0].start()
         await version.has_reader.wait()
@@ -48,7 +50,6 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     monkeypatch.setattr(handler, "run_worker", exit_during_load)
     monkeypatch.setattr(handler, "_create_model", Mock())
     monkeypatch.setattr(handler.LambdaRuntime, "start_imports", Mock())
-    monkeypatch.setattr(handler.LambdaRuntime, "_decode_inputs", MagicMock())
     monkeypatch.setattr(warm_start, "open_model", AsyncMock(return_value=run))
     monkeypatch.setattr(warm_start, "read_model", lambda model, read, _: read(model))
     monkeypatch.setattr(warm_start, "open_version", AsyncMock(return_value=version))

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import scatterfit
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.protocol.topology import RoundKind
+from scatterfit.protocol.stages import Topology, list_training_stages
 from scatterfit.service.submission.defaults import resolve_computation
 from scatterfit.service.submission.inputs import inspect_inputs
 from scatterfit.worker.row_source import StoreRowSource
@@ -24,7 +24,8 @@ def test_download_precedes_the_kernels_and_decoding_follows_them(tmp_path, monke
     run = Mock()
     run.spec.job = resolve_computation(job, inputs.train)
     run.spec.shard_count = 1
-    run.topology.get_round_kind.return_value = RoundKind.TRAINING
+    run.topology = Topology(list_training_stages(1), 1, 1)
+    run.get_inputs.return_value = inputs
 
     async def count_rows():
         has_kernels = asyncio.Event()
@@ -39,7 +40,7 @@ def test_download_precedes_the_kernels_and_decoding_follows_them(tmp_path, monke
 
         monkeypatch.setattr("scatterfit.protocol.inputs.read_input_range", read_range)
         with ThreadPoolExecutor(1) as executor, ThreadBridge() as bridge:
-            source = StoreRowSource(run, inputs, bridge, executor, has_kernels)
+            source = StoreRowSource(run, bridge, executor, has_kernels)
             reading = asyncio.create_task(read_rows())
             await asyncio.wait_for(has_request.wait(), 60)
             assert not (await asyncio.wait([reading], timeout=0.2))[0]

@@ -19,7 +19,6 @@ from scatterfit.core.billing import Cost, RequestCounts
 from scatterfit.core.segments import tabulate_segments
 from scatterfit.errors import FAILED_CHECK_EXIT_STATUS, INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
-from scatterfit.protocol.topology import RoundKind, get_round_kind
 from scatterfit.service.runs.follow import ProgressCallback
 from scatterfit.service.status import RunResult, add_total_seconds
 
@@ -45,8 +44,7 @@ def display_progress() -> Iterator[ProgressCallback]:
             text = "no rows" if loss is None else f"progressive loss {loss:.5f}"
             console.print(f"round {version}/{status.round_count}: {text}")
         printed_version = status.version
-        kind = get_round_kind(status.version + 1, status.round_count)
-        description = "evaluating" if kind is RoundKind.EVALUATION else "training"
+        description = "evaluating" if status.version == status.round_count else "training"
         bar.update(
             task, description=description, completed=status.version, total=status.round_count
         )

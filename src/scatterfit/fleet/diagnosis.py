@@ -17,13 +17,13 @@ FAILURE_INTERVAL_SECONDS = 4.0
 
 async def describe_stall(run: Run, control: Control, cause: str) -> str:
     round_index = run.get_unconfirmed_round_index()
-    step = run.topology.get_first_step(round_index)
+    graph = run.topology.get_graph(round_index)
     listings = await list_available_outputs(run, f"rounds/{round_index:04}")
     present = {info.key for listing in listings.values() for info in listing}
     missing = [
         str(index)
-        for index in run.topology.shards
-        if run.keys.get_output(Task(round_index, step, index), control.generation).key
+        for index in graph.shards
+        if run.keys.get_output(Task(round_index, graph.first_step, index), control.generation).key
         not in present
     ]
     if len(missing) > MAX_LISTED_SHARD_COUNT:

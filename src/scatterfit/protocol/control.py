@@ -148,7 +148,7 @@ async def find_latest_control(
     """
     control = await find_last_control_record(run, known, min_epoch)
     if control.state == "succeeded":  # The store may show this record before the result.
-        await run.get_commit(run.topology.result_round_index)
+        await run.get_result()
     return control
 
 

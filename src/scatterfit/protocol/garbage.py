@@ -17,27 +17,27 @@ from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.replay import is_replay_open
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import RoundKind, Step
+from scatterfit.protocol.topology import Step
 from scatterfit.storage.interface import Location
 
 RETAINED_ROUND_COUNT = 2
 
 
 async def collect_garbage(run: Run, commit: Commit) -> None:
-    """Delete the contributions and partial sums of the round that is two behind `commit`.
-
-    Bundles stay until the run ends: they are the fastest way for a cold worker to catch up.
-    """
+    """Delete the intermediate outputs of the round that is two behind `commit`."""
     round_index = commit.round_index - RETAINED_ROUND_COUNT
-    if round_index < 0 or run.topology.get_round_kind(round_index) is not RoundKind.TRAINING:
+    if round_index < 0:
         return
-    generation = (await run.get_commit(round_index)).manifest.generation
-    await run.client.delete(
-        run.keys.get_output(task, generation)
-        for shard_index in run.topology.shards
-        for task in run.topology.list_tasks(round_index, shard_index)
-        if task.step not in (Step.SLICE, Step.BUNDLE)
-    )
+    graph = run.topology.get_graph(round_index)
+    tasks = [
+        task
+        for shard_index in graph.shards
+        for task in graph.list_tasks(round_index, shard_index)
+        if task.step not in (*graph.retained_steps, Step.MANIFEST)
+    ]
+    if tasks:
+        generation = (await run.get_commit(round_index)).manifest.generation
+        await run.client.delete(run.keys.get_output(task, generation) for task in tasks)
 
 
 async def list_directory(run: Run, directory: str) -> list[Location]:
@@ -106,18 +106,19 @@ async def prune_versions(run: Run, control: Control, kept_count: int) -> list[in
     what a replay writes that starts after the record `control`.
     """
     latest_version = await run.find_latest_version()
-    first_kept_version = max(1, latest_version - max(1, kept_count) + 1)
+    versions = run.topology.list_versions(latest_version + 1)
+    kept_versions = versions[-max(1, kept_count) :]
+    first_kept_version = min(kept_versions, default=1)
     pruned_versions = [
         version
-        for version in range(1, first_kept_version)
+        for version in versions[: -max(1, kept_count)]
         if await run.client.create(run.keys.get_prune_marker(version), b"")
     ]
     # A reader that finds a slice missing must find the marker, or it reports damage.
     for marker in map(run.keys.get_prune_marker, pruned_versions):
         await wait_until_visible(run.client, partial(run.client.head, marker), marker.key)
     kept_generations = {
-        version: (await run.get_commit(version)).manifest.generation
-        for version in range(first_kept_version, latest_version + 1)
+        version: (await run.get_commit(version)).manifest.generation for version in kept_versions
     }
 
     def is_garbage(location: Location) -> bool:

@@ -11,6 +11,7 @@ from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.core.statistics import Statistics
+from scatterfit.data.order.revision import InputRevision
 from scatterfit.protocol.sections import PayloadSizes
 
 
@@ -29,7 +30,7 @@ class Evaluation(msgspec.Struct, frozen=True):
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The outcome of a round. Up to `round_count`, the round index is the version."""
+    """The outcome of a round. The index of a training round is its version."""
 
     run_id: str
     round_index: int
@@ -43,7 +44,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The digests of the bundles. With one level, the slices take their role."""
     contribution_hash: int = 0
     history: tuple[Statistics, ...] = ()
-    """The totals of each training round so far."""
+    """The totals of each round of the last training stage so far."""
     payload_sizes: PayloadSizes = PayloadSizes()
     """Predicted for the next round."""
     measured_sizes: PayloadSizes = PayloadSizes()
@@ -51,6 +52,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Only in version 0 of a run with a `kernel_version` below 4. Its digest covers this."""
     evaluation: Evaluation | None = None
     """Only in the final manifest, the run's result."""
+    revision: InputRevision | None = None
+    """What this stage or an earlier one has counted in the input. Later manifests repeat it, so
+    each version names its own model."""
     digest: str | None = msgspec.field(default=None, name="original_digest")
     """See `add_digest`. Without it, as in earlier releases, the record's checksum is the digest."""
 

@@ -32,6 +32,7 @@ from scatterfit.protocol.backups import (
 )
 from scatterfit.protocol.keys import MODEL_ROOT, KeyLayout, RecordCopies
 from scatterfit.protocol.outputs import check_digest
+from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.relocation import relocate_spec
 from scatterfit.protocol.run import Run, open_run, read_run
 from scatterfit.protocol.sections import Payloads, Section, encode_object
@@ -83,6 +84,7 @@ async def copy_model(run: Run, slice_indices: Sequence[int] | None = None) -> No
     `CorruptObjectError`. `slice_indices` limits the slices that are checked. If it is empty, they
     are those that the listing of a copy lacks.
     """
+    await _complete_spec(run)
     targets = list_model_copies(run)
     runs = targets if run.is_copy else [run, *targets]
     version_number = run.spec.round_count
@@ -106,7 +108,10 @@ async def copy_model(run: Run, slice_indices: Sequence[int] | None = None) -> No
         if chain := await find_intact_copy(run.client, holder.keys.chain_copies, _AnyRecord):
             await _create_records(targets, lambda target: target.keys.chain_copies, chain.data)
             break
-    await copy_record(lambda holder: holder.keys.spec_copies)
+    if run.spec.is_restarted:  # The copy lacks the commit that has revised the stored spec.
+        await _create_records(targets, lambda copy: copy.keys.spec_copies, encode_record(run.spec))
+    else:
+        await copy_record(lambda holder: holder.keys.spec_copies)
 
 
 def get_slice_concurrency(version: Version) -> int:
@@ -213,10 +218,18 @@ async def open_model(client: StoreClient, buckets: Sequence[str], run_id: str) -
     try:
         copy = await read_model_copy(client, buckets, run_id)
     except CorruptObjectError:
-        if run := await read_run(client, buckets, run_id):
-            return run
-        raise
-    return copy or await open_run(client, buckets, run_id)
+        if (copy := await read_run(client, buckets, run_id)) is None:
+            raise
+    model = copy or await open_run(client, buckets, run_id)
+    with suppress(CorruptObjectError):  # The caller reports a run that has no result.
+        await _complete_spec(model)
+    return model
+
+
+async def _complete_spec(model: Run) -> None:
+    """Learn from the result whether the training has restarted. The spec of a copy says so."""
+    if model.spec.stages and not model.is_copy:
+        await model.get_result()
 
 
 async def open_promoted_model(client: StoreClient, buckets: Sequence[str], run_id: str) -> Run:
@@ -240,6 +253,7 @@ async def read_model(
     `slice_indices` are the slices that `read` uses, by default all.
     """
     try:
+        await _complete_spec(model)
         result, source = await read(model), model
         # All workers of a warm start find the same slices missing, so they leave that to the gate.
         if not model.has_read_other_copy or slice_indices is not None:
@@ -264,5 +278,6 @@ async def _read_other_source(
             return await read(model.other_copy), model.other_copy
     spec = model.spec
     if model.is_copy and (run := await read_run(model.client, spec.buckets, spec.run_id)):
+        await _complete_spec(run)
         return await read(run), run
     raise damage

@@ -35,7 +35,7 @@ async def read_success(run: Run) -> bool:
 
 async def read_evaluation(run: Run) -> Evaluation:
     """Return the model digest and the metrics of a run that is known to have a result."""
-    evaluation = (await run.get_commit(run.topology.result_round_index)).manifest.evaluation
+    evaluation = (await run.get_result()).manifest.evaluation
     assert evaluation is not None
     return evaluation
 

@@ -27,7 +27,7 @@ from scatterfit.protocol.sections import (
     verify_section,
 )
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.protocol.topology import DELTA_SECTION, RoundKind, Step, Task, get_round_kind
+from scatterfit.protocol.topology import DELTA_SECTION, Step, Task
 from scatterfit.storage.interface import Location
 
 DIGEST_SIZE = 32
@@ -53,6 +53,8 @@ class RoundOutputs:
         self.run = run
         self.generation = generation
         self.round_index = 0 if parent is None else parent.round_index + 1
+        self.stage = run.topology.get_stage(self.round_index)
+        self.graph = self.stage.graph
         self.parent_digest = run.spec_digest if parent is None else parent.digest
         self._sizes = PayloadSizes() if parent is None else parent.manifest.payload_sizes
 
@@ -66,7 +68,7 @@ class RoundOutputs:
 
     def get_slot_sizes(self, task: Task) -> list[int]:
         """Return the payload capacities. A section that is not read alone gets none."""
-        section_count = self.run.topology.get_section_count(task)
+        section_count = self.graph.get_node(task).section_count
         if task.step is Step.CONTRIBUTION:
             return [_add_margin(self._sizes.contribution)] * section_count
         if task.step is Step.PARTIAL_SUM:
@@ -194,15 +196,17 @@ def check_digest(section: Section, expected_digest: str) -> Section:
     return section
 
 
-def predict_payload_sizes(sizes: PayloadSizes, spec: RunSpec, parent: Manifest) -> PayloadSizes:
+def predict_payload_sizes(
+    sizes: PayloadSizes, spec: RunSpec, parent: Manifest, base_round_index: int = 0
+) -> PayloadSizes:
     """Return the sizes for the next round, given the `sizes` of the round after `parent`.
 
     A slot that is too large is transferred with its padding, and one that is too small takes a
     second request. More rows repeat more features, so each size follows a power of the rows, with
     the exponent that it had between the last two rounds.
     """
-    round_index = parent.round_index + 1
-    if get_round_kind(round_index + 1, spec.round_count) is not RoundKind.TRAINING:
+    round_index = parent.round_index + 1 - base_round_index
+    if round_index == spec.job.training.round_count:
         return sizes
     if is_pilot_round(spec.job.training, round_index):  # One shard's rows predict no other round.
         return PayloadSizes(delta=sizes.delta, parameters=sizes.parameters)

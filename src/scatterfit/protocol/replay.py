@@ -42,6 +42,7 @@ class ReplayRun(Run):
         self.has_replay_inputs = replay.follows_success
         self._original = Run(run.client, run.spec, run.spec_digest)
         self._replay = replay
+        self.include_round(replay.last_round_index)
 
     def get_manifest_copies(self, round_index: int) -> RecordCopies:
         if round_index in self._replay.round_indices:

@@ -2,18 +2,23 @@
 
 import re
 from collections.abc import Sequence
-from functools import partial
+from functools import cached_property, partial
 from itertools import cycle
 
+import msgspec
+from msgspec.structs import replace
+
 from scatterfit.core.concurrency import gather
-from scatterfit.core.grid import create_grid
+from scatterfit.data.order.revision import InputRevision, revise_dataset
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.protocol.backups import (
     create_both_copies,
+    read_copy,
     read_either_copy,
     read_intact_copy,
     try_create_object,
 )
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import (
     MODEL_ROOT,
     RUN_ID_PATTERN,
@@ -30,8 +35,9 @@ from scatterfit.protocol.records import (
     wait_until_visible,
 )
 from scatterfit.protocol.relocation import relocate_spec
+from scatterfit.protocol.revisions import append_restart, revise_inputs
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.protocol.topology import RoundKind, Topology
+from scatterfit.protocol.stages import Stage, StageKind, Topology
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location, ObjectInfo
@@ -45,6 +51,7 @@ class Run:
     ) -> None:
         self.client = client
         self.spec = spec
+        """The stored spec, with the restart and the revision of the commits that were read."""
         self.spec_digest = spec_digest
         self.keys = KeyLayout(spec.run_id, spec.buckets, spec.shard_count, root)
         self.is_copy = root == MODEL_ROOT
@@ -52,8 +59,10 @@ class Run:
         self.other_copy: Run | None = None
         """For such a copy, the one that has each object in another bucket."""
         self.has_read_other_copy = False
-        grid = create_grid(spec.shard_count, spec.max_one_level_shard_count)
-        self.topology = Topology(grid, spec.round_count)
+        self.topology = _create_topology(spec)
+        self._first_result_index = next(
+            stage.rounds[0] for stage in self.topology.stages if stage.kind is StageKind.EVALUATION
+        )
         self.latest: Commit | None = None
         """The newest commit that this object has seen or assumed. It never moves backwards."""
         self.is_worker = False
@@ -66,9 +75,23 @@ class Run:
         """Which copy of the next control record each poll requests."""
         self._commits: dict[int, Commit] = {}
         self._has_listed_manifests = False
+        self._revisions: dict[int, InputRevision] = {}
+        """By `Stage.base_round_index`."""
+        self._stored_inputs = spec.inputs
+
+    @cached_property
+    def _inputs(self) -> Inputs:
+        return msgspec.json.decode(self._stored_inputs, type=Inputs)
+
+    def get_inputs(self, stage: Stage) -> Inputs:
+        """Return what `stage` reads. The parent commit of one of its rounds must have been read."""
+        if (revision := self._revisions.get(stage.base_round_index)) is None:
+            return self._inputs
+        return replace(self._inputs, train=revise_dataset(self._inputs.train, revision))
 
     def get_manifest_copies(self, round_index: int) -> RecordCopies:
-        is_result = round_index == self.topology.result_round_index
+        """The first evaluation has the key of the result, also if it restarts the training."""
+        is_result = round_index == self._first_result_index
         primary = self.keys.result if is_result else self.keys.get_manifest(round_index)
         return RecordCopies(primary, self.keys.get_commit_backup(round_index))
 
@@ -92,9 +115,21 @@ class Run:
         """Return the commit of a round that is known or assumed to be committed."""
         if self.latest is not None and self.latest.round_index == round_index:
             return self.latest
+        self.include_round(round_index)
         if commit := await wait_briefly(lambda: self.read_commit(round_index)):
             return commit
         raise CorruptObjectError(f"{self.get_manifest_location(round_index).key} is missing")
+
+    async def get_result(self) -> Commit:
+        """Return the last commit of a run that is known to have one, and so complete `spec`."""
+        commit = await self.get_commit(self.topology.result_round_index)
+        return commit if self.is_finished() else await self.get_result()
+
+    def include_round(self, round_index: int) -> None:
+        """Note that a round exists. Only a restart has rounds after the first evaluation."""
+        if round_index > self.topology.result_round_index and not self.spec.is_restarted:
+            self.spec = append_restart(self.spec)
+            self.topology = _create_topology(self.spec)
 
     async def poll_commit(self, round_index: int) -> Commit | None:
         """Return the commit of a round in one request, or None while it has no intact backup."""
@@ -124,18 +159,32 @@ class Run:
 
     async def find_latest_version(self) -> int:
         await self.find_latest_commit()
-        return min(max(0, self.get_open_round_index() - 1), self.spec.round_count)
+        return self.get_latest_version()
+
+    def get_latest_version(self) -> int:
+        return next(
+            filter(self.topology.has_version, reversed(range(self.get_open_round_index()))), 0
+        )
 
     async def list_last_round_index(self) -> int:
         """Return the last round that is committed, or -1. Its manifest may be deleted."""
-        if await self.client.head(self.keys.result):
-            return self.topology.result_round_index
-        last_index = await list_last_index(self.client, self.keys.manifest_prefix)
+        indices = []
+        try:
+            if stored := await read_copy(self.client, self.keys.result, Manifest):
+                if stored.record.evaluation is not None:
+                    return self._first_result_index
+                indices.append(self._first_result_index)
+                self.include_round(self._first_result_index + 1)
+        except CorruptObjectError:
+            indices.append(self._first_result_index)
+        indices.append(await list_last_index(self.client, self.keys.manifest_prefix))
         prefix = self.keys.read_marker_prefix
         names = [
             info.key.removeprefix(prefix.key) for info in await self.client.list_objects(prefix)
         ]
-        return max([last_index, *map(int, filter(str.isdecimal, names))])
+        last_index = max([*indices, *map(int, filter(str.isdecimal, names))])
+        self.include_round(last_index)
+        return last_index
 
     async def is_pruned(self, version: int) -> bool:
         return await self.client.head(self.keys.get_prune_marker(version)) is not None
@@ -150,8 +199,8 @@ class Run:
         is_assumed = round_index > 0 and round_index - 1 not in self._commits
         return round_index - is_assumed
 
-    def get_open_round_kind(self) -> RoundKind:
-        return self.topology.get_round_kind(self.get_open_round_index())
+    def get_open_stage(self) -> Stage:
+        return self.topology.get_stage(self.get_open_round_index())
 
     def is_finished(self) -> bool:
         """Return whether the result is known to be committed. `has_succeeded` says if it counts."""
@@ -171,7 +220,7 @@ class Run:
         If both copies are deleted, the marker turns an older version into an error.
         """
         objects = {self.get_manifest_copies(round_index).backup: data}
-        if self.topology.get_round_kind(round_index) is RoundKind.TRAINING and not self.is_copy:
+        if self.topology.has_version(round_index) and not self.is_copy:
             objects[self.keys.get_read_marker(round_index)] = b""
         await gather(try_create_object(self.client, *item) for item in objects.items())
 
@@ -189,6 +238,20 @@ class Run:
         self._commits[round_index] = commit
         if round_index >= self.get_open_round_index() - 1:
             self.latest = commit
+        if manifest.revision is not None:
+            self._apply_revision(round_index + (manifest.evaluation is None), manifest.revision)
+
+    def _apply_revision(self, round_index: int, revision: InputRevision) -> None:
+        """Note that a round reads the input with `revision`."""
+        self.include_round(round_index)
+        base_index = self.topology.get_stage(round_index).base_round_index
+        if base_index > max(self._revisions, default=-1):
+            self.spec = revise_inputs(self.spec, revision)
+        self._revisions[base_index] = revision
+
+
+def _create_topology(spec: RunSpec) -> Topology:
+    return Topology(spec.list_stages(), spec.shard_count, spec.max_one_level_shard_count)
 
 
 async def list_last_index(client: StoreClient, prefix: Location) -> int:

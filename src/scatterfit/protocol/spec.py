@@ -5,6 +5,7 @@ import msgspec
 from scatterfit.config.job import PlannedJob
 from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.core.versions import LAYOUT_VERSION
+from scatterfit.protocol.stages import StageKind, StageSpec, list_training_stages
 
 
 class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
@@ -19,13 +20,24 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     """The job with every default filled in."""
     shard_count: int
     round_count: int
+    """The number of the final version."""
     max_one_level_shard_count: int
     inputs: msgspec.Raw
     """The frozen listing of the input files, which only the row source decodes."""
+    stages: tuple[StageSpec, ...] = ()
+    """Empty in the specs of earlier releases, whose runs train, evaluate and never restart."""
     set_aside: SetAsidePlan | None = None
     """None if training sets no rows aside, as in kernel version 3 and earlier."""
     listing_time: float | None = None
     """When the submission began to list the input. Specs of earlier releases lack it."""
+
+    def list_stages(self) -> tuple[StageSpec, ...]:
+        return self.stages or list_training_stages(self.round_count)
+
+    @property
+    def is_restarted(self) -> bool:
+        """Whether an evaluation has discarded the first training: see `Run.spec`."""
+        return sum(stage.kind is StageKind.TRAINING for stage in self.stages) > 1
 
     @property
     def has_all_copies(self) -> bool:

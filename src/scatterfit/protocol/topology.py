@@ -1,8 +1,4 @@
-"""The task graph of a run.
-
-Round 0 is only the manifest of version 0. Rounds 1 to `round_count` train. The round after them
-evaluates the last version and commits the result.
-"""
+"""The task graph of a round: which tasks exist, and what each one reads."""
 
 from enum import StrEnum
 from typing import NamedTuple
@@ -14,21 +10,8 @@ READERS_PER_BUNDLE = 64
 """All readers request a bundle at once, so more of them would queue at its store server."""
 
 
-class RoundKind(StrEnum):
-    INITIAL = "initial"
-    TRAINING = "training"
-    EVALUATION = "evaluation"
-
-
-def get_round_kind(round_index: int, round_count: int) -> RoundKind:
-    """Return the kind of a round in a run with `round_count` training rounds."""
-    if round_index == 0:
-        return RoundKind.INITIAL
-    return RoundKind.TRAINING if round_index <= round_count else RoundKind.EVALUATION
-
-
 class Step(StrEnum):
-    """The kind of a task, named after its output."""
+    """The kind of a task, named after its output. A task reads only outputs of earlier steps."""
 
     CONTRIBUTION = "contribution"
     EVALUATION = "evaluation"
@@ -36,13 +19,6 @@ class Step(StrEnum):
     SLICE = "slice"
     BUNDLE = "bundle"
     MANIFEST = "manifest"
-
-
-_FIRST_STEPS = {
-    RoundKind.INITIAL: Step.MANIFEST,
-    RoundKind.TRAINING: Step.CONTRIBUTION,
-    RoundKind.EVALUATION: Step.EVALUATION,
-}
 
 
 class Task(NamedTuple):
@@ -57,23 +33,90 @@ class Task(NamedTuple):
         return f"{self.step} {self.shard_index} of round {self.round_index}"
 
 
+class Node(NamedTuple):
+    """A task's number of output sections, and the section that it reads from each input."""
+
+    section_count: int = 1
+    input_step: Step = Step.MANIFEST
+    input_shards: range | tuple[int, ...] = ()
+    input_section_index: int = 0
+
+
+class TaskGraph:
+    """The tasks of each round of a stage. Only its first step reads input rows."""
+
+    retained_steps: tuple[Step, ...] = ()
+    """The steps whose outputs later rounds read, so that garbage collection must keep them."""
+
+    def __init__(self, grid: Grid) -> None:
+        self.grid = grid
+        self.shards = range(grid.shard_count)
+        self._nodes: dict[Step, dict[int, Node]] = {}
+
+    @property
+    def first_step(self) -> Step:
+        return next(iter(self._nodes), Step.MANIFEST)
+
+    def list_tasks(self, round_index: int, shard_index: int) -> list[Task]:
+        """Return the tasks that belong to a shard, each after those that it depends on."""
+        steps = (step for step, nodes in self._nodes.items() if shard_index in nodes)
+        return [Task(round_index, step, shard_index) for step in steps]
+
+    def list_inputs(self, task: Task) -> list[Task]:
+        """Return the tasks of the same round whose outputs `task` reads, in summation order."""
+        node = self.get_node(task)
+        return [Task(task.round_index, node.input_step, shard) for shard in node.input_shards]
+
+    def get_node(self, task: Task) -> Node:
+        if task.step is Step.MANIFEST and task.step not in self._nodes:  # Every worker derives it.
+            return Node(1, self.first_step, self.shards)
+        return self._nodes[task.step][task.shard_index]
+
+    def _add_row_step(self, step: Step, section_count: int) -> None:
+        self._nodes[step] = dict.fromkeys(self.shards, Node(section_count))
+
+    def _add_all_to_all(self, source: Step, relay: Step, target: Step, section_count: int) -> None:
+        """Let each `target` task read its part of every `source` task's output.
+
+        A source has a section per slice group. With two levels, a `relay` task reads that section
+        from a shard group, and writes one per slice of the group.
+        """
+        shard_groups = self.grid.shard_groups
+        columns = list(enumerate(self.grid.slice_groups))
+        if not self.grid.is_two_level:
+            self._nodes[target] = {
+                index: Node(section_count, source, self.shards, index) for index in self.shards
+            }
+            return
+        self._nodes[relay] = {
+            shards[column]: Node(len(slices), source, shards, column)
+            for shards in shard_groups
+            for column, slices in columns
+        }
+        self._nodes[target] = {}
+        for column, slices in columns:
+            relays = tuple(shards[column] for shards in shard_groups)
+            for section_index, index in enumerate(slices):
+                self._nodes[target][index] = Node(section_count, relay, relays, section_index)
+
+    def _add_commit(self, source: Step) -> None:
+        """Let shard 0 commit the round, from the first section of every `source` task's output."""
+        self._nodes[Step.MANIFEST] = {0: Node(1, source, self.shards)}
+
+
 def count_bundle_copies(grid: Grid) -> int:
     """Return how many tasks write the same bundle. Each shard runs at most one bundle task."""
     return max(1, grid.shard_count // max(READERS_PER_BUNDLE, len(grid.slice_groups)))
 
 
-class Topology:
-    """Which tasks exist and what each one reads."""
+class TrainingGraph(TaskGraph):
+    """Scatter-reduce. Only a two-level grid has partial sums and bundles."""
 
-    def __init__(self, grid: Grid, round_count: int) -> None:
-        self.grid = grid
-        self.round_count = round_count
-        self.result_round_index = round_count + 1
-        self.shards = range(grid.shard_count)
-        self._shard_group_of = [group for group in grid.shard_groups for _ in group]
-        self._slice_group_index_of = [
-            index for index, group in enumerate(grid.slice_groups) for _ in group
-        ]
+    retained_steps = (Step.SLICE, Step.BUNDLE)
+    """Bundles are the fastest way for a cold worker to catch up."""
+
+    def __init__(self, grid: Grid) -> None:
+        super().__init__(grid)
         group_count = len(grid.slice_groups)
         self._bundle_copy_count = count_bundle_copies(grid)
         owners = split_evenly(grid.shard_count, group_count * self._bundle_copy_count)
@@ -81,72 +124,17 @@ class Topology:
         self._update_groups = {
             part.start: grid.slice_groups[index % group_count] for index, part in enumerate(owners)
         }
-
-    def get_round_kind(self, round_index: int) -> RoundKind:
-        return get_round_kind(round_index, self.round_count)
-
-    def get_first_step(self, round_index: int) -> Step:
-        """Return the step that reads input rows."""
-        return _FIRST_STEPS[self.get_round_kind(round_index)]
-
-    def get_commit_task(self, round_index: int) -> Task:
-        return Task(round_index, Step.MANIFEST, 0)
+        self._add_row_step(Step.CONTRIBUTION, group_count)
+        self._add_all_to_all(Step.CONTRIBUTION, Step.PARTIAL_SUM, Step.SLICE, section_count=3)
+        if grid.is_two_level:
+            self._nodes[Step.BUNDLE] = {
+                owner: Node(1 + len(slices), Step.SLICE, slices, DELTA_SECTION)
+                for owner, slices in self._update_groups.items()
+            }
 
     def get_updated_slices(self, task: Task) -> range:
         """Return the slices whose deltas are in the output of one of `list_update_inputs`."""
         return self._update_groups[task.shard_index]
-
-    def list_tasks(self, round_index: int, shard_index: int) -> list[Task]:
-        """Return the tasks that belong to a shard, each after those that it depends on.
-
-        The manifest of a training round is no shard's task, since every worker derives it.
-        """
-        steps = [self.get_first_step(round_index)]
-        if self.get_round_kind(round_index) is RoundKind.TRAINING:
-            is_two_level = self.grid.is_two_level
-            if is_two_level and self._get_column(shard_index) < len(self.grid.slice_groups):
-                steps.append(Step.PARTIAL_SUM)
-            steps.append(Step.SLICE)
-            if is_two_level and shard_index in self._update_groups:
-                steps.append(Step.BUNDLE)
-        elif shard_index == 0:
-            steps.append(Step.MANIFEST)
-        return [Task(round_index, step, shard_index) for step in steps]
-
-    def list_inputs(self, task: Task) -> list[Task]:
-        """Return the tasks of the same round whose outputs `task` reads, in summation order."""
-        round_index, step, index = task
-        first_step = self.get_first_step(round_index)
-        if step is Step.PARTIAL_SUM:
-            return [Task(round_index, first_step, shard) for shard in self._shard_group_of[index]]
-        if step is Step.SLICE and self.grid.is_two_level:
-            column = self._slice_group_index_of[index]
-            groups = self.grid.shard_groups
-            return [Task(round_index, Step.PARTIAL_SUM, group[column]) for group in groups]
-        if step is Step.BUNDLE:
-            return [Task(round_index, Step.SLICE, owner) for owner in self.get_updated_slices(task)]
-        if step is first_step:
-            return []
-        return [Task(round_index, first_step, shard) for shard in self.shards]
-
-    def get_input_section_index(self, task: Task) -> int:
-        """Return the section that `task` reads from each of its inputs."""
-        if task.step is Step.PARTIAL_SUM:
-            return self._get_column(task.shard_index)
-        if task.step is Step.SLICE and self.grid.is_two_level:
-            group = self.grid.slice_groups[self._slice_group_index_of[task.shard_index]]
-            return task.shard_index - group.start
-        return task.shard_index if task.step is Step.SLICE else 0
-
-    def get_section_count(self, task: Task) -> int:
-        """Return the number of sections in the output of `task`."""
-        if task.step is Step.CONTRIBUTION:
-            return len(self.grid.slice_groups)
-        if task.step is Step.PARTIAL_SUM:
-            return len(self.grid.slice_groups[self._get_column(task.shard_index)])
-        if task.step is Step.BUNDLE:
-            return 1 + len(self.get_updated_slices(task))
-        return 3 if task.step is Step.SLICE else 1
 
     def list_update_inputs(self, round_index: int, worker_index: int) -> list[Task]:
         """Return the tasks from whose outputs a worker reads a round's deltas, in slice order."""
@@ -155,5 +143,9 @@ class Topology:
         owners = list(self._update_groups)[worker_index % self._bundle_copy_count * count :]
         return [Task(round_index, step, owner) for owner in owners[:count]]
 
-    def _get_column(self, shard_index: int) -> int:
-        return shard_index - self._shard_group_of[shard_index].start
+
+class EvaluationGraph(TaskGraph):
+    def __init__(self, grid: Grid) -> None:
+        super().__init__(grid)
+        self._add_row_step(Step.EVALUATION, section_count=1)
+        self._add_commit(Step.EVALUATION)

@@ -32,7 +32,7 @@ from scatterfit.service.runs.liveness import add_platform_failures, is_known_dea
 from scatterfit.service.runs.logs import LogEntry, read_logs
 from scatterfit.service.runs.reader import (
     ModelVersion,
-    list_version_numbers,
+    iterate_version_numbers,
     wait_for_success,
     wait_for_version,
 )
@@ -197,16 +197,18 @@ def iterate_versions(
     with open_connection(platform) as connection:
         run = run_coroutine(connection.open_run(run_id))
         launcher = connection.platform.create_launcher()
-        for number in list_version_numbers(run, first_version):
+        if first_version > run.spec.round_count:  # The training may have restarted.
+            run_coroutine(run.find_latest_commit())
+        for number in iterate_version_numbers(run, first_version):
             version = run_coroutine(wait_for_version(launcher, run, number))
-            if number == run.spec.round_count:
-                try:
-                    evaluation = run_coroutine(wait_for_success(launcher, run))
-                except RunEndedError:
-                    yield version
-                    raise
-                version = dataclasses.replace(version, intercept=evaluation.intercept)
-            yield version
+            try:
+                evaluation = run_coroutine(wait_for_success(launcher, run, number))
+            except RunEndedError:
+                yield version
+                raise
+            yield dataclasses.replace(
+                version, intercept=evaluation.intercept if evaluation else None
+            )
 
 
 async def read_billed_status(connection: Connection, run: Run) -> RunResult:

@@ -47,6 +47,7 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     is_version_lower_bound: bool | None = None
     """True if the store stopped answering: `version` and the counts are the last that were read."""
     round_count: int
+    """The number of the final version. It grows if the training restarts."""
     model_digest: str | None = None
     """The hash of the final model. Equal digests mean identical models."""
     row_count: int
@@ -102,21 +103,26 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def summarize_history(
-    history: tuple[Statistics, ...], training: ResolvedTraining, state: State, exit_status: int = 0
+    history: tuple[Statistics, ...],
+    training: ResolvedTraining,
+    state: State,
+    exit_status: int = 0,
+    is_restarted: bool = False,
 ) -> RunResult:
+    """After a restart, `history` follows the discarded rounds and their evaluation."""
+    discarded_count = training.round_count + 1 if is_restarted else 0
+    losses = (part.loss_sum / part.weight_sum if part.weight_sum else None for part in history)
     totals = sum_first_epoch(history, training)
     return RunResult(
         state=state,
-        version=len(history),
-        round_count=training.round_count,
+        version=discarded_count + len(history) if history else max(0, discarded_count - 1),
+        round_count=discarded_count + training.round_count,
         row_count=totals.row_count,
         positive_count=totals.positive_count,
         skipped_row_count=totals.skipped_row_count,
         filtered_row_count=totals.filtered_row_count,
         tuned=training.tuned,
-        progressive_losses=tuple(
-            part.loss_sum / part.weight_sum if part.weight_sum else None for part in history
-        ),
+        progressive_losses=(*[None] * discarded_count, *losses),
         exit_status=exit_status,
     )
 
@@ -138,7 +144,11 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
     end_time = manifest.commit_time if manifest and evaluation else now
     return msgspec.structs.replace(
         summarize_history(
-            manifest.history if manifest else (), run.spec.job.training, state, exit_status
+            manifest.history if manifest else (),
+            run.spec.job.training,
+            state,
+            exit_status,
+            run.spec.is_restarted,
         ),
         run_id=run.spec.run_id,
         date=run.spec.job.date,

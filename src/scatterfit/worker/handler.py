@@ -24,8 +24,8 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.fleet.invoker import Event, LambdaLauncher
 from scatterfit.models.interface.warm_start import apply_warm_start
 from scatterfit.protocol.base_version import open_base_version
-from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.stages import Stage
 from scatterfit.storage.interface import Store
 from scatterfit.storage.s3 import S3Store
 from scatterfit.worker.allocator import (
@@ -84,7 +84,6 @@ class LambdaRuntime(LambdaLauncher):
         self._compute_executor = ThreadPoolExecutor(2, THREAD_NAME_PREFIX)
         self._input_executor = ThreadPoolExecutor(MAX_READER_COUNT, THREAD_NAME_PREFIX)
         self._has_kernels = asyncio.Event()
-        self._inputs: Inputs | None = None
         self._disk_read_count = 0
 
     def get_remaining_seconds(self) -> float:
@@ -111,16 +110,15 @@ class LambdaRuntime(LambdaLauncher):
             self._serial_executor.submit(self.create_watching_client)
         self._serial_executor.submit(import_module, "scatterfit.warmup")
 
-    async def load_model(self, run: Run) -> Model:
-        inputs = self._decode_inputs(run)
+    async def load_model(self, run: Run, stage: Stage) -> Model:
+        inputs = run.get_inputs(stage)
         model = await self.run_serially(lambda: _create_model(run, inputs.train.summary))
         self._has_kernels.set()
         base = open_base_version(run.client, self.buckets, run.spec.job, self._bridge)
         return apply_warm_start(model, base)
 
     async def open_rows(self, run: Run) -> RowSource:
-        inputs = self._decode_inputs(run)
-        return StoreRowSource(run, inputs, self._bridge, self._input_executor, self._has_kernels)
+        return StoreRowSource(run, self._bridge, self._input_executor, self._has_kernels)
 
     async def run_blocking(self, function: Callable[[], Result]) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._compute_executor, function)
@@ -144,10 +142,6 @@ class LambdaRuntime(LambdaLauncher):
     def stop_threads(self) -> None:
         for executor in (self._serial_executor, self._compute_executor, self._input_executor):
             executor.shutdown(wait=False, cancel_futures=True)
-
-    def _decode_inputs(self, run: Run) -> Inputs:
-        self._inputs = self._inputs or msgspec.json.decode(run.spec.inputs, type=Inputs)
-        return self._inputs
 
 
 def count_runnable_threads() -> int:

@@ -34,7 +34,10 @@ class ReplicaLoader:
         scope: TaskScope,
         timeline: Timeline,
         worker_index: int,
+        base_round_index: int = 0,
     ) -> None:
+        self.base_round_index = base_round_index
+        """The commit that stands for the untrained `model`."""
         self.prefetched_deltas: dict[Task, Deltas] = {}
         """Bundles or slices that were read before their manifest. They are not trusted yet."""
         self._runtime = runtime
@@ -52,6 +55,11 @@ class ReplicaLoader:
         if self._advance is None or self._advance.done():
             self._advance = self._scope.start(self._advance_toward(version))
         return self._advance
+
+    def cancel_advance(self) -> None:
+        """Stop loading a replica that will not be used."""
+        for task in filter(None, [self._advance, self._replica]):
+            task.cancel()
 
     async def get_replica(self, version: int) -> Replica:
         """Return the replica at `version`, which is not older than in earlier calls."""
@@ -71,7 +79,7 @@ class ReplicaLoader:
                 self._replica = self._scope.start(self._create_replica(target, is_replayed))
                 if is_replayed:
                     await self._replica
-                    self._version = 0
+                    self._version = self.base_round_index
                     return
             if version is None:
                 await self._load_version(self._replica, await open_version(self._run, target))
@@ -92,10 +100,11 @@ class ReplicaLoader:
     async def _is_replay_faster(self, target: int) -> bool:
         """Return whether applying all deltas to version 0 beats loading version `target`."""
         if self._run.spec.job.warm_start_run is not None:  # Its version 0 is a download too.
-            return target == 0
+            return target == self.base_round_index
         sizes = (await self._run.get_commit(target)).manifest.payload_sizes
         shard_count = self._run.spec.shard_count
-        replay_bytes = target * (sizes.delta * shard_count + DELTA_LATENCY_BYTES)
+        delta_count = target - self.base_round_index
+        replay_bytes = delta_count * (sizes.delta * shard_count + DELTA_LATENCY_BYTES)
         return replay_bytes <= sizes.parameters * shard_count + DELTA_LATENCY_BYTES
 
     async def _create_replica(self, target: int, needs_version_0: bool) -> Replica:
@@ -119,12 +128,13 @@ class ReplicaLoader:
 
     async def _apply_deltas(self, replica: Replica, version: Version) -> None:
         round_index = version.manifest.round_index
+        graph = self._run.topology.get_training_graph(round_index)
         prefetched = self.prefetched_deltas
         self.prefetched_deltas = {}
 
         async def apply_group(source: tuple[Task, str]) -> None:
             task, digest = source
-            slices = self._run.topology.get_updated_slices(task)
+            slices = graph.get_updated_slices(task)
             group = prefetched.pop(task, None)
             if group is None or group.header.object_digest != digest:
                 with suppress(CorruptObjectError):
@@ -145,7 +155,7 @@ class ReplicaLoader:
 
             await self._runtime.run_serially(apply_all)
 
-        tasks = self._run.topology.list_update_inputs(round_index, self._worker_index)
+        tasks = graph.list_update_inputs(round_index, self._worker_index)
         with self._timeline.record_span(round_index + 1, "apply deltas"):
             sources = zip(tasks, version.manifest.update_digests, strict=True)
             await map_concurrently(apply_group, sources)

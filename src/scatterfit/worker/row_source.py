@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import Executor
-from functools import cached_property
 from itertools import islice
 
 from scatterfit.core.buffers import Buffer
@@ -11,11 +10,12 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_holdout_interval
+from scatterfit.data.dataset import Dataset
 from scatterfit.data.reader import RowReader
-from scatterfit.protocol.inputs import Inputs, StoreFileSource
+from scatterfit.protocol.inputs import StoreFileSource
 from scatterfit.protocol.replay import ReplayRun
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import RoundKind
+from scatterfit.protocol.stages import Stage, StageKind
 
 MIN_BATCH_SIZE = 5 << 19
 """Smaller batches are joined, because each costs four handoffs between threads."""
@@ -46,14 +46,13 @@ class StoreRowSource:
     def __init__(
         self,
         run: Run,
-        inputs: Inputs,
         bridge: ThreadBridge,
         executor: Executor,
         has_kernels: asyncio.Event,
     ) -> None:
         """Rows are decoded only after `has_kernels` is set: two threads must not import NumPy."""
         self._run = run
-        self._inputs = inputs
+        self._readers: dict[StageKind, tuple[range, RowReader]] = {}
         self._executor = executor
         self._has_kernels = has_kernels
         self._files = _GatedFileSource(run, bridge, has_kernels)
@@ -66,36 +65,46 @@ class StoreRowSource:
     async def iterate_batches(
         self, round_index: int, shard_index: int
     ) -> AsyncGenerator[RowBatch, None]:
-        batches = self._read_rows(round_index, shard_index)
+        stage = self._run.topology.get_stage(round_index)
+        train = self._run.get_inputs(stage).train
+        if train.is_resident or train.order.is_mixed:  # Their readers need NumPy before any bytes.
+            await self._has_kernels.wait()
+        read_rows = {
+            StageKind.TRAINING: self._read_training_rows,
+            StageKind.EVALUATION: self._read_holdout_rows,
+        }[stage.kind]
+        batches = read_rows(stage, round_index, shard_index)
         while batch := await self._read_batch(batches):
             yield batch
 
     async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
-        train = self._inputs.train
-        if train.is_resident or train.order.is_mixed:  # Their readers need NumPy before any bytes.
-            await self._has_kernels.wait()
         loop = asyncio.get_running_loop()
         return await loop.run_in_executor(self._executor, _join_next_batches, batches)
 
-    @cached_property
-    def _training_reader(self) -> RowReader:
-        return RowReader(self._inputs.train, self._run.spec.shard_count, self._files)
+    def _get_reader(self, stage: Stage, dataset: Dataset) -> RowReader:
+        """A reader keeps its cursors between tasks, until another stage of its kind begins."""
+        rounds, reader = self._readers.get(stage.kind, (None, None))
+        if reader is None or rounds != stage.rounds:
+            reader = RowReader(dataset, stage.graph.grid.shard_count, self._files)
+            self._readers[stage.kind] = stage.rounds, reader
+        return reader
 
-    @cached_property
-    def _holdout_reader(self) -> RowReader | None:
-        holdout = self._inputs.holdout
-        return RowReader(holdout, self._run.spec.shard_count, self._files) if holdout else None
+    def _read_training_rows(
+        self, stage: Stage, round_index: int, shard_index: int
+    ) -> Iterator[RowBatch]:
+        # A worker that alternates between shards would hold the downloads of each.
+        reads_ahead = self._last_shard_index in (None, shard_index)
+        self._last_shard_index = shard_index
+        reader = self._get_reader(stage, self._run.get_inputs(stage).train)
+        task = (stage.get_schedule_index(round_index), shard_index)
+        yield from reader.read_round(self._run.spec.job.training, *task, reads_ahead)
 
-    def _read_rows(self, round_index: int, shard_index: int) -> Iterator[RowBatch]:
-        spec = self._run.spec
-        if self._run.topology.get_round_kind(round_index) is RoundKind.TRAINING:
-            # A worker that alternates between shards would hold the downloads of each.
-            reads_ahead = self._last_shard_index in (None, shard_index)
-            self._last_shard_index = shard_index
-            task = (round_index, shard_index)
-            yield from self._training_reader.read_round(spec.job.training, *task, reads_ahead)
-        elif reader := self._holdout_reader:
-            yield from reader.read_rows(get_holdout_interval(spec.shard_count, shard_index))
+    def _read_holdout_rows(
+        self, stage: Stage, round_index: int, shard_index: int
+    ) -> Iterator[RowBatch]:
+        if holdout := self._run.get_inputs(stage).holdout:
+            interval = get_holdout_interval(stage.graph.grid.shard_count, shard_index)
+            yield from self._get_reader(stage, holdout).read_rows(interval)
 
 
 def _join_next_batches(batches: Iterator[RowBatch]) -> RowBatch | None:

@@ -8,6 +8,7 @@ from scatterfit.core.model import Model
 from scatterfit.core.rows import RowBatch
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.stages import Stage
 from scatterfit.storage.interface import Store
 
 Item = TypeVar("Item")
@@ -21,7 +22,7 @@ class RowSource(Protocol):
     def downloaded_bytes(self) -> int: ...
 
     def iterate_batches(self, round_index: int, shard_index: int) -> AsyncIterator[RowBatch]:
-        """Yield the training rows of a round, or the holdout rows after the last round."""
+        """Yield the rows that the stage of a round reads for a shard."""
 
 
 class Runtime(WorkerLauncher, Protocol):
@@ -45,8 +46,8 @@ class Runtime(WorkerLauncher, Protocol):
     def free_unreachable_objects(self) -> None:
         """Run Python's cycle collector, whose own schedule ignores the size of buffers."""
 
-    async def load_model(self, run: Run) -> Model:
-        """Load the kernels, and return the model of `run`."""
+    async def load_model(self, run: Run, stage: Stage) -> Model:
+        """Load the kernels, and return the model that `stage` trains or evaluates."""
 
     async def open_rows(self, run: Run) -> RowSource:
         """Return the rows of `run`. Its reads may wait for `load_model`, which must be started."""

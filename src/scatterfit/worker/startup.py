@@ -17,6 +17,7 @@ from scatterfit.protocol.outcome import conclude_run
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.replay import apply_replay
 from scatterfit.protocol.run import Run, commit_initial_version, read_run
+from scatterfit.protocol.stages import Stage
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.budget import plan_memory_budget
 from scatterfit.worker.context import WorkerContext
@@ -68,7 +69,10 @@ class Startup:
         run = await self._read_run()
         self.run = run
         _check_kernel_version(run)
-        model = self.scope.start(self._load_model(run))
+        stage = run.topology.get_stage(
+            1
+        )  # The loop replaces the model if this is not the open one.
+        model = self.scope.start(self._load_model(run, stage))
         spec = run.spec
         worker_index = self.invocation.worker_index
         shards = get_worker_shards(worker_index, spec.shard_count, fleet.worker_count)
@@ -79,7 +83,7 @@ class Startup:
         prefetcher = await rows
         own_index = claim_manager.own_index
         replica = ReplicaLoader(self.runtime, run, model, self.scope, self.timeline, own_index)
-        if not run.is_finished():
+        if not run.is_finished() and run.get_open_stage().base_round_index == 0:
             replica.start_advance(run.get_open_round_index() - 1)
             prefetcher.set_plan([RowKey(run.get_open_round_index(), shard) for shard in shards])
         await model
@@ -118,9 +122,9 @@ class Startup:
         run.is_worker = True
         return apply_replay(run, self.invocation.replay)
 
-    async def _load_model(self, run: Run) -> Model:
+    async def _load_model(self, run: Run, stage: Stage) -> Model:
         with self.progress.mark_busy(), self.timeline.record_span(0, "load kernels"):
-            return await self.runtime.load_model(run)
+            return await self.runtime.load_model(run, stage)
 
     async def _open_rows(self, run: Run, shards: range, prefetch_bytes: int) -> Prefetcher:
         """A worker of the first launch assumes that round 1 is open, and starts its downloads."""

@@ -221,7 +221,9 @@ async def _compute_reference(
                 reference.profile,
                 None,
             )
-    result = summarize_history(tuple(reference.history), job.training, "succeeded")
+    result = summarize_history(
+        tuple(reference.history), job.training, "succeeded", is_restarted=bool(reference.revision)
+    )
     return replace(
         result,
         model_digest=reference.model_digest,

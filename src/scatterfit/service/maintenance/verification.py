@@ -35,7 +35,6 @@ from scatterfit.protocol.records import Record
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Payloads, Section
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.protocol.topology import RoundKind
 from scatterfit.protocol.versions import Version, open_version
 from scatterfit.storage.interface import Location
 
@@ -66,13 +65,12 @@ async def verify_run(run: Run) -> Verification:
     control = await find_last_control_record(run)
     for round_index in range(await find_last_round_index(run, control) + 1):
         commit = None
-        kind = run.topology.get_round_kind(round_index)
         try:
             commit = await _read_commit(run, round_index, result.problems)
             result.manifest_count += 1
-            if parent is not None or kind is RoundKind.INITIAL:
+            if parent is not None or round_index == 0:
                 _check_manifest(run, round_index, parent, commit.manifest)
-            if parent is not None and kind is RoundKind.TRAINING:
+            if parent is not None and run.topology.has_version(round_index):
                 problems = await verify_version(run, Version(run, parent, commit))
                 result.problems += problems
                 result.verified_versions += [] if problems else [round_index]
@@ -142,11 +140,12 @@ async def _verify_copy(copy: Run, description: str, result: Verification) -> Non
 
 async def find_last_round_index(run: Run, control: Control) -> int:
     """Return the last round that is committed, whether or not its manifest is intact, or -1."""
-    if control.state == "succeeded" or control.follows_success:
-        return run.topology.result_round_index
     round_index = await run.list_last_round_index()
     while await run.client.head(run.keys.get_commit_backup(round_index + 1)):
         round_index += 1
+    run.include_round(round_index)
+    if control.state == "succeeded" or control.follows_success:
+        return run.topology.result_round_index
     return round_index
 
 
@@ -212,9 +211,10 @@ def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest:
     expected = (run.spec.run_id, round_index, parent.digest if parent else run.spec_digest)
     if (manifest.run_id, manifest.round_index, manifest.parent_digest) != expected:
         raise CorruptObjectError("the manifest does not chain to its parent")
-    is_version = run.topology.get_round_kind(round_index) is RoundKind.TRAINING
+    is_version = run.topology.has_version(round_index)
     earlier_history = manifest.history[:-1] if is_version else manifest.history
-    if earlier_history != (parent.manifest.history if parent else ()):
+    has_history = is_version or manifest.evaluation is not None
+    if earlier_history != (parent.manifest.history if parent and has_history else ()):
         raise CorruptObjectError("the manifest's history differs from that of its parent")
     if is_version and len(manifest.slice_digests) != run.spec.shard_count:
         raise CorruptObjectError(f"the manifest names {len(manifest.slice_digests)} slices")

@@ -27,14 +27,20 @@ async def preload_final_version(run: Run, client: StoreClient) -> Replica | None
     """Load the last version through `client` while the workers evaluate it. None if that fails.
 
     This waits until the follower of `run` has seen that version, and sends no request before.
+    The result is None too if the evaluation restarts the training.
     """
     while run.get_open_round_index() <= run.spec.round_count:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+    version = run.spec.round_count
     try:
         slices = await _read_final_slices(Run(client, run.spec, run.spec_digest))
-        return await asyncio.to_thread(create_replica, run, slices, None)
+        replica = await asyncio.to_thread(create_replica, run, slices, None)
     except ScatterfitError:  # A repair may succeed before the export reads it again.
         return None
+    del slices
+    while run.get_open_round_index() <= version + 1:
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+    return replica if version == run.spec.round_count else None
 
 
 async def export_run(run: Run, directory: Path, preloaded: Replica | None = None) -> None:

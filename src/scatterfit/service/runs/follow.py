@@ -1,6 +1,7 @@
 """Follows a run until it ends. The run does not depend on its follower."""
 
 import asyncio
+import logging
 import math
 from collections.abc import Callable
 from contextlib import suppress
@@ -52,6 +53,8 @@ CLIENTS_PER_WORKER_SHARE = 4
 
 ProgressCallback = Callable[[RunResult], None]
 
+_logger = logging.getLogger(__name__)
+
 
 class _MergeControl(Protocol):
     def __call__(self, record: Control | None = None) -> Control:
@@ -91,6 +94,7 @@ async def follow_run(
     async def poll_until_end() -> None:
         nonlocal control
         await run.find_latest_commit()
+        round_count = run.spec.round_count
         first_seen_times: dict[int, float] = {}
         while control.state == "running" and not has_succeeded(run, control):
             on_progress(describe_run(run, control, launcher.get_wall_time()))
@@ -105,6 +109,9 @@ async def follow_run(
             control = await find_latest_control(run, control)
             merge_control(control)
             await run.find_latest_commit()
+            if run.spec.round_count > round_count and run.latest and run.latest.manifest.revision:
+                round_count = run.spec.round_count
+                _logger.warning(run.latest.manifest.revision.describe())
 
     try:
         async with TaskScope() as scope:

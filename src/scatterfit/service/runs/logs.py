@@ -97,6 +97,8 @@ def _describe_commit(manifest: Manifest) -> LogEntry:
         message = f"result with model digest {manifest.evaluation.model_digest}"
     elif manifest.history:
         message += f": {manifest.history[-1].row_count:,} rows, generation {manifest.generation}"
+    elif manifest.revision is not None and manifest.round_index > 0:
+        message = manifest.revision.describe()
     return LogEntry(manifest.commit_time, "commit", message)
 
 

@@ -1,8 +1,9 @@
 """Reads the versions of a run while it trains."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
+from itertools import count, takewhile
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
@@ -51,12 +52,14 @@ async def read_version(run: Run, number: int) -> ModelVersion:
     return ModelVersion(number, version.manifest, slices, run)
 
 
-def list_version_numbers(run: Run, first_version: int = 1) -> range:
+def iterate_version_numbers(run: Run, first_version: int = 1) -> Iterator[int]:
+    """Yield the versions up to the final one, including those of a restart in the meantime."""
     if not 1 <= first_version <= run.spec.round_count:
         raise InvalidJobError(
             f"first_version must be from 1 to {run.spec.round_count}, got {first_version}"
         )
-    return range(first_version, run.spec.round_count + 1)
+    numbers = takewhile(lambda number: number <= run.spec.round_count, count(first_version))
+    return (number for number in numbers if run.topology.has_version(number))
 
 
 async def wait_for_version(launcher: WorkerLauncher, run: Run, number: int) -> ModelVersion:
@@ -72,15 +75,19 @@ async def wait_for_version(launcher: WorkerLauncher, run: Run, number: int) -> M
     return await read_version(run, number)
 
 
-async def wait_for_success(launcher: WorkerLauncher, run: Run) -> Evaluation:
-    """Return the result once the control log has accepted it, or raise `RunEndedError`."""
+async def wait_for_success(launcher: WorkerLauncher, run: Run, version: int) -> Evaluation | None:
+    """Return the result once the control log has accepted it, or raise `RunEndedError`.
+
+    Returns None as soon as `version` is known not to be the final one.
+    """
 
     async def is_accepted(control: Control) -> bool:
         await run.read_commit(run.topology.result_round_index)
-        return has_succeeded(run, control)
+        return version < run.spec.round_count or has_succeeded(run, control)
 
-    await _wait_until(launcher, run, is_accepted)
-    return await read_evaluation(run)
+    if version == run.spec.round_count:
+        await _wait_until(launcher, run, is_accepted)
+    return await read_evaluation(run) if version == run.spec.round_count else None
 
 
 async def _wait_until(

@@ -19,6 +19,7 @@ from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run, commit_initial_version, create_run
 from scatterfit.protocol.spec import RunSpec
+from scatterfit.protocol.stages import list_training_stages
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -40,6 +41,7 @@ def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str
         round_count=job.training.round_count,
         max_one_level_shard_count=MAX_ONE_LEVEL_SHARD_COUNT,
         inputs=msgspec.Raw(msgspec.json.encode(inputs)),
+        stages=list_training_stages(job.training.round_count),
         set_aside=plan_set_aside(
             job.data, job.training, train.summary, train.parsed_row_size, bool(inputs.holdout)
         ),

@@ -1,10 +1,11 @@
 """The worker's view of the control log, and the limits that end a run or an invocation."""
 
 import asyncio
+from contextlib import suppress
 from typing import NoReturn
 
 from scatterfit.core.concurrency import get_monotonic_time
-from scatterfit.errors import DamagedVersionError
+from scatterfit.errors import DamagedVersionError, FunctionError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import relaunch_fleet
@@ -85,6 +86,16 @@ class Supervisor:
                 await self.end_run("stalled", reason)
             view = await read_replay_view(self._run, replay)
             await self._relaunch(view, reason, replay=replay, generation=generation)
+
+    async def restore_fleet(self, round_index: int) -> None:
+        """Replace the fleet if only its core workers have stayed after the round `round_index`.
+
+        This is a shortcut, because takeovers would restart the others one by one.
+        """
+        control = self.control
+        if control.launched_count > CORE_WORKER_COUNT and control.launch_round_index <= round_index:
+            with suppress(FunctionError):  # The watchdog repeats the launch.
+                await self._relaunch(self._run, "the training restarts with the counted labels")
 
     async def record_stalls(self) -> None:
         """End the run as stalled once the store shows no progress for the stall timeout."""

@@ -3,14 +3,12 @@
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
-import msgspec
-
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import Replica
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
-from scatterfit.errors import InputUnavailableError, InvalidInputError
-from scatterfit.protocol.inputs import Inputs
+from scatterfit.data.order.revision import InputRevision
+from scatterfit.errors import InputUnavailableError
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.exceptions import RunComplete
@@ -24,7 +22,10 @@ if TYPE_CHECKING:
 
 
 class EvaluationRound(Round):
-    """Its manifest holds the intercept, the model digest and the metrics."""
+    """Its manifest holds the intercept, the model digest and the metrics.
+
+    If the counted labels revise the input, it holds only that revision, and the training restarts.
+    """
 
     async def run_steps(self) -> None:
         await self._claim_own_index(needs_replica=True)
@@ -43,7 +44,7 @@ class EvaluationRound(Round):
         def evaluate_shard(replica: Replica, rows: "Iterable[RowBatch | SetAsideRows]") -> bytes:
             return self._create_evaluator().evaluate_shard(replica, rows)
 
-        set_aside = iterate_set_aside(self._worker, task.shard_index, self._history)
+        set_aside = iterate_set_aside(self._worker, self._stage, task.shard_index, self._history)
         payload, dropped = await self._operations.consume_rows(task, evaluate_shard, set_aside)
         if name := self._worker.run.unconfirmed_log_name:  # The result was lost during a repair.
             raise InputUnavailableError(f"{name}: the file changed during the run")
@@ -53,24 +54,32 @@ class EvaluationRound(Round):
         operations = self._operations
         headers, payloads = await operations.read_inputs(task)
         skipped_row_count = operations.sum_complete_coverage(headers).statistics.skipped_row_count
-        evaluation = await operations.compute_on_replica(
-            task, lambda replica: self._combine_evaluations(replica, payloads, skipped_row_count)
-        )
-        manifest = operations.create_manifest(
-            skipped_row_count, history=self._history, evaluation=evaluation
-        )
+        if revision := await operations.compute_in_thread(
+            task, lambda: self._find_revision(payloads)
+        ):
+            manifest = operations.create_manifest(0, revision=revision)
+        else:
+            evaluation = await operations.compute_on_replica(
+                task,
+                lambda replica: self._combine_evaluations(replica, payloads, skipped_row_count),
+            )
+            revision = self._parent.revision if self._parent else None
+            manifest = operations.create_manifest(
+                skipped_row_count, history=self._history, evaluation=evaluation, revision=revision
+            )
         await self._worker.wait_for_confirmation()
         await operations.write_manifest(manifest)
+
+    def _find_revision(self, payloads: list[Buffer]) -> InputRevision | None:
+        from scatterfit.models.evaluation.restart import find_revision  # Loads Numba.
+
+        return find_revision(self._worker.run.get_inputs(self._stage).train, payloads)
 
     def _combine_evaluations(
         self, replica: Replica, payloads: list[Buffer], skipped_row_count: int
     ) -> Evaluation:
-        from scatterfit.models.evaluation.restart import find_revision
         from scatterfit.models.interface.composite import apply_intercept  # Loads Numba.
 
-        train = msgspec.json.decode(self._worker.run.spec.inputs, type=Inputs).train
-        if find_revision(train, payloads):
-            raise InvalidInputError("data.train is sorted by the label; write it in time order")
         result = self._create_evaluator().combine_shards(self._worker.model, payloads)
         digest = apply_intercept(replica, result.intercept).compute_digest()
         return Evaluation(digest, skipped_row_count=skipped_row_count, **result._asdict())

@@ -6,18 +6,19 @@ from scatterfit.errors import DamagedVersionError, VersionPrunedError
 from scatterfit.protocol.control import read_control
 from scatterfit.protocol.outcome import conclude_run
 from scatterfit.protocol.outputs import RoundOutputs
-from scatterfit.protocol.topology import RoundKind
+from scatterfit.protocol.stages import Stage, StageKind
 from scatterfit.protocol.versions import is_superseded
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundCorrupted, RoundInterrupted, RunComplete
+from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.rounds.evaluation import EvaluationRound
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.training import TrainingRound
 
 MAX_GENERATIONS_PER_ROUND = 8
-ROUND_CLASSES: dict[RoundKind, type[Round]] = {
-    RoundKind.TRAINING: TrainingRound,
-    RoundKind.EVALUATION: EvaluationRound,
+ROUND_CLASSES: dict[StageKind, type[Round]] = {
+    StageKind.TRAINING: TrainingRound,
+    StageKind.EVALUATION: EvaluationRound,
 }
 
 
@@ -28,7 +29,11 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
     while await _has_open_round(worker):
         worker.claim_manager.release_superseded()
         worker.progress.reset_idle_time()
-        current = ROUND_CLASSES[run.get_open_round_kind()](worker)
+        stage = run.get_open_stage()
+        if stage.base_round_index != worker.replica.base_round_index:
+            await _replace_model(worker, stage)
+            continue
+        current = ROUND_CLASSES[stage.kind](worker)
         try:
             await current.run_until_commit()
             continue
@@ -48,6 +53,29 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
         control = worker.supervisor.control
         await conclude_run(run, control, runtime.launcher_id, runtime.get_wall_time())
     raise RunComplete
+
+
+async def _replace_model(worker: WorkerContext, stage: Stage) -> None:
+    """Start from the untrained model of `stage`, whose input an earlier stage has revised."""
+    own_index = worker.claim_manager.own_index
+    await worker.wait_for_confirmation()
+    if 0 in worker.claim_manager.held and stage.base_round_index > 0:
+        await worker.supervisor.restore_fleet(stage.base_round_index)
+    worker.replica.cancel_advance()
+    worker.slice_states.clear()
+    model = worker.scope.start(worker.runtime.load_model(worker.run, stage))
+    worker.replica = ReplicaLoader(
+        worker.runtime,
+        worker.run,
+        model,
+        worker.scope,
+        worker.timeline,
+        own_index,
+        stage.base_round_index,
+    )
+    worker.runtime.free_unreachable_objects()
+    with worker.progress.mark_busy():
+        worker.model = await model
 
 
 async def _has_open_round(worker: WorkerContext) -> bool:

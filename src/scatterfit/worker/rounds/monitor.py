@@ -91,7 +91,7 @@ class TakeoverMonitor:
         while task := await self._find_missing(candidates):
             blocker = task
             depth += 1
-            candidates = self._worker.run.topology.list_inputs(task)
+            candidates = self._outputs.graph.list_inputs(task)
         return None if blocker is None else (blocker, depth)
 
     async def _find_missing(self, tasks: list[Task]) -> Task | None:
@@ -188,7 +188,7 @@ class TakeoverMonitor:
 
     def _describe_task(self, task: Task, depth: int) -> MissingTask:
         worker = self._worker
-        reads_rows = task.step is worker.run.topology.get_first_step(task.round_index)
+        reads_rows = task.step is self._outputs.graph.first_step
         first_seen_time = self._first_seen_times.setdefault(task, get_monotonic_time())
         index = worker.get_worker_index(task.shard_index)
         return MissingTask(

@@ -9,6 +9,7 @@ from typing import Any
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.outputs import RoundOutputs
+from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundInterrupted
 from scatterfit.worker.rounds.monitor import TakeoverMonitor
@@ -28,7 +29,7 @@ class Round(ABC):
         parent = worker.run.latest
         self.outputs = RoundOutputs(worker.run, parent, control.generation)
         self._worker = worker
-        self._topology = worker.run.topology
+        self._stage = self.outputs.stage
         self._index = self.outputs.round_index
         self._parent = parent.manifest if parent else None
         self._history = parent.manifest.history if parent else ()
@@ -37,7 +38,7 @@ class Round(ABC):
             worker.progress,
             worker.runtime.random,
             control.fleet.memory_mb,
-            is_polling_eager(self._topology.grid, control.launched_count),
+            is_polling_eager(self._stage.graph.grid, control.launched_count),
             lambda task: worker.get_worker_index(task.shard_index) in worker.claim_manager.held,
         )
         self._scope = TaskScope()
@@ -81,8 +82,8 @@ class Round(ABC):
 
     async def _read_manifest(self) -> Commit:
         (commit,) = await self._waiter.read_all(
-            f"read manifest after {self._topology.get_first_step(self._index)}",
-            [self._topology.get_commit_task(self._index)],
+            f"read manifest after {self._stage.graph.first_step}",
+            [Task(self._index, Step.MANIFEST, 0)],
             lambda task: self._worker.run.poll_commit(task.round_index),
         )
         return commit

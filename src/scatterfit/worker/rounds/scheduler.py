@@ -29,7 +29,13 @@ class ShardScheduler:
         self._worker = worker
         self._outputs = outputs
         self._scope = scope
-        self._topology = worker.run.topology
+        self._stage = outputs.stage
+        self._last_prefetched_index = max(
+            stage.rounds[-1]
+            for stage in worker.run.topology.stages
+            if stage.base_round_index == self._stage.base_round_index
+        )
+        """The rows of a later round depend on a result that is not committed yet."""
         self._round_index = outputs.round_index
         control = worker.supervisor.control
         is_relaunched = control.launch_epoch > 0 and control.launch_round_index == self._round_index
@@ -68,7 +74,7 @@ class ShardScheduler:
         round_index = self._round_index
         own_index = claim_manager.own_index
         indices = claim_manager.list_current_indices() if claim_manager.has_joined else [own_index]
-        last_index = min(round_index + PREFETCHED_ROUND_COUNT, self._topology.result_round_index)
+        last_index = min(round_index + PREFETCHED_ROUND_COUNT, self._last_prefetched_index)
         plan = [RowKey(round_index, shard) for shard in self._unread_shards]
         plan += (
             RowKey(later_round_index, shard)
@@ -103,13 +109,13 @@ class ShardScheduler:
         self, shard_index: int, is_repeat: bool, step: Step, function: TaskFunction
     ) -> None:
         task = Task(self._round_index, step, shard_index)
-        if task not in self._topology.list_tasks(self._round_index, shard_index):
+        if task not in self._stage.graph.list_tasks(self._round_index, shard_index):
             return
         async with self._semaphores[step]:
             if not (is_repeat and await self._outputs.has_output(task)):
                 with self._worker.progress.mark_task(task):
                     await function(task)
-        if step is self._topology.get_first_step(self._round_index):
+        if step is self._stage.graph.first_step:
             self._remove_unread_shards([shard_index])
         if step is Step.CONTRIBUTION and not is_repeat:
             self._record_row_phase()
@@ -125,7 +131,8 @@ class ShardScheduler:
             worker.claim_manager.reject_eviction(self._round_index)
             self.plan_prefetch()
         # A shard without rows says nothing about the duration of shard 0's task.
-        if not is_pilot_round(worker.run.spec.job.training, self._round_index):
+        schedule_index = self._stage.get_schedule_index(self._round_index)
+        if not is_pilot_round(worker.run.spec.job.training, schedule_index):
             worker.durations.add_sample(ROW_PHASE, seconds)
 
     def _add_unread_shards(self, worker_indices: Iterable[int]) -> None:

@@ -94,8 +94,8 @@ class TaskOperations:
 
     async def read_inputs(self, task: Task) -> tuple[list[Header], list[Buffer]]:
         """Wait for the sections that `task` reads, and return them in summation order."""
-        topology = self._worker.run.topology
-        section_index = topology.get_input_section_index(task)
+        graph = self._outputs.graph
+        section_index = graph.get_node(task).input_section_index
 
         async def read_section(source: Task) -> Section | None:
             section = self._own_sections.pop(source, None)
@@ -103,14 +103,14 @@ class TaskOperations:
 
         activity = f"read for {task.step}"
         with self._worker.timeline.record_span(task.round_index, activity), translate_corruption():
-            inputs = topology.list_inputs(task)
+            inputs = graph.list_inputs(task)
             sections = await self._waiter.read_all(activity, inputs, read_section)
         return [section.header for section in sections], [section.payload for section in sections]
 
     def sum_complete_coverage(self, headers: list[Header]) -> Coverage:
         """Return the sum of the coverages in `headers`, which must count each shard once."""
         with translate_corruption():
-            return check_complete(sum_coverage(headers), self._worker.run.spec.shard_count)
+            return check_complete(sum_coverage(headers), len(self._outputs.graph.shards))
 
     async def compute_in_thread(self, task: Task, function: Callable[[], Result]) -> Result:
         with self.record_work(f"compute {task.step}"):
@@ -131,7 +131,7 @@ class TaskOperations:
         coverage = create_coverage(task.shard_index, payloads.digest, statistics)
         sizes = PayloadSizes(get_max_size(sections))
         is_stored = await self.write_output(task, payloads, coverage, sizes)
-        if is_stored and self._worker.run.spec.shard_count == 1:
+        if is_stored and len(self._outputs.graph.shards) == 1:
             (view,) = payloads.views
             identity = self._outputs.get_identity(task)
             position = (0, len(view), payloads.checksums[0], 0)

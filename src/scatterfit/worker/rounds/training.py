@@ -79,7 +79,7 @@ class TrainingRound(Round):
         headers, sections = await self._operations.read_inputs(task)
         with translate_corruption():
             coverage = sum_coverage(headers)
-        column = self._topology.get_input_section_index(task)
+        column = self._stage.graph.get_node(task).input_section_index
         sums = await self._operations.compute_in_thread(
             task, lambda: self._worker.model.sum_sections(column, sections)
         )
@@ -123,7 +123,7 @@ class TrainingRound(Round):
     async def _take_parent_state(self, slice_index: int) -> SliceState | None:
         """Remove the state from the cache, which must never hold a half-merged one."""
         parent = self._parent
-        if parent is None or parent.round_index == 0:
+        if parent is None or parent.round_index == self._stage.base_round_index:
             return None  # The model creates the slices of version 0.
         digest, state = self._worker.slice_states.pop(slice_index, (None, None))
         if digest == parent.slice_digests[slice_index]:
@@ -143,7 +143,8 @@ class TrainingRound(Round):
 
     async def _read_deltas_and_commit(self) -> None:
         worker = self._worker
-        tasks = self._topology.list_update_inputs(self._index, worker.claim_manager.own_index)
+        graph = worker.run.topology.get_training_graph(self._index)
+        tasks = graph.list_update_inputs(self._index, worker.claim_manager.own_index)
         groups: dict[Task, Deltas] = {}
 
         async def read_group(task: Task) -> Task | None:
@@ -179,7 +180,10 @@ class TrainingRound(Round):
             update_digests=tuple(header.object_digest for header in headers),
             contribution_hash=coverage.contribution_hash,
             history=history,
-            payload_sizes=predict_payload_sizes(sizes, spec, self._parent),
+            payload_sizes=predict_payload_sizes(
+                sizes, spec, self._parent, self._stage.base_round_index
+            ),
+            revision=self._parent.revision,
             measured_sizes=sizes,
         )
 

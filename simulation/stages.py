@@ -1,0 +1,27 @@
+"""What the stages around a toy model's training compute."""
+
+from contextlib import ExitStack
+from unittest.mock import patch
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.data.order.revision import InputRevision
+from scatterfit.protocol.stages import StageKind
+from scatterfit.worker.rounds.evaluation import EvaluationRound
+from scatterfit.worker.rounds.loop import ROUND_CLASSES
+from simulation.scenario import Scenario
+
+
+class RestartingEvaluationRound(EvaluationRound):
+    def _find_revision(self, payloads: list[Buffer]) -> InputRevision | None:
+        train = self._worker.run.get_inputs(self._stage).train
+        is_first = self._stage.base_round_index == 0
+        return InputRevision(train.summary, train.order) if is_first else None
+
+
+def install_stages(scenario: Scenario) -> ExitStack:
+    """Let workers serve the toy stages of `scenario` until the result is closed."""
+    stack = ExitStack()
+    stack.enter_context(patch.dict(ROUND_CLASSES))
+    if scenario.restarts_training:
+        ROUND_CLASSES[StageKind.EVALUATION] = RestartingEvaluationRound
+    return stack

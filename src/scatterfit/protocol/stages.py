@@ -1,0 +1,96 @@
+"""A run as a list of stages. Each has consecutive rounds, and a task graph for them.
+
+The first stage is round 0, which commits version 0. A training round commits the version of its
+index. The last round commits the result.
+"""
+
+from collections.abc import Sequence
+from enum import StrEnum
+from typing import NamedTuple
+
+import msgspec
+
+from scatterfit.core.grid import create_grid
+from scatterfit.protocol.topology import EvaluationGraph, TaskGraph, TrainingGraph
+
+
+class StageKind(StrEnum):
+    INITIAL = "initial"
+    """Has no tasks, because its manifest follows from the spec."""
+    TRAINING = "training"
+    EVALUATION = "evaluation"
+
+
+GRAPH_CLASSES: dict[StageKind, type[TaskGraph]] = {
+    StageKind.INITIAL: TaskGraph,
+    StageKind.TRAINING: TrainingGraph,
+    StageKind.EVALUATION: EvaluationGraph,
+}
+
+
+class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
+    kind: StageKind
+    round_count: int = 1
+
+
+def list_training_stages(round_count: int) -> tuple[StageSpec, ...]:
+    """Return the stages of a run that only trains and evaluates."""
+    training = StageSpec(StageKind.TRAINING, round_count)
+    return StageSpec(StageKind.INITIAL), training, StageSpec(StageKind.EVALUATION)
+
+
+class Stage(NamedTuple):
+    spec: StageSpec
+    rounds: range
+    graph: TaskGraph
+    base_round_index: int
+    """The round before the last training stage so far. Its commit stands for the untrained model,
+    and has the revision of the input, if any."""
+
+    @property
+    def kind(self) -> StageKind:
+        return self.spec.kind
+
+    def get_schedule_index(self, round_index: int) -> int:
+        """Return the index by which `core.schedule` knows a round."""
+        return round_index - self.base_round_index
+
+
+class Topology:
+    """The stages of a run. `grid` and `shards` are those of its model."""
+
+    def __init__(
+        self, specs: Sequence[StageSpec], shard_count: int, max_one_level_shard_count: int
+    ) -> None:
+        self.grid = create_grid(shard_count, max_one_level_shard_count)
+        self.shards = range(shard_count)
+        self.stages: list[Stage] = []
+        start = base_index = 0
+        for spec in specs:
+            if spec.kind is StageKind.TRAINING:
+                base_index = start - 1
+            rounds = range(start, start + spec.round_count)
+            graph = GRAPH_CLASSES[spec.kind](self.grid)
+            self.stages.append(Stage(spec, rounds, graph, base_index))
+            start = rounds.stop
+        self.result_round_index = start - 1
+
+    def get_stage(self, round_index: int) -> Stage:
+        """Return the stage of a round. A finished run stays in its last stage."""
+        return next(stage for stage in reversed(self.stages) if stage.rounds.start <= round_index)
+
+    def get_graph(self, round_index: int) -> TaskGraph:
+        return self.get_stage(round_index).graph
+
+    def get_training_graph(self, version: int) -> TrainingGraph:
+        graph = self.get_graph(version)
+        assert isinstance(graph, TrainingGraph)
+        return graph
+
+    def has_version(self, round_index: int) -> bool:
+        """Return whether a round commits a version with slices."""
+        return self.get_stage(round_index).kind is StageKind.TRAINING
+
+    def list_versions(self, end_round_index: int) -> list[int]:
+        """Return the versions with slices of the rounds before `end_round_index`."""
+        return list(filter(self.has_version, range(end_round_index)))

@@ -1,0 +1,58 @@
+"""A run whose training has restarted serves every reader like any other run."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import scatterfit
+from tests.jobs import INSTANT_EMULATOR
+
+
+def create_job(path, date):
+    return {
+        "name": "clicks",
+        "date": date,
+        "data": {"train": path, "holdout": "holdout.csv", "categorical": ["ad"]},
+        "training": {"tune": False, "shard_count": 2, "round_count": 3},
+        "registry": {"warm_start": True},
+        "emulator": INSTANT_EMULATOR,
+    }
+
+
+def generate_rows(seed, row_count):
+    random = np.random.default_rng(seed)
+    ads = random.integers(30, size=row_count)
+    return pd.DataFrame({"label": (random.random(row_count) < ads / 70).astype(int), "ad": ads})
+
+
+def test_it_is_read_promoted_exported_and_continued(monkeypatch, caplog):
+    rows = generate_rows(0, 30_000)
+    positions = np.random.default_rng(1).random(len(rows))
+    is_moved = (rows.label == 1) & (np.arange(len(rows)) % 25 > 0)
+    positions[is_moved] = 0.3  # The only sample misses these clicks.
+    rows.iloc[np.argsort(positions, kind="stable")].to_csv("first.csv", index=False)
+    generate_rows(2, 30_000).to_csv("second.csv", index=False)
+    generate_rows(3, 10_000).to_csv("holdout.csv", index=False)
+    job = create_job("first.csv", "2026-03-01")
+    with monkeypatch.context() as patch:
+        for name, value in {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 1, "MAX_EFFORT": 1}.items():
+            patch.setattr(f"scatterfit.data.sampling.sampler.{name}", value)
+        expected = scatterfit.train_reference(job)
+        result = scatterfit.train(job, output_directory="model")
+    for name in ("model_digest", "version", "round_count", "row_count", "progressive_losses"):
+        assert getattr(result, name) == getattr(expected, name)
+    assert result.promotion.is_promoted
+    assert caplog.text.count("the training restarts") == 2
+
+    versions = list(scatterfit.iterate_versions(result.run_id))
+    assert [version.number for version in versions] == [1, 2, 3, 5, 6, 7]
+    assert versions[-1].compute_digest() == result.model_digest
+    assert [version.number for version in scatterfit.iterate_versions(result.run_id, 7)] == [7]
+    assert scatterfit.verify(result.run_id).problems == []
+
+    job = create_job("second.csv", "2026-03-02")
+    expected = scatterfit.train_reference(job)
+    second = scatterfit.train(job, output_directory="model")
+    assert (second.warm_start_run, second.model_digest) == (result.run_id, expected.model_digest)
+    summary = scatterfit.load_model("model").description.summary
+    assert summary.positive_rate == pytest.approx(rows.label.mean())
