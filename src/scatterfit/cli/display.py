@@ -142,7 +142,7 @@ def format_bill(cost: Cost) -> str:
 
 
 def format_result(result: RunResult) -> str:
-    rows = [("run", result.run_id), ("state", result.state), ("reason", result.reason)]
+    rows = [("run", result.run_id), ("state", result.describe_state()), ("reason", result.reason)]
     qualifier = "at least " if result.is_version_lower_bound else ""
     rows += [
         ("version", f"{qualifier}{result.version} of {result.round_count}"),
@@ -191,7 +191,7 @@ def exit_with_result(result: RunResult, is_json: bool, is_checking: bool = False
         result = add_total_seconds(result, START_TIME)
     print_result(result, is_json)
     if result.reason is not None:
-        print_error(f"the run is {result.state}: {result.reason}")
+        print_error(f"the run is {result.describe_state()}: {result.reason}")
     promotion = result.promotion
     if is_checking and promotion and promotion.failures and not promotion.is_promoted:
         print_error(f"the model was {promotion.format_outcome()}")

@@ -46,7 +46,12 @@ def list_runs(is_json: JsonOption = False, platform: PlatformOption = None) -> N
 def _describe_run(run: RunResult) -> tuple[object, ...]:
     if run.state == "damaged":
         return run.run_id, run.state, None, f"- ({run.reason})"
-    return run.run_id, run.state, f"{run.version}/{run.round_count}", f"{run.row_count:,}"
+    return (
+        run.run_id,
+        run.describe_state(),
+        f"{run.version}/{run.round_count}",
+        f"{run.row_count:,}",
+    )
 
 
 @app.command("cancel")

@@ -93,6 +93,9 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
         """Whether the run is stalled or overdue."""
         return self.state == "stalled" or bool(self.is_overdue)
 
+    def describe_state(self) -> str:
+        return "overdue" if self.is_overdue else self.state
+
     def get_fields(self) -> dict[str, object]:
         """Return the fields that apply to this run."""
         fields = msgspec.structs.asdict(self)

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from scatterfit.cli.display import format_result
 from scatterfit.errors import InvalidJobError
 from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.protocol.control import find_latest_control
@@ -11,6 +12,7 @@ from scatterfit.protocol.garbage import remove_active_markers
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.maintenance.pruning import STALE_WORKER_SECONDS, prune_run
 from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
+from scatterfit.service.scheduling.history import _get_outcome
 from scatterfit.service.status import read_status
 from scatterfit.storage.memory import MemoryStore
 from tests.service.idle_runs import RecordingLauncher, start_idle_run
@@ -137,3 +139,12 @@ def test_prune_keeps_what_resume_needs_until_the_run_is_abandoned(run):
     asyncio.run(resume_run(launcher, run))
     assert (asyncio.run(find_latest_control(run)).state, launcher.invocations) == ("failed", [])
     assert get_active_runs(run) == []
+
+
+def test_an_overdue_run_is_shown_as_such_and_needs_attention():
+    store_time = 0
+    run = asyncio.run(start_idle_run(MemoryStore(lambda: store_time)))
+    store_time = 200
+    status = asyncio.run(read_status(run, store_time))
+    assert ["state", "overdue"] in map(str.split, format_result(status).splitlines())
+    assert _get_outcome(status, {}) == "overdue"

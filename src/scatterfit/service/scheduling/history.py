@@ -27,7 +27,7 @@ SECONDS_PER_DAY = 86_400
 
 GoodOutcome = Literal["promoted", "awaiting_approval", "succeeded"]
 BadOutcome = Literal[
-    "refused", "rolled_back", "failed", "stalled", "cancelled", "damaged", "missing"
+    "refused", "rolled_back", "failed", "stalled", "overdue", "cancelled", "damaged", "missing"
 ]
 Outcome = GoodOutcome | BadOutcome
 Lineage = dict[str, datetime.date | None]
@@ -249,6 +249,8 @@ def _get_outcome(run: RunResult, lineage: Lineage) -> Outcome | None:
         if run.promotion.is_promoted:
             return "promoted" if run.run_id in lineage else "rolled_back"
         return "refused" if run.promotion.failures else "awaiting_approval"
+    if run.is_overdue:
+        return "overdue"
     awaits_gate = run.state == "succeeded" and run.settings and run.settings["registry"]
     return None if run.state == "running" or awaits_gate else run.state
 
