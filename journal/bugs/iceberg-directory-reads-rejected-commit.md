@@ -7,7 +7,8 @@ uncommitted rows.
 
 **Cause:** A writer stores the metadata file first, and then asks the catalog to point to it.
 
-**Status:** open, and no reader of the directory alone can fix it. A SQLite catalog was copied after an append of
+**Status:** fixed by a declaration. A directory needs a version hint, and is otherwise refused with the name of its newest
+metadata file. No reader of the directory alone can fix it. A SQLite catalog was copied after an append of
 3,000 rows, and the table was then overwritten with 500. On the very same directory, one catalog gives 500 rows and
 the copy 3,000, which is the state after a rejected commit. `iceberg://` and the metadata file are exact.
 

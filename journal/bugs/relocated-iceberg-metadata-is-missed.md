@@ -11,11 +11,10 @@ partition or hash directories. Their footers are not read, because a copy has th
 
 **Cost:** A copy of a table's `data/` is refused too, until it has another name.
 
-**Status:** open if the property is set on an existing table, whose old `metadata/` is then read. The newer data files
-equal those of an uncommitted write. The directory of `write.data.path` is still plain input unless it is named `data`.
+**Status:** fixed for the table's directory, which now needs a version hint. The directory of `write.data.path` is still plain input unless it is named `data`.
 An append and an overwrite leave the same files there, but only the append's are all current. Refusing Iceberg's names in
 every directory would also refuse every copy of current files, and was not tried.
 `iceberg://` is exact.
 
 **Test:** `test_iceberg_directory_whose_metadata_is_elsewhere_is_refused` in
-`tests/service/submission/test_table_selection.py`, and the two expected failures after it.
+`tests/service/submission/test_table_selection.py`, and the tests after it.

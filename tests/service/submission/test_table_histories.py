@@ -13,7 +13,6 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, QueryBuilder, write_deltalake
-from pyiceberg.catalog.memory import InMemoryCatalog
 from pyiceberg.exceptions import ResolveError
 from pyiceberg.io.pyarrow import pyarrow_to_schema
 from pyiceberg.schema import index_by_id
@@ -22,6 +21,7 @@ from pyiceberg.types import DoubleType, FloatType, IntegerType, LongType, String
 
 import scatterfit
 from scatterfit.errors import InvalidInputError
+from tests.service.submission.hinting_catalog import HintingCatalog
 
 NAMES = ["a", "b", "c-d", "e"]
 """The names that columns and struct fields move between."""
@@ -184,7 +184,7 @@ def has_ambiguous_names(table, directory):
 @pytest.mark.parametrize("seed", [*range(6), 38, 44])
 def test_iceberg_table_has_the_rows_of_pyiceberg(seed, model, tmp_path):
     rng = random.Random(seed)
-    catalog = InMemoryCatalog("test", warehouse=tmp_path.as_uri())
+    catalog = HintingCatalog("test", warehouse=tmp_path.as_uri())
     catalog.create_namespace("logs")
     properties = {"write.object-storage.enabled": str(seed % 3 == 0)}
     table = catalog.create_table("logs.clicks", SCHEMA, properties=properties)

@@ -14,7 +14,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, Field, Schema, convert_to_deltalake, write_deltalake
-from pyiceberg.catalog.memory import InMemoryCatalog
 from pyiceberg.transforms import DayTransform, MonthTransform
 
 import scatterfit
@@ -27,6 +26,7 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
 from tests.data.expressions.test_expression_parity import train_model
+from tests.service.submission.hinting_catalog import HintingCatalog
 
 
 @pytest.fixture(autouse=True)
@@ -45,7 +45,7 @@ def append_delta_row(root, row_id, **partition):
 
 def create_iceberg_table(root, schema, keys=(), **properties):
     location = Path(root).absolute().as_uri()
-    catalog = InMemoryCatalog("test", warehouse=location)
+    catalog = HintingCatalog("test", warehouse=location)
     catalog.create_namespace("logs")
     table = catalog.create_table("logs.clicks", schema, location, properties=properties)
     for key in keys:
@@ -146,10 +146,11 @@ def test_iceberg_table_is_recognized_by_other_metadata_names(replacement):
         path.rename(path.with_name(re.sub(r"^(\d+)-", replacement, path.name)))
         for path in sorted(Path("table/metadata").glob("*.json"))
     ]
-    assert read_row_ids("table/data" if replacement else paths[-1]) == [1]
-    if not replacement:
-        with pytest.raises(InvalidInputError, match="no version numbers"):
-            read_row_ids("table/data")
+    assert read_row_ids(paths[-1]) == [1]
+    with pytest.raises(InvalidInputError, match="no valid version-hint"):
+        read_row_ids("table/data")
+    Path("table/metadata/version-hint.text").write_text(paths[-1].name.partition(".")[0])
+    assert read_row_ids("table/data") == [1]
 
 
 @pytest.mark.parametrize("suffix", [".gz.metadata.json", ".metadata.json.gz"])
@@ -180,24 +181,42 @@ def test_iceberg_directory_whose_metadata_is_elsewhere_is_refused(is_hashed):
     assert sorted(read_row_ids(Path("table/data").rename("data/copy"))) == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a copy has the same files")
-def test_iceberg_data_directory_outside_its_table_is_refused():
+def test_iceberg_data_directory_outside_its_table_needs_the_metadata_file():
+    """That directory alone equals a copy of current files."""
     properties = {"write.data.path": Path("clicks").absolute().as_uri()}
     table = create_iceberg_table("table", create_row(0).schema, **properties)
     table.append(create_row(0))
     table.overwrite(create_row(1))
-    with pytest.raises(InvalidInputError, match="Iceberg"):
-        read_row_ids("clicks")
+    assert read_row_ids(table.metadata_location.removeprefix("file://")) == [1]
+    assert sorted(read_row_ids("clicks")) == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals an uncommitted write")
-def test_iceberg_directory_is_current_after_its_metadata_path_changes():
+def check_directory_is_refused(table, expected_ids):
+    Path("table/metadata/version-hint.text").unlink()
+    newest_path = max(Path("table/metadata").glob("*.json"))
+    with pytest.raises(InvalidInputError, match=f"iceberg://.*newest.*{newest_path}"):
+        read_row_ids("table")
+    assert read_row_ids(table.refresh().metadata_location.removeprefix("file://")) == expected_ids
+
+
+def test_version_hint_of_hadoop_may_lag_behind_the_commits():
+    table = create_iceberg_table("table", create_row(0).schema)
+    for row_id in range(3):
+        table.append(create_row(row_id))
+    for number, path in enumerate(sorted(Path("table/metadata").glob("*.json")), 1):
+        path.rename(path.with_name(f"v{number}.metadata.json"))
+    for hint in ("2", "4\n"):
+        Path("table/metadata/version-hint.text").write_text(hint)
+        assert read_row_ids("table") == [0, 1, 2]
+
+
+def test_iceberg_directory_is_refused_after_its_metadata_path_changes():
     table = create_iceberg_table("table", create_row(0).schema)
     table.append(create_row(0))
     with table.transaction() as transaction:
         transaction.set_properties({"write.metadata.path": Path("other").absolute().as_uri()})
     table.overwrite(create_row(1))
-    assert read_row_ids("table") == [1]
+    check_directory_is_refused(table, [1])
 
 
 def test_unknown_partition_spec_of_a_manifest_is_refused():
@@ -277,11 +296,6 @@ def test_iceberg_version_1_keeps_its_order_after_snapshots_expire():
     assert read_row_ids("table") == list(range(9))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="only the catalog knows that it has rejected a commit",
-)
 def test_iceberg_directory_ignores_a_rejected_commit(monkeypatch):
     table = create_iceberg_table("table", create_row(0).schema)
     table.append(create_row(0))
@@ -295,6 +309,7 @@ def test_iceberg_directory_ignores_a_rejected_commit(monkeypatch):
     with suppress(ConnectionError):
         table.overwrite(create_row(1))
     assert read_row_ids("table") == table.refresh().scan().to_arrow()["row_id"].to_pylist()
+    check_directory_is_refused(table, [0])
 
 
 @pytest.mark.parametrize(
@@ -304,12 +319,6 @@ def test_iceberg_directory_ignores_a_rejected_commit(monkeypatch):
         f"0101/0110/1001/10110010/dt=1/00000-7-{uuid.UUID(int=1)}-0-00001.parquet",
         f"100000-7-{uuid.UUID(int=1)}-0-00001.parquet",
         "00000-7-any_operation-00001.parquet",
-        pytest.param(
-            "a.parquet",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="it equals a plain input"
-            ),
-        ),
     ],
 )
 def test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed(name):
@@ -318,7 +327,9 @@ def test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed(name):
     assert len(list_restricted_prefix(name, name)) == 1
 
 
-@pytest.mark.parametrize("name", ["part-0.parquet", "dt=1/part-0.parquet", "clicks/dt=1/a.parquet"])
+@pytest.mark.parametrize(
+    "name", ["a.parquet", "part-0.parquet", "dt=1/part-0.parquet", "clicks/dt=1/a.parquet"]
+)
 def test_plain_file_needs_no_listing_of_the_metadata(name):
     assert len(list_restricted_prefix(name, "")) == 1
 

@@ -17,7 +17,6 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog import load_catalog
-from pyiceberg.catalog.memory import InMemoryCatalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
 from pyiceberg.types import StringType
@@ -32,6 +31,7 @@ from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore
 from tests.jobs import INSTANT_EMULATOR
 from tests.minio import start_minio
+from tests.service.submission.hinting_catalog import HintingCatalog
 
 SITES = ["a/b =%41+é", None, "plain"]
 
@@ -76,7 +76,7 @@ class Iceberg:
     def __init__(self, root="table", catalog_properties=None, **properties):
         self.root = root
         location = root if "://" in root else Path(root).absolute().as_uri()
-        catalog = InMemoryCatalog("test", warehouse=location, **(catalog_properties or {}))
+        catalog = HintingCatalog("test", warehouse=location, **(catalog_properties or {}))
         catalog.create_namespace("logs")
         schema = generate_rows(1).schema
         self.table = catalog.create_table("logs.clicks", schema, location, properties=properties)
@@ -388,7 +388,8 @@ def test_directory_of_a_recreated_iceberg_table_is_refused(commit_count, tmp_pat
         table = Iceberg(**{f"write.metadata.{key}": value for key, value in properties.items()})
         for index in range(count):
             table.table.transaction().set_properties(index=str(index)).commit_transaction()
-    with pytest.raises(InvalidInputError, match="snapshot of this Iceberg table is ambiguous"):
+    Path("table/metadata/version-hint.text").unlink()
+    with pytest.raises(InvalidInputError, match="only the catalog knows"):
         list_local_files(str(tmp_path / "table"))
 
 
@@ -417,6 +418,7 @@ def test_iceberg_metadata_file_resolves_an_ambiguous_version(tmp_path):
     table.append(generate_rows(1))
     path = Path(table.metadata_location.removeprefix("file://"))
     shutil.copy(path, path.with_name(f"{path.name[:6]}{'0' * 36}.metadata.json"))
+    Path("table/metadata/version-hint.text").unlink()
     with pytest.raises(InvalidInputError, match="metadata_location"):
         list_local_files(str(tmp_path / "table"))
     assert scatterfit.train_reference(create_job(str(path))).row_count == 100

@@ -2,7 +2,6 @@
 
 import io
 import json
-import re
 import zlib
 from collections.abc import Iterable, Iterator
 from functools import cache, partial
@@ -35,6 +34,7 @@ from pyiceberg.types import DateType, PrimitiveType, TimestampType, TimestamptzT
 
 from scatterfit.config.times import MICROSECONDS_PER_DAY
 from scatterfit.data.schema import ColumnFinder
+from scatterfit.data.sources.iceberg_version import find_hinted_metadata
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.data.sources.snapshots import (
     ICEBERG_KEY,
@@ -47,10 +47,8 @@ from scatterfit.data.sources.snapshots import (
     read_whole_file,
     resolve_location,
 )
-from scatterfit.data.sources.table_formats import ICEBERG_METADATA_NAME
 from scatterfit.errors import InvalidInputError
 
-_METADATA_VERSION = re.compile(r"v?(\d+)(?:-[0-9a-f-]{36})?\.")
 _BOUND_TYPES = {
     **dict.fromkeys(("date", "timestamp", "timestamptz"), pa.timestamp("us")),
     **dict.fromkeys(("int", "long"), pa.int64()),
@@ -70,10 +68,10 @@ def fetch_metadata_name(catalog_name: str, identifier: str) -> str:
 
 
 def read_snapshot(root: str, metadata_name: str | None, file_system: FileSystem) -> Snapshot:
-    """Return the table `root` as of `metadata_name`, or else of its newest metadata file."""
+    """Return the table `root` as of `metadata_name`, or else of its version hint."""
     file_io = _FileIO(root, file_system)
     try:
-        metadata_name = metadata_name or _find_metadata(root, file_system)
+        metadata_name = metadata_name or find_hinted_metadata(root, file_system)
         metadata = file_io.read_metadata(metadata_name)
         snapshot = metadata.current_snapshot()
         original_root = metadata.location.rstrip("/") + "/"
@@ -121,40 +119,6 @@ def _iterate_mapped_names(fields: Iterable[MappedField]) -> Iterator[tuple[int |
     for field in fields:
         yield field.field_id, field.names
         yield from _iterate_mapped_names(field.fields)
-
-
-def _find_metadata(root: str, file_system: FileSystem) -> str:
-    """Return the metadata file with the highest version, unless another one may be current."""
-    versions: dict[int, list[str]] = {}
-    for name in file_system.list_directory(f"{root}metadata/"):
-        if re.fullmatch(ICEBERG_METADATA_NAME, key := name.removeprefix(f"{root}metadata/")):
-            match = _METADATA_VERSION.match(key)
-            versions.setdefault(int(match[1]) if match else 0, []).append(name)
-    newest_names = versions.get(max(versions, default=0), [])
-    # Another history at this location repeats a version, or starts or ends a sequence of them.
-    candidates = [
-        name
-        for version, names in sorted(versions.items())
-        if len(names) > 1 or not (version - 1 in versions and version + 1 in versions)
-        for name in names
-    ]
-    file_io = _FileIO(root, file_system)
-
-    def read_identity(name: str) -> tuple[object, int]:
-        metadata = file_io.read_metadata(name)
-        # The library invents a UUID for a table of format version 1 that has none.
-        has_uuid = "table_uuid" in metadata.model_fields_set
-        return has_uuid and metadata.table_uuid, metadata.last_updated_ms
-
-    if len(newest_names) == 1:
-        uuids, times = zip(*map_ahead(read_identity, candidates), strict=True)
-        if len(set(uuids)) == 1 and times[-1] == max(times):
-            return newest_names[0]
-    raise InvalidInputError(
-        f"{root}: the current snapshot of this Iceberg table is ambiguous, because a commit "
-        "failed, the table was created again or its metadata files have no version numbers; use "
-        "iceberg://CATALOG/NAMESPACE.TABLE or the table's metadata_location as the input"
-    )
 
 
 def _rank_snapshots(metadata: TableMetadata, entries: list[ManifestEntry]) -> dict[int | None, int]:
