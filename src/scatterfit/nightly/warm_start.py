@@ -2,7 +2,7 @@
 
 import datetime
 import logging
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from itertools import zip_longest
 from typing import TypeVar
 
@@ -28,9 +28,6 @@ Settings = TypeVar("Settings", bound=msgspec.Struct)
 
 LAYOUT_KEYS = ("shard_count", "encoding")
 """The keys of `[training]` that decide the bytes of a slice, besides `[model]`."""
-MAX_REPEATED_SHARE = 0.25
-"""A range of two days repeats about half of its bytes. A small fixed file beside the logs does not
-justify the loss of all earlier nights."""
 
 _logger = logging.getLogger(__name__)
 
@@ -39,23 +36,25 @@ def may_warm_start(job: Job) -> bool:
     return job.warm_start_run is not None or (job.registry is not None and job.registry.warm_start)
 
 
-async def find_base_run(client: StoreClient, buckets: Sequence[str], job: Job) -> Run | None:
-    """Return the run that `job` continues from, if any.
+async def iterate_bases(client: StoreClient, buckets: Sequence[str], job: Job) -> AsyncIterator[Run]:
+    """Yield the runs that `job` may continue from, in order of preference.
 
-    The registry's choice is its last model of an earlier date, so that a repeated night does not
-    train on its rows twice.
+    Those of a registry are its models of the job's date, and then the last one of an earlier date.
     """
-    run_id = job.warm_start_run
-    if run_id is None and job.warm_start_version is not None:
+    if job.warm_start_run is not None:
+        yield await _open_named_base(client, buckets, job, job.warm_start_run)
+    elif job.warm_start_version is not None:
         raise InvalidJobError("warm_start_version needs warm_start_run")
-    if run_id is None and may_warm_start(job) and job.date is not None:
-        run_id = await _find_earlier_model(Registry(client, buckets[0], job.name), job.date)
-    if run_id is None:
-        return None
+    elif may_warm_start(job) and job.date is not None:
+        for run_id in await _list_last_models(Registry(client, buckets[0], job.name), job.date):
+            yield await open_model(client, buckets, run_id)
+
+
+async def _open_named_base(client: StoreClient, buckets: Sequence[str], job: Job, run_id: str) -> Run:
     base = await open_model(client, buckets, run_id)
     if job.warm_start_version is not None:
         await _check_unfinished_base(job, base)
-    elif job.warm_start_run is not None and not (base.is_copy or await read_success(base)):
+    elif not (base.is_copy or await read_success(base)):
         raise InvalidJobError(f"cannot warm start from run {run_id}: that run has not succeeded")
     return base
 
@@ -178,18 +177,20 @@ def _log_feature_changes(job: Job, base: Run) -> None:
             )
 
 
-async def _find_earlier_model(registry: Registry, date: datetime.date) -> str | None:
-    """Return the run of the last model before `date`. A damaged entry may be that model."""
-    entry = await registry.find_latest(
-        await registry.find_last_number(),
-        lambda entry: isinstance(entry, DamagedEntry) or entry.date < date,
-    )
-    if isinstance(entry, DamagedEntry):
-        raise InvalidJobError(
-            f"cannot warm start from model {entry.number}: {entry.error}. "
-            "To train from the beginning, set registry.warm_start = false"
-        )
-    return entry.run_id if entry else None
+async def _list_last_models(registry: Registry, date: datetime.date) -> list[str]:
+    """Return the runs of `date`, and the last one before it. A damaged entry may be among them."""
+    run_ids = []
+    async for entry in registry.iterate_lineage(await registry.find_last_number()):
+        if isinstance(entry, DamagedEntry):
+            raise InvalidJobError(
+                f"cannot warm start from model {entry.number}: {entry.error}. "
+                "To train from the beginning, set registry.warm_start = false"
+            )
+        if entry.date <= date:
+            run_ids.append(entry.run_id)
+        if entry.date < date:
+            break
+    return run_ids
 
 
 def _adopt_layout(job: Job, base: Run) -> Job:

@@ -1,0 +1,206 @@
+"""Applies the record of a chain to the training rows and the holdout of its next run."""
+
+import logging
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from scatterfit.config.job import Job
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.data.dataset import Dataset, describe_files
+from scatterfit.data.order.intervals import subtract_intervals
+from scatterfit.data.order.times import exclude_times, merge_intervals
+from scatterfit.nightly.chain import (
+    Chain,
+    Reading,
+    compute_split_digest,
+    describe_row_filter,
+    get_file_times,
+)
+from scatterfit.nightly.chain_matching import (
+    ChainMatcher,
+    FileMatch,
+    get_unseen_fraction,
+    select_file_rows,
+    select_readings,
+)
+from scatterfit.service.submission.inputs import Selection
+from scatterfit.service.submission.trained_rows import TrainedRowMeter
+
+MAX_REPEATED_SHARE = 0.25
+"""A range of two days repeats about half of its rows. A small fixed file beside the logs does not
+justify the loss of all earlier nights."""
+
+_logger = logging.getLogger(__name__)
+
+
+class UnusableBaseError(Exception):
+    """The job cannot continue a chain. The message is the cause."""
+
+
+class ReplacedFilesError(UnusableBaseError):
+    """Only `data.time` could show whether the job can continue the chain."""
+
+    def __init__(self, files: Sequence[InputFile], matches: Mapping[int, FileMatch]) -> None:
+        names = describe_files([files[i] for i in sorted(matches) if not matches[i].is_certain])
+        super().__init__(
+            f"{names} replaced files that its chain has trained on, and no time shows whether "
+            "their rows are new"
+        )
+
+
+class NoUnseenRowsError(UnusableBaseError):
+    """The chain has trained on all of `data.train_range`, whose new logs may still arrive."""
+
+
+class Continuation:
+    """A job, its listed files and the record of its base. The methods block."""
+
+    def __init__(self, job: Job, selection: Selection, chain: Chain, source: FileSource) -> None:
+        self._job = job
+        self._config = replace(job.data, table_schemas=selection.table_schemas)
+        self._selection = selection
+        self._chain = chain
+        self._source = source
+        self._matcher = ChainMatcher(chain, job.data, job.data.train, selection.train)
+        self._matches = self._select_matches(selection.train, self._matcher.matches)
+
+    def update_record(self) -> Chain:
+        """Return the record that the run stores."""
+        return self._matcher.update_record(self._job)
+
+    def has_trained_rows(self) -> bool:
+        """Return whether the chain may have trained on a row of `data.train`."""
+        return any(self._create_meter(self._selection.train).measure_shares(self._matches).values())
+
+    def select_unseen_rows(self) -> Selection:
+        """Return the job's files, with a registry without the times that were trained on."""
+        config = self._config
+        if self._job.warm_start_run is None and not config.train_range:
+            self._check_repeated_share()
+        if self._job.registry and (config.time or config.train_range):
+            self._exclude_trained_times()
+        self._check_holdout()
+        return self._selection
+
+    def limit_held_out_rows(self, train: Dataset) -> Dataset:
+        """Keep `data.holdout_fraction` from selecting trained rows of `select_unseen_rows`."""
+        if not (fraction := self._config.holdout_fraction):
+            return train
+        digests = {
+            intervals: compute_split_digest(train.config, train.config, intervals)
+            for intervals in {(), *(file.excluded_intervals for file in train.files)}
+        }
+        conflicts = {}
+        limits = {}
+        for index, match in self._matches.items():
+            file = self._selection.train[index]
+            digest = match.get_split_digest(train.config, digests[file.excluded_intervals])
+
+            def has_conflict(reading: Reading, digest: str = digest) -> bool:
+                return reading.get_unseen_fraction(digest) < fraction
+
+            if rows := select_readings(self._chain, match.rows, has_conflict):
+                conflicts[index] = match._replace(rows=rows)
+                limits[file.name] = get_unseen_fraction(self._chain, rows, digest)
+        conflicts = self._confirm_matches(self._selection.train, conflicts, must_sample=False)
+        shared = [self._selection.train[index] for index in sorted(conflicts)]
+        limits = {file.name: limits[file.name] for file in shared}
+        cause = f"chain has trained on rows that data.holdout_fraction selects from {describe_files(shared)}"
+        if not any(file.size and limits.get(file.name, 1) for file in train.files):
+            if not all(match.is_certain for match in conflicts.values()):
+                raise ReplacedFilesError(self._selection.train, conflicts)
+            raise UnusableBaseError(
+                f"its {cause}: add newer files to data.train, or use data.holdout_range instead"
+            )
+        if shared:
+            _logger.warning(f"note: the warm-start {cause}, so those are not held out")
+        limits |= self._limit_possible_copies(digests[()], fraction)
+        files = (replace(f, max_holdout_fraction=limits.get(f.name, 1.0)) for f in train.files)
+        return replace(train, files=tuple(files))
+
+    def _limit_possible_copies(self, digest: str, fraction: float) -> dict[str, float]:
+        """A new file without a time may be a converted copy, so the chain's fraction stays."""
+        fractions = (reading.get_unseen_fraction(digest) for reading in self._chain.readings)
+        limit = min(filter(None, fractions), default=1.0)
+        files = [
+            file
+            for index, file in enumerate(self._selection.train)
+            if limit < fraction and file.time_kind is None and index not in self._matches
+        ]
+        if files:
+            _logger.warning(
+                f"note: {describe_files(files)} may repeat rows of the warm-start chain, so only its "
+                f"fraction of {limit:g} is held out. Set data.time to hold out {fraction:g}"
+            )
+        return {file.name: limit for file in files}
+
+    def _check_repeated_share(self) -> None:
+        """Further epochs overfit."""
+        files = self._selection.train
+        meter = self._create_meter(files)
+        certain = {
+            index: match._replace(rows=rows)
+            for index, match in self._matches.items()
+            if (rows := tuple(part for part in match.rows if part.is_certain))
+        }
+        share = sum(meter.measure_shares(certain).values())
+        if share > MAX_REPEATED_SHARE:
+            raise UnusableBaseError(f"its chain has already trained on {share:.0%} of data.train")
+        if certain != self._matches and sum(meter.measure_shares(self._matches).values()) > MAX_REPEATED_SHARE:
+            raise ReplacedFilesError(files, self._matches)
+
+    def _exclude_trained_times(self) -> None:
+        row_filter = describe_row_filter(self._config)
+        files: list[InputFile] = []
+        matches = {}
+        for index, file in enumerate(self._selection.train):
+            if (match := self._matches.get(index)) is None:
+                files.append(file)
+                continue
+            rows = select_readings(self._chain, match.rows, lambda r: r.row_filter in (None, row_filter))
+            times = merge_intervals(*(part.intervals for part in rows if part.is_certain))
+            if file.time_kind != "instant" or not (match.is_rewritten or match.share == 1):
+                times = ()
+            unseen_times = subtract_intervals(get_file_times(self._config, file), times)
+            if unseen_times and (unseen := exclude_times(file, times)):
+                matches[len(files)] = match
+                files.append(unseen)
+        if not any(file.size for file in files):
+            raise NoUnseenRowsError("its chain has trained on all times that the job selects")
+        self._selection = self._selection._replace(train=files)
+        self._matches = self._select_matches(files, matches)
+
+    def _check_holdout(self) -> None:
+        config = self._config
+        if not (files := self._selection.holdout):
+            return
+        matches = ChainMatcher(self._chain, config, config.holdout or config.train, files).matches
+        # Files without rows are equal too.
+        matches = self._confirm_matches(files, self._select_matches(files, matches), must_sample=True)
+        if shared := [files[index] for index in sorted(matches) if matches[index].is_certain]:
+            key = "data.holdout_range" if config.holdout_range else "data.holdout"
+            raise UnusableBaseError(f"its chain has trained on rows of {key} ({describe_files(shared)})")
+        if matches:
+            raise ReplacedFilesError(files, matches)
+
+    def _select_matches(
+        self, files: Sequence[InputFile], matches: Mapping[int, FileMatch]
+    ) -> dict[int, FileMatch]:
+        """Limit `matches` to the times that the job selects."""
+        return {
+            index: match._replace(rows=rows)
+            for index, match in matches.items()
+            if (rows := select_file_rows(self._config, files[index], match.rows))
+        }
+
+    def _confirm_matches(
+        self, files: Sequence[InputFile], matches: Mapping[int, FileMatch], must_sample: bool
+    ) -> dict[int, FileMatch]:
+        """Drop the matches in which the filters select other rows than the job does."""
+        shares = self._create_meter(files).measure_shares(matches, must_sample)
+        has_shared_rows = any(shares.values())
+        return {i: match for i, match in matches.items() if shares.get(i, has_shared_rows)}
+
+    def _create_meter(self, files: Sequence[InputFile]) -> TrainedRowMeter:
+        return TrainedRowMeter(self._chain, self._config, files, self._source)
