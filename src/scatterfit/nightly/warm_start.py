@@ -46,7 +46,7 @@ async def iterate_bases(client: StoreClient, buckets: Sequence[str], job: Job) -
     elif job.warm_start_version is not None:
         raise InvalidJobError("warm_start_version needs warm_start_run")
     elif may_warm_start(job) and job.date is not None:
-        for run_id in await _list_last_models(Registry(client, buckets[0], job.name), job.date):
+        for run_id in await _list_last_models(Registry(client, buckets, job.name), job.date):
             yield await open_model(client, buckets, run_id)
 
 
