@@ -15,7 +15,7 @@ from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError
 from scatterfit.nightly import comparison_rows
 from scatterfit.nightly.comparison_ranges import MIN_PART_COUNT
-from scatterfit.nightly.comparison_rows import IncumbentSplit
+
 
 CONFIG = DataConfig(train=(), numeric=("index",), max_skipped_row_count=1)
 OPTIONS = RowOptions(has_numeric_values=True)
@@ -30,7 +30,7 @@ def sample_files(directory, other_values):
     storage = LocalStorage()
     dataset, _ = inspect_files(list_local_files(str(directory)), CONFIG, storage, OPTIONS)
     feature_sets = [(CONFIG, OPTIONS), (replace(CONFIG, numeric=("index", "other")), OPTIONS)]
-    return comparison_rows.sample_same_rows(dataset, feature_sets, storage, IncumbentSplit())
+    return comparison_rows.sample_same_rows(dataset, feature_sets, storage).batches
 
 
 @pytest.mark.parametrize("small_input_size", [0, 10**8], ids=["ranges", "resident"])
@@ -64,8 +64,8 @@ def sample_directory(directory, monkeypatch):
     dataset, _ = inspect_files(list_local_files(str(directory)), CONFIG, LocalStorage(), OPTIONS)
     storage = CountingStorage()
     (batches,) = comparison_rows.sample_same_rows(
-        dataset, [(CONFIG, OPTIONS)], storage, IncumbentSplit()
-    )
+        dataset, [(CONFIG, OPTIONS)], storage
+).batches
     return concatenate_batches(batches), storage.size
 
 

@@ -14,7 +14,7 @@ from scatterfit.nightly.manual_entries import promote_manually, roll_back_regist
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.registry import DamagedEntry, Registry
 from scatterfit.nightly.verdicts import read_promotion
-from scatterfit.nightly.warm_start import find_base_run
+from scatterfit.nightly.warm_start import list_bases
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.outcome import record_success
@@ -134,7 +134,7 @@ def test_entry_without_an_intact_copy_keeps_its_number_and_needs_the_override(ac
         run, refusal = await promote_night(store, 4)
         assert "registry.require_comparison = false" in refusal.failures[0]
         with pytest.raises(InvalidJobError, match=r"model 2.*registry\.warm_start = false"):
-            await find_base_run(run.client, ["bucket"], run.spec.job)
+            await list_bases(run.client, ["bucket"], run.spec.job)
         _, backfill = await promote_night(store, 1, require_comparison=False)
         assert "later than" in backfill.failures[0]
         _, override = await promote_night(store, 5, require_comparison=False)
@@ -219,10 +219,10 @@ def test_rollbacks_undo_promotions_like_a_stack(seed):
                 len(stacks), 3
             )
             assert [entry.date.day for entry in recent] == stacks[-1][-3:]
-            # The base is of an earlier date, also when the served date is repeated.
+            # A run of the served date continues that model, or replaces it.
             job = replace(run.spec.job, date=recent[-1].date)
-            base = await find_base_run(run.client, ["bucket"], job)
-            assert ([base.spec.job.date.day] if base else []) == stacks[-1][-2:-1]
+            bases = await list_bases(run.client, ["bucket"], job)
+            assert [base.spec.job.date.day for base in reversed(bases)] == stacks[-1][-2:]
 
     asyncio.run(apply_random_operations())
 
@@ -317,11 +317,11 @@ def test_model_that_needs_approval_is_neither_served_nor_a_base_until_it_is_prom
         assert "awaits" in outcome.format_outcome()
         worse = await create_finished_run(store, "worse", 3, 0.5, require_approval=True)
         assert (await promote_run(worse, compare_stored_metrics, 0.0)).failures
-        base = await find_base_run(worse.client, ["bucket"], worse.spec.job)
+        (base,) = await list_bases(worse.client, ["bucket"], worse.spec.job)
         assert [base.spec.run_id] == await list_run_ids(worse) == ["night-1"]
         await promote_manually(waiting, outcome, 1.0)
         assert (await read_promotion(waiting)).format_outcome() == "promoted by hand as model 2"
-        base = await find_base_run(worse.client, ["bucket"], worse.spec.job)
+        (base,) = await list_bases(worse.client, ["bucket"], worse.spec.job)
         assert base.spec.run_id == "night-2"
 
     asyncio.run(train_and_approve())

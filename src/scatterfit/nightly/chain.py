@@ -114,7 +114,9 @@ def add_run(chain: Chain, spec: RunSpec) -> Chain:
         return TrainedRows(intervals, (readings.setdefault(reading, len(readings)),))
 
     added = [
-        describe_file(spec.job, file, [describe_rows(file.excluded_intervals, file.max_holdout_fraction)])
+        describe_file(
+            spec.job, file, [describe_rows(file.excluded_intervals, file.max_holdout_fraction)]
+        )
         for file in files
     ]
     times = [get_range_times(config)]
@@ -128,6 +130,12 @@ def add_run(chain: Chain, spec: RunSpec) -> Chain:
         files=(*_merge_by_day(merged[:old_count]), *merged[old_count:]),
         intervals=chain.intervals | {config.label: intervals},
     )
+
+
+def measure_new_duration(chain: Chain, config: DataConfig) -> float:
+    """Return the microseconds of `data.train_range` that `chain` lacks, or 0 without that key."""
+    times = subtract_intervals(get_range_times(config), chain.intervals.get(config.label, ()))
+    return float(sum(end - start for start, end in times))
 
 
 def describe_file(job: Job, file: InputFile, rows: Sequence[TrainedRows]) -> TrainedFile:

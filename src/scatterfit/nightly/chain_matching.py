@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cache
 from itertools import accumulate
 from os.path import normpath
@@ -99,7 +99,9 @@ class ChainMatcher:
             return replace(file, intervals=intersect_intervals(file.intervals, times))
 
         files = (remove_times(f) if f in self._replaced_files else f for f in self._chain.files)
-        return replace(self._chain, files=merge_files([*files, *matched]), listed_count=len(matched))
+        return replace(
+            self._chain, files=merge_files([*files, *matched]), listed_count=len(matched)
+        )
 
     def _match_bytes(self) -> None:
         rows: dict[tuple[int, str], set[TrainedRows]] = defaultdict(set)
@@ -108,7 +110,9 @@ class ChainMatcher:
             rows[trained.size, trained.version].update(trained.rows)
             namesakes[trained.name].append(trained)
         sizes = {size for size, _ in rows}
-        merge_versions = cache(lambda *keys: merge_rows(frozenset().union(*(rows[k] for k in keys))))
+        merge_versions = cache(
+            lambda *keys: merge_rows(frozenset().union(*(rows[k] for k in keys)))
+        )
         for index, file in enumerate(self._files):
             prefix_sizes = {file.size} & sizes
             if not get_version(file):
@@ -162,7 +166,7 @@ class ChainMatcher:
         for index in indices if removed else ():
             file = self._files[index]
             rows = list_rows(get_comparable_kind(self._config, file))
-            if shared := select_file_rows(self._config, file, rows):
+            if shared := _select_file_rows(self._config, file, rows):
                 # The bounds of a file that a range cuts do not cover its other rows.
                 matched[index] = rows if file.excluded_intervals else shared
         files = [self._files[index] for index in matched]
@@ -174,10 +178,20 @@ class ChainMatcher:
         self.matches |= {index: FileMatch(rows, share, True) for index, rows in matched.items()}
 
 
-def select_file_rows(
+def select_matches(
+    config: DataConfig, files: Sequence[InputFile], matches: Mapping[int, FileMatch]
+) -> dict[int, FileMatch]:
+    """Limit `matches` to the times that `config` selects from `files`."""
+    return {
+        index: match._replace(rows=rows)
+        for index, match in matches.items()
+        if (rows := _select_file_rows(config, files[index], match.rows))
+    }
+
+
+def _select_file_rows(
     config: DataConfig, file: InputFile, rows: Iterable[TrainedRows]
 ) -> tuple[TrainedRows, ...]:
-    """Limit `rows` to the times that `config` selects from `file`."""
     if (times := get_file_times(config, file)) == ALL_TIMES:
         return tuple(rows)
     parts = (replace(part, intervals=intersect_intervals(part.intervals, times)) for part in rows)
@@ -189,7 +203,10 @@ def select_readings(
 ) -> tuple[TrainedRows, ...]:
     """Limit `rows` to the readings for which `predicate` holds."""
     parts = (
-        replace(part, reading_indices=tuple(i for i in part.reading_indices if predicate(chain.readings[i])))
+        replace(
+            part,
+            reading_indices=tuple(i for i in part.reading_indices if predicate(chain.readings[i])),
+        )
         for part in rows
     )
     return tuple(part for part in parts if part.reading_indices)
@@ -210,7 +227,9 @@ def _list_replaced_rows(files: list[TrainedFile], kind: TimeKind | None) -> tupl
         for part in file.rows:
             if intervals := intersect_intervals(part.intervals, file.intervals):
                 intervals = intervals if is_comparable else ALL_TIMES
-                parts.add(TrainedRows(intervals, part.reading_indices, part.is_certain and has_times))
+                parts.add(
+                    TrainedRows(intervals, part.reading_indices, part.is_certain and has_times)
+                )
     return merge_rows(frozenset(parts))
 
 

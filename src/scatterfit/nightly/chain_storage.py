@@ -1,4 +1,4 @@
-"""Stores the record of a run's base beside its spec, which adds the run's own rows."""
+"""Reads a chain's record. A warm start stores that of its base, and its spec has its own rows."""
 
 import logging
 from contextlib import suppress
@@ -6,16 +6,12 @@ from functools import reduce
 
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.nightly.chain import Chain, add_run
-from scatterfit.protocol.backups import create_both_copies, read_either_copy
+from scatterfit.protocol.backups import read_either_copy
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.run import Run
 
 _logger = logging.getLogger(__name__)
-
-
-async def store_base_chain(run: Run, chain: Chain) -> None:
-    await create_both_copies(run.client, run.keys.chain_copies, chain)
 
 
 async def read_chain(model: Run) -> Chain:

@@ -55,7 +55,9 @@ def combine_configs(candidate: DataConfig, incumbent: DataConfig) -> DataConfig:
 
 
 def _list_row_steps(config: DataConfig) -> list[Step]:
-    return list_steps(config, filter(None, [config.label, config.weight]), has_filter=True)
+    return list_steps(
+        config, filter(None, [config.label, config.weight, config.time]), has_filter=True
+    )
 
 
 def _get_derived(config: DataConfig, steps: list[Step]) -> dict[str, str]:

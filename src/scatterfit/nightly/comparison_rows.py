@@ -1,34 +1,34 @@
 """A bounded sample of a run's holdout, decoded once for each of one or two sets of features."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import chain
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.input_files import FileRange, FileSource, InputFile
+from scatterfit.core.input_files import FileRange, FileSource
 from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.features.columns import get_columns, get_features
+from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.holdout.split import (
     SplitHasher,
     limit_held_out,
-    select_always_held_out,
     select_held_out,
 )
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
 from scatterfit.nightly.comparison_ranges import MAX_SKIPPED_SIZE, limit_gaps, sample_ranges
-from scatterfit.nightly.held_out_fractions import get_held_out_fraction
-from scatterfit.nightly.trained_files import FileMatcher
-from scatterfit.protocol.inputs import Inputs
-from scatterfit.protocol.spec import RunSpec
+from scatterfit.nightly.incumbent_rows import (
+    IncumbentRows,
+    Mask,
+    RowMasks,
+    choose_masks,
+    create_unseen_masks,
+)
 
 MAX_SAMPLE_SIZE = 256 << 20
 """The approximate bytes of the kept rows, for one set of features."""
@@ -36,88 +36,42 @@ MAX_DECODED_ROW_COUNT = 12_000_000
 MAX_ESTIMATE_RATIO = 2
 """A range that has more than this multiple of its estimated rows is truncated."""
 READER_COUNT = 4
-MIN_UNSEEN_ROW_COUNT = 500
 
 FeatureSet = tuple[DataConfig, RowOptions]
-Mask = NDArray[np.bool_]
 
 
-class IncumbentSplit(NamedTuple):
-    """What is known about the rows of the candidate's files that the incumbent has trained on."""
-
-    fraction: float = 0.0
-    """Its `data.holdout_fraction`, or 0 if its hashes cannot be computed from the files."""
-    file_fractions: Mapping[int, float] = {}
-    """By index, the files that were its training input too, and the fraction that it held out."""
-    has_same_files: bool = False
-    reordered_indices: frozenset[int] = frozenset()
-    """Its files that were rewritten since, if its hashes depend on the order of the rows."""
-
-    def select_held_out(self, batch: RowBatch, file_index: int) -> Mask:
-        """`batch` has the `split_hashes` of the incumbent's features."""
-        if not (fraction := self.file_fractions.get(file_index, self.fraction)):
-            return np.zeros(batch.row_count, np.bool_)
-        if file_index in self.file_fractions and not self.has_same_files:
-            return select_always_held_out(batch, fraction)
-        return select_held_out(batch, fraction)
-
-
-def describe_incumbent_split(
-    spec: RunSpec, config: DataConfig, files: Sequence[InputFile]
-) -> IncumbentSplit:
-    """Return how the run of `spec` has used `files`, which the candidate's `config` splits."""
-    if not config.holdout_fraction:
-        return IncumbentSplit()
-    train = msgspec.json.decode(spec.inputs, type=Inputs).train
-    fraction = get_held_out_fraction(spec, train)
-    matches = FileMatcher(config, config.train, files).match_files(spec.job.data, train.files)
-    key = get_features(train.config).holdout_key
-    rewritten = frozenset(index for index, match in matches.items() if match.is_rewritten)
-    sizes, trained_sizes = ([f.size for f in group if f.size] for group in (files, train.files))
-    return IncumbentSplit(
-        min(fraction, max(file.max_holdout_fraction for file in train.files)),
-        {index: min(fraction, match.max_holdout_fraction) for index, match in matches.items()},
-        len(matches) - len(rewritten) == len(sizes) and sizes == trained_sizes,
-        rewritten if key and key.has_context else frozenset(),
-    )
+class ComparedRows(NamedTuple):
+    batches: list[list[RowBatch]]
+    """For each set of features, one batch per file."""
+    has_trained_rows: bool
+    """Whether the incumbent has trained on them, because too few others exist."""
 
 
 class _FileSample(NamedTuple):
     batches: list[RowBatch]
     """The candidate's holdout rows, for each set of features."""
-    is_held_out: Mask
-    """Which of them the incumbent holds out too."""
-    is_trained_file: bool
-    is_reordered_file: bool
+    masks: RowMasks
 
 
 def sample_same_rows(
-    dataset: Dataset, feature_sets: Sequence[FeatureSet], source: FileSource, split: IncumbentSplit
-) -> list[list[RowBatch]]:
-    """Return the rows of spaced ranges: for each set, one batch per file.
+    dataset: Dataset,
+    feature_sets: Sequence[FeatureSet],
+    source: FileSource,
+    incumbent: IncumbentRows | None = None,
+) -> ComparedRows:
+    """Return the rows of spaced ranges, if possible without the incumbent's training rows.
 
-    The first set is that of `dataset`, and the last one is the incumbent's. Under
-    `data.holdout_fraction`, rows that the incumbent has trained on are left out, unless fewer than
-    `MIN_UNSEEN_ROW_COUNT` would remain. Raises `InvalidInputError` if a file lacks a column, or if
-    a row is malformed for only one of the sets.
+    The first set is that of `dataset`, and the last one is the incumbent's. Raises
+    `InvalidInputError` if a file lacks a column, or if a row is malformed for only one of the sets.
     """
-    sampler = _Sampler(dataset, feature_sets, source, split)
-    samples = sampler.read_files()
-    # Another file may be a compacted copy of a trained one, so the hashes are the better evidence.
-    choices = (
-        [sample.is_held_out & (not sample.is_reordered_file) for sample in samples],
-        [sample.is_held_out for sample in samples],
-        [sample.is_held_out | (not sample.is_trained_file) for sample in samples],
-    )
+    samples = _Sampler(dataset, feature_sets, source, incumbent).read_files()
     rows = [sample.batches for sample in samples]
-    for masks in choices if dataset.config.holdout_fraction else ():
-        if sum(map(np.count_nonzero, masks)) >= MIN_UNSEEN_ROW_COUNT:
-            rows = [
-                [select_rows(batch, mask) for batch in batches]
-                for batches, mask in zip(rows, masks, strict=True)
-            ]
-            break
-    return [list(batches) for batches in zip(*rows, strict=True)]
+    if masks := choose_masks([sample.masks for sample in samples]):
+        rows = [
+            batches if mask.all() else [select_rows(batch, mask) for batch in batches]
+            for batches, mask in zip(rows, masks, strict=True)
+        ]
+    return ComparedRows([list(batches) for batches in zip(*rows, strict=True)], masks is None)
 
 
 class _Sampler:
@@ -126,14 +80,17 @@ class _Sampler:
         dataset: Dataset,
         feature_sets: Sequence[FeatureSet],
         source: FileSource,
-        split: IncumbentSplit,
+        incumbent: IncumbentRows | None,
     ) -> None:
         self._dataset = dataset
         self._source = source
-        self._split = split
+        self._incumbent = incumbent
         self._fraction = dataset.config.holdout_fraction
+        has_times = incumbent is not None and incumbent.needs_times
         self._requests = [
-            dataset.request._replace(config=config, columns=get_columns(config, options))
+            dataset.request._replace(
+                config=config, columns=get_columns(config, options)._replace(has_times=has_times)
+            )
             for config, options in feature_sets
         ]
         self._hashers = [
@@ -166,11 +123,9 @@ class _Sampler:
         batches = [collect_batches(selected, candidate.columns)]
         if others:
             batches.append(self._read_same_rows(ranges, np.concatenate(masks), batches[0]))
-        split = self._split
-        mask = split.select_held_out(batches[-1], file_index)
-        return _FileSample(
-            batches, mask, file_index in split.file_fractions, file_index in split.reordered_indices
-        )
+        if self._incumbent is None:
+            return _FileSample(batches, create_unseen_masks(batches[0]))
+        return _FileSample(batches, self._incumbent.classify_rows(batches[-1], file_index))
 
     def _read_same_rows(self, ranges: list[FileRange], mask: Mask, rows: RowBatch) -> RowBatch:
         """Return `rows`, which `mask` selects from `ranges`, with the incumbent's features."""

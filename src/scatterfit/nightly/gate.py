@@ -84,17 +84,26 @@ def _compute_calibration_ratio(
     return _get_ratio(calibration and calibration / min(max(calibration, min(usual)), max(usual)))
 
 
+def exceeds_loss_ratio(config: RegistryConfig, comparison: Comparison) -> bool:
+    """The intercept alone favors the model that has trained on more days like the holdout's."""
+    max_ratio = config.max_log_loss_ratio + min(2 * comparison.standard_error, MAX_NOISE_ALLOWANCE)
+    ratios = (_compute_loss_ratio(comparison), comparison.refitted_loss_ratio)
+    return all(ratio is None or ratio > max_ratio for ratio in ratios)
+
+
+def _compute_loss_ratio(comparison: Comparison) -> float | None:
+    if comparison.candidate.log_loss is None or not comparison.incumbent.log_loss:
+        return None
+    return comparison.candidate.log_loss / comparison.incumbent.log_loss
+
+
 def _list_comparison_checks(
     config: RegistryConfig, comparison: Comparison
 ) -> Iterator[tuple[str, float | None, str]]:
     """A candidate fits labels that are wrong in both inputs. Only the incumbent shows that."""
-    candidate, incumbent, refitted_loss_ratio, standard_error = comparison
-    loss_ratio = None
-    if candidate.log_loss is not None and incumbent.log_loss:
-        loss_ratio = candidate.log_loss / incumbent.log_loss
-    # The intercept alone favors the model that has trained on more days like the holdout's.
-    max_ratio = config.max_log_loss_ratio + min(2 * standard_error, MAX_NOISE_ALLOWANCE)
-    if all(ratio is None or ratio > max_ratio for ratio in (loss_ratio, refitted_loss_ratio)):
+    incumbent = comparison.incumbent
+    if exceeds_loss_ratio(config, comparison):
+        loss_ratio = _compute_loss_ratio(comparison)
         yield "holdout log loss relative to the incumbent", loss_ratio, "max_log_loss_ratio"
     yield "incumbent's AUC on this holdout", incumbent.auc, "min_incumbent_auc"
     yield (

@@ -4,6 +4,8 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
+import msgspec
+
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import (
     CorruptObjectError,
@@ -23,6 +25,7 @@ from scatterfit.nightly.input_checks import (
 )
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.model_copies import copy_model, open_model, open_promoted_model, read_model
 from scatterfit.protocol.outcome import read_evaluation
@@ -179,4 +182,8 @@ async def _read_training_input(run: Run) -> TrainingInput:
     commit = await run.get_commit(run.topology.result_round_index)
     evaluation = await read_evaluation(run)
     present_counts = PRESENCE.get_value(evaluation.profile) or evaluation.present_counts
-    return describe_training_input(run.spec.job, commit.manifest.history, present_counts)
+    summary = describe_training_input(run.spec.job, commit.manifest.history, present_counts)
+    if run.spec.job.data.train_range is None:
+        return summary
+    inputs = msgspec.json.decode(run.spec.inputs, type=Inputs)
+    return summary._replace(new_duration=inputs.new_duration)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from scatterfit.config.features import FeatureSpec
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.config.nightly import RegistryConfig
+from scatterfit.config.times import MICROSECONDS_PER_DAY
 from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.data.features.notations import VERSION_NOTATIONS, get_categorical_rules
 from scatterfit.data.schema import fold_name
@@ -34,6 +35,8 @@ class TrainingInput(NamedTuple):
     """The length of `data.train`, in which a date range counts once per day."""
     presences: Mapping[str, Presence]
     """By column name. Empty in a run of release 0.1.0."""
+    new_duration: float = 0.0
+    """See `Inputs.new_duration`."""
 
 
 def describe_training_input(
@@ -58,9 +61,9 @@ def list_input_failures(
     if not promoted:
         return []
     failures = []
-    # The median ignores a peak day. A job that names fewer paths is meant to have fewer rows.
+    # The median ignores a peak day.
     usual_row_count = statistics.median_low(
-        other.row_count * min(1, candidate.path_count / other.path_count) for other in promoted
+        other.row_count * min(1, _compute_size_ratio(candidate, other)) for other in promoted
     )
     if candidate.row_count < config.min_row_ratio * usual_row_count:
         failures.append(
@@ -77,6 +80,15 @@ def list_input_failures(
                 f"registry.min_presence_ratio = {config.min_presence_ratio:g}"
             )
     return failures
+
+
+def _compute_size_ratio(candidate: TrainingInput, other: TrainingInput) -> float:
+    """A job that selects less time or fewer paths is meant to have fewer rows."""
+    if candidate.new_duration:
+        return candidate.new_duration / (
+            other.new_duration or other.path_count * MICROSECONDS_PER_DAY
+        )
+    return candidate.path_count / other.path_count
 
 
 def _list_profile_presences(features: FeatureSpec) -> dict[str, Presence]:

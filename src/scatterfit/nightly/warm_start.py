@@ -1,8 +1,7 @@
 """Chooses the run that a job continues from, and adopts the settings that fix its layout."""
 
-import datetime
 import logging
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from itertools import zip_longest
 from typing import TypeVar
 
@@ -36,21 +35,36 @@ def may_warm_start(job: Job) -> bool:
     return job.warm_start_run is not None or (job.registry is not None and job.registry.warm_start)
 
 
-async def iterate_bases(client: StoreClient, buckets: Sequence[str], job: Job) -> AsyncIterator[Run]:
-    """Yield the runs that `job` may continue from, in order of preference.
+async def list_bases(client: StoreClient, buckets: Sequence[str], job: Job) -> list[Run]:
+    """Return the runs that `job` may continue from, in order of preference.
 
     Those of a registry are its models of the job's date, and then the last one of an earlier date.
     """
     if job.warm_start_run is not None:
-        yield await _open_named_base(client, buckets, job, job.warm_start_run)
-    elif job.warm_start_version is not None:
+        return [await _open_named_base(client, buckets, job, job.warm_start_run)]
+    if job.warm_start_version is not None:
         raise InvalidJobError("warm_start_version needs warm_start_run")
-    elif may_warm_start(job) and job.date is not None:
-        for run_id in await _list_last_models(Registry(client, buckets, job.name), job.date):
-            yield await open_model(client, buckets, run_id)
+    if not may_warm_start(job) or job.date is None:
+        return []
+    bases: list[Run] = []
+    registry = Registry(client, buckets, job.name)
+    async for entry in registry.iterate_lineage(await registry.find_last_number()):
+        if isinstance(entry, DamagedEntry):
+            raise InvalidJobError(
+                f"cannot warm start from model {entry.number}: {entry.error}. "
+                "To train from the beginning, set registry.warm_start = false"
+            )
+        is_replaced = bases and bases[-1].spec.job.warm_start_run != entry.run_id
+        if entry.date < job.date or (entry.date == job.date and not is_replaced):
+            bases.append(await open_model(client, buckets, entry.run_id))
+        if entry.date < job.date:
+            break
+    return bases
 
 
-async def _open_named_base(client: StoreClient, buckets: Sequence[str], job: Job, run_id: str) -> Run:
+async def _open_named_base(
+    client: StoreClient, buckets: Sequence[str], job: Job, run_id: str
+) -> Run:
     base = await open_model(client, buckets, run_id)
     if job.warm_start_version is not None:
         await _check_unfinished_base(job, base)
@@ -175,22 +189,6 @@ def _log_feature_changes(job: Job, base: Run) -> None:
             _logger.warning(
                 f"note: the warm start from run {base.spec.run_id} {change} {', '.join(names)}"
             )
-
-
-async def _list_last_models(registry: Registry, date: datetime.date) -> list[str]:
-    """Return the runs of `date`, and the last one before it. A damaged entry may be among them."""
-    run_ids = []
-    async for entry in registry.iterate_lineage(await registry.find_last_number()):
-        if isinstance(entry, DamagedEntry):
-            raise InvalidJobError(
-                f"cannot warm start from model {entry.number}: {entry.error}. "
-                "To train from the beginning, set registry.warm_start = false"
-            )
-        if entry.date <= date:
-            run_ids.append(entry.run_id)
-        if entry.date < date:
-            break
-    return run_ids
 
 
 def _adopt_layout(job: Job, base: Run) -> Job:

@@ -31,6 +31,8 @@ class Inputs(msgspec.Struct, frozen=True):
     holdout: Dataset | None
     tuned: TunedSettings | None = None
     """What inspection has tuned. The job of a stored run has it as `training.tuned`."""
+    new_duration: float = 0.0
+    """The microseconds of `data.train_range` that no ancestor has trained on."""
 
     def list_datasets(self) -> list[Dataset]:
         return [self.train, *filter(None, [self.holdout])]

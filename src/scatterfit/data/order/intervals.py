@@ -40,5 +40,7 @@ def select_times(batch: RowBatch, intervals: Intervals) -> "NDArray[np.bool_]":
 
     if batch.times is None or not intervals:
         return np.full(batch.row_count, bool(intervals))
-    is_inside: NDArray[np.bool_] = np.searchsorted(np.ravel(intervals), batch.times, "right") % 2 == 1
+    is_inside: NDArray[np.bool_] = (
+        np.searchsorted(np.ravel(intervals), batch.times, "right") % 2 == 1
+    )
     return is_inside | np.isnan(batch.times)

@@ -11,16 +11,19 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
-from scatterfit.errors import ObjectMissingError
+from scatterfit.data.dataset import describe_files
+from scatterfit.errors import IncomparableModelsError, ObjectMissingError
 from scatterfit.models.evaluation.intercept import solve_holdout_offset
 from scatterfit.models.evaluation.logit_sums import sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics
 from scatterfit.models.families.pytorch.user_code import check_comparable_sources
 from scatterfit.models.interface.composite import get_intercept_learner
 from scatterfit.models.interface.family import get_row_options
+from scatterfit.nightly.chain_storage import read_chain
 from scatterfit.nightly.comparison_config import combine_configs, get_feature_keys
-from scatterfit.nightly.comparison_rows import describe_incumbent_split, sample_same_rows
-from scatterfit.nightly.gate import Comparison, estimate_ratio_error
+from scatterfit.nightly.comparison_rows import sample_same_rows
+from scatterfit.nightly.gate import Comparison, estimate_ratio_error, exceeds_loss_ratio
+from scatterfit.nightly.incumbent_rows import IncumbentRows
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
@@ -51,10 +54,12 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
     if not _has_same_features(job, other_job):
         config = combine_configs(holdout.config, other_job.data)
         feature_sets.append((config, get_row_options(other_job.model)))
-    split = describe_incumbent_split(incumbent.spec, job.data, holdout.files)
+    trained = IncumbentRows(await read_chain(incumbent), incumbent.spec, job.data, holdout)
     with ThreadBridge() as bridge:
         source = StoreFileSource(candidate.client, bridge, candidate.keys)
-        samples = await asyncio.to_thread(sample_same_rows, holdout, feature_sets, source, split)
+        samples, has_trained_rows = await asyncio.to_thread(
+            sample_same_rows, holdout, feature_sets, source, trained
+        )
     new = await _evaluate_run(candidate, samples[0])
     old = await _evaluate_run(incumbent, samples[-1])
     ratio = None
@@ -63,7 +68,14 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
     standard_error = estimate_ratio_error(new.group_losses, old.group_losses)
     exact_metrics = (await read_evaluation(candidate)).metrics
     old_metrics = _extrapolate_calibration(old.metrics, new.metrics, exact_metrics)
-    return Comparison(new.metrics, old_metrics, ratio, standard_error)
+    comparison = Comparison(new.metrics, old_metrics, ratio, standard_error)
+    # Trained rows favor the incumbent, so a candidate that passes would pass on other rows too.
+    if has_trained_rows and job.registry and exceeds_loss_ratio(job.registry, comparison):
+        raise IncomparableModelsError(
+            f"that model has trained on this run's holdout ({describe_files(holdout.files)}); "
+            "select newer rows with data.holdout or data.holdout_range"
+        )
+    return comparison
 
 
 def _extrapolate_calibration(incumbent: Metrics, sampled: Metrics, exact: Metrics) -> Metrics:

@@ -78,5 +78,5 @@ async def _store_submission(connection: Connection, keys: SubmissionKeys, job: J
     submission = await create_record(client, keys.submission, Submission(spec.run_id))
     if submission.run_id != spec.run_id:
         unused = await list_directory(run, "inputs") + await list_directory(run, "rounds")
-        await client.delete([*unused, *run.keys.spec_copies])
+        await client.delete([*unused, *run.keys.chain_copies, *run.keys.spec_copies])
     return submission

@@ -21,7 +21,7 @@ from scatterfit.nightly.chain_matching import (
     ChainMatcher,
     FileMatch,
     get_unseen_fraction,
-    select_file_rows,
+    select_matches,
     select_readings,
 )
 from scatterfit.service.submission.inputs import Selection
@@ -63,7 +63,7 @@ class Continuation:
         self._chain = chain
         self._source = source
         self._matcher = ChainMatcher(chain, job.data, job.data.train, selection.train)
-        self._matches = self._select_matches(selection.train, self._matcher.matches)
+        self._matches = select_matches(self._config, selection.train, self._matcher.matches)
 
     def update_record(self) -> Chain:
         """Return the record that the run stores."""
@@ -106,7 +106,8 @@ class Continuation:
         conflicts = self._confirm_matches(self._selection.train, conflicts, must_sample=False)
         shared = [self._selection.train[index] for index in sorted(conflicts)]
         limits = {file.name: limits[file.name] for file in shared}
-        cause = f"chain has trained on rows that data.holdout_fraction selects from {describe_files(shared)}"
+        names = describe_files(shared)
+        cause = f"chain has trained on rows that data.holdout_fraction selects from {names}"
         if not any(file.size and limits.get(file.name, 1) for file in train.files):
             if not all(match.is_certain for match in conflicts.values()):
                 raise ReplacedFilesError(self._selection.train, conflicts)
@@ -130,8 +131,8 @@ class Continuation:
         ]
         if files:
             _logger.warning(
-                f"note: {describe_files(files)} may repeat rows of the warm-start chain, so only its "
-                f"fraction of {limit:g} is held out. Set data.time to hold out {fraction:g}"
+                f"note: {describe_files(files)} may repeat rows of the warm-start chain, so only "
+                f"its fraction of {limit:g} is held out. Set data.time to hold out {fraction:g}"
             )
         return {file.name: limit for file in files}
 
@@ -147,7 +148,10 @@ class Continuation:
         share = sum(meter.measure_shares(certain).values())
         if share > MAX_REPEATED_SHARE:
             raise UnusableBaseError(f"its chain has already trained on {share:.0%} of data.train")
-        if certain != self._matches and sum(meter.measure_shares(self._matches).values()) > MAX_REPEATED_SHARE:
+        if (
+            certain != self._matches
+            and sum(meter.measure_shares(self._matches).values()) > MAX_REPEATED_SHARE
+        ):
             raise ReplacedFilesError(files, self._matches)
 
     def _exclude_trained_times(self) -> None:
@@ -158,7 +162,9 @@ class Continuation:
             if (match := self._matches.get(index)) is None:
                 files.append(file)
                 continue
-            rows = select_readings(self._chain, match.rows, lambda r: r.row_filter in (None, row_filter))
+            rows = select_readings(
+                self._chain, match.rows, lambda r: r.row_filter in (None, row_filter)
+            )
             times = merge_intervals(*(part.intervals for part in rows if part.is_certain))
             if file.time_kind != "instant" or not (match.is_rewritten or match.share == 1):
                 times = ()
@@ -169,7 +175,7 @@ class Continuation:
         if not any(file.size for file in files):
             raise NoUnseenRowsError("its chain has trained on all times that the job selects")
         self._selection = self._selection._replace(train=files)
-        self._matches = self._select_matches(files, matches)
+        self._matches = select_matches(self._config, files, matches)
 
     def _check_holdout(self) -> None:
         config = self._config
@@ -177,22 +183,16 @@ class Continuation:
             return
         matches = ChainMatcher(self._chain, config, config.holdout or config.train, files).matches
         # Files without rows are equal too.
-        matches = self._confirm_matches(files, self._select_matches(files, matches), must_sample=True)
+        matches = self._confirm_matches(
+            files, select_matches(self._config, files, matches), must_sample=True
+        )
         if shared := [files[index] for index in sorted(matches) if matches[index].is_certain]:
             key = "data.holdout_range" if config.holdout_range else "data.holdout"
-            raise UnusableBaseError(f"its chain has trained on rows of {key} ({describe_files(shared)})")
+            raise UnusableBaseError(
+                f"its chain has trained on rows of {key} ({describe_files(shared)})"
+            )
         if matches:
             raise ReplacedFilesError(files, matches)
-
-    def _select_matches(
-        self, files: Sequence[InputFile], matches: Mapping[int, FileMatch]
-    ) -> dict[int, FileMatch]:
-        """Limit `matches` to the times that the job selects."""
-        return {
-            index: match._replace(rows=rows)
-            for index, match in matches.items()
-            if (rows := select_file_rows(self._config, files[index], match.rows))
-        }
 
     def _confirm_matches(
         self, files: Sequence[InputFile], matches: Mapping[int, FileMatch], must_sample: bool

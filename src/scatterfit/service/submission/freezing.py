@@ -1,53 +1,100 @@
 """Freezes what a job's result depends on besides its settings: input, features and base run."""
 
-import logging
+import asyncio
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job, apply_tuned_settings
+from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.input_files import FileSource
+from scatterfit.nightly.chain import Chain, measure_new_duration
+from scatterfit.nightly.chain_storage import read_chain
 from scatterfit.nightly.warm_start import (
-    MAX_REPEATED_SHARE,
     adopt_base,
-    find_base_run,
     inherit_tuned_settings,
+    list_bases,
     order_fields_like_base,
     pin_unnamed_base,
 )
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
-from scatterfit.service.submission.chain_holdout import exclude_trained_rows
-from scatterfit.service.submission.inputs import Selection, inspect_inputs, select_inputs
-from scatterfit.service.submission.repeated_rows import compute_repeated_share
+from scatterfit.service.submission.base_choice import (
+    check_date_range,
+    check_replaced_runs,
+    reject_base,
+    repeats_run,
+)
+from scatterfit.service.submission.continuation import Continuation, UnusableBaseError
+from scatterfit.service.submission.inputs import (
+    ClientStorage,
+    Selection,
+    inspect_inputs,
+    select_inputs,
+)
 from scatterfit.storage.client import StoreClient
 
-_logger = logging.getLogger(__name__)
+
+class FrozenJob(NamedTuple):
+    job: Job
+    """With its feature spec, tuned settings and warm start."""
+    inputs: Inputs
+    base_chain: Chain | None = None
 
 
 async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, Inputs]:
-    """Return `job` with its feature spec, tuned settings and warm start, and its input.
+    """Like `freeze_job`, for a caller that stores no run."""
+    return (await freeze_job(job, connection))[:2]
 
-    `connection` may be None unless `has_store_input(job)` or `may_warm_start(job)`.
-    """
+
+async def freeze_job(job: Job, connection: Connection | None) -> FrozenJob:
+    """`connection` may be None unless `has_store_input(job)` or `may_warm_start(job)`."""
     client = connection.client if connection else None
     selection = await select_inputs(job, client)
-    base = await _choose_base(job, selection, connection) if connection else None
-    if base is not None:
-        frozen_job, inputs = await _inspect_job(job, client, selection, base)
-        warm_job, inputs = adopt_base(frozen_job, inputs, base)
-        if warm_inputs := await exclude_trained_rows(frozen_job, inputs, base):
-            return await pin_unnamed_base(warm_job, base), _remove_deletions(warm_inputs)
-    frozen_job, inputs = await _inspect_job(job, client, selection, None)
-    return frozen_job, _remove_deletions(inputs)
+    frozen = await _freeze_warm_start(job, selection, connection) if connection else None
+    frozen = frozen or FrozenJob(*await _inspect_job(job, client, selection, None))
+    duration = measure_new_duration(frozen.base_chain or Chain(), frozen.inputs.train.config)
+    return frozen._replace(inputs=replace(frozen.inputs, new_duration=duration))
 
 
-def _remove_deletions(inputs: Inputs) -> Inputs:
-    """Only the submission needs `InputFile.deletions`, and every worker holds all files."""
-    datasets = [
-        replace(dataset, files=tuple(replace(file, deletions=()) for file in dataset.files))
-        for dataset in inputs.list_datasets()
-    ]
-    return replace(inputs, train=datasets[0], holdout=inputs.holdout and datasets[1])
+async def _freeze_warm_start(
+    job: Job, selection: Selection, connection: Connection
+) -> FrozenJob | None:
+    """Continue the first usable base. The run replaces the models of its date that follow it."""
+    frozen = None
+    replaced_runs = []
+    with ThreadBridge() as bridge:
+        source = ClientStorage(connection.client, bridge)
+        for base in await list_bases(connection.client, connection.buckets, job):
+            has_same_date = job.warm_start_run is None and base.spec.job.date == job.date
+            try:
+                if has_same_date and await asyncio.to_thread(
+                    repeats_run, job, selection, base, source
+                ):
+                    continue
+                frozen = await _continue_chain(job, selection, base, source)
+                break
+            except UnusableBaseError as error:
+                if not has_same_date:
+                    reject_base(job, selection, base, error)
+                    return None
+                replaced_runs.append(base)
+        await asyncio.to_thread(check_replaced_runs, job, selection, replaced_runs, source)
+    return frozen
+
+
+async def _continue_chain(
+    job: Job, selection: Selection, base: Run, source: FileSource
+) -> FrozenJob:
+    chain = await read_chain(base)
+    continuation = await asyncio.to_thread(Continuation, job, selection, chain, source)
+    selection = await asyncio.to_thread(continuation.select_unseen_rows)
+    check_date_range(job, base.spec.job)
+    job, inputs = adopt_base(*await _inspect_job(job, base.client, selection, base), base)
+    train = await asyncio.to_thread(continuation.limit_held_out_rows, inputs.train)
+    chain = await asyncio.to_thread(continuation.update_record)
+    return FrozenJob(await pin_unnamed_base(job, base), replace(inputs, train=train), chain)
 
 
 async def _inspect_job(
@@ -58,18 +105,3 @@ async def _inspect_job(
     inputs = await inspect_inputs(job, client, base.spec.job.data if base else None, selection)
     job = apply_tuned_settings(job, inputs.tuned) if inputs.tuned else job
     return replace(job, data=replace(job.data, features=inputs.train.config.features)), inputs
-
-
-async def _choose_base(job: Job, selection: Selection, connection: Connection) -> Run | None:
-    """Decline the registry's model if it has trained on these rows: further epochs overfit."""
-    base = await find_base_run(connection.client, connection.buckets, job)
-    if base is None or job.warm_start_run is not None:
-        return base
-    repeated_share = await compute_repeated_share(job, selection, base)
-    if repeated_share <= MAX_REPEATED_SHARE:
-        return base
-    _logger.warning(
-        f"note: this run starts from scratch, because run {base.spec.run_id} has already trained "
-        f"on {repeated_share:.0%} of data.train"
-    )
-    return None

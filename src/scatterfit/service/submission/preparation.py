@@ -10,6 +10,7 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.planner.limits import list_refusals
+from scatterfit.protocol.backups import create_both_copies
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
@@ -21,7 +22,7 @@ from scatterfit.service.submission.compilation import (
 from scatterfit.service.submission.defaults import (
     resolve_job,
 )
-from scatterfit.service.submission.freezing import freeze_inputs
+from scatterfit.service.submission.freezing import freeze_job
 from scatterfit.service.submission.start import create_run_id, create_spec, start_run
 from scatterfit.service.submission.uploads import upload_inputs
 
@@ -39,7 +40,7 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     if job.registry is not None:
         await restore_missing_entries(connection.client, connection.buckets, job.name)
     listing_time = time.time()
-    job, inputs = await freeze_inputs(job, connection)
+    job, inputs, base_chain = await freeze_job(job, connection)
     environment = connection.platform.describe_environment(job.emulator)
     job, profile = resolve_job(job, inputs, connection.client, environment)
     if refusals := list_refusals(job, profile, environment):
@@ -52,4 +53,9 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
             break
     if connection.platform.shares_client_disk:
         fill_kernel_cache(job.model)
+    if base_chain is not None:
+        keys = KeyLayout(run_id, connection.buckets)
+        await create_both_copies(
+            connection.create_billed_client(run_id), keys.chain_copies, base_chain
+        )
     return replace(create_spec(run_id, job, copies, connection.buckets), listing_time=listing_time)

@@ -29,7 +29,7 @@ CHAIN_PREFIX = "warm_start_chain_"
 
 
 class TrainedRowMeter:
-    """Samples `files` if filters or times decide which rows were trained on, or else counts bytes."""
+    """Samples `files` if filters or times select the trained rows, and otherwise counts bytes."""
 
     def __init__(
         self, chain: Chain, config: DataConfig, files: Sequence[InputFile], source: FileSource
@@ -66,7 +66,9 @@ class TrainedRowMeter:
         if filters or prefixes.files != [self._files[index] for index in indices]:
             samples = [
                 sample._replace(file_index=indices[sample.file_index])
-                for sample in _sample_rows(_mark_rows(self._config, filters), prefixes.files, prefixes)
+                for sample in _sample_rows(
+                    _mark_rows(self._config, filters), prefixes.files, prefixes
+                )
             ]
         shares = dict.fromkeys(indices, 0.0)
         for sample in samples:

@@ -1,0 +1,84 @@
+"""Decides what a job does if it cannot continue a model. See docs/guides/nightly.md."""
+
+import logging
+from collections.abc import Sequence
+from pathlib import PurePath
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.job import Job, list_patterns
+from scatterfit.config.nightly import has_date_range
+from scatterfit.core.input_files import FileSource
+from scatterfit.nightly.chain import Chain, add_run, describe_row_filter, get_comparable_kind
+from scatterfit.nightly.warm_start import create_warm_start_error
+from scatterfit.protocol.run import Run
+from scatterfit.service.submission.continuation import (
+    Continuation,
+    NoUnseenRowsError,
+    ReplacedFilesError,
+    UnusableBaseError,
+)
+from scatterfit.service.submission.frames import FRAME_PREFIX
+from scatterfit.service.submission.inputs import Selection
+
+_logger = logging.getLogger(__name__)
+
+
+def check_date_range(job: Job, base: Job) -> None:
+    """After missed nights, two windows are disjoint. No later one could compete with both."""
+    templates = job.data.path_templates
+    has_range = any(has_date_range(templates[p][0]) for p in job.data.train if p in templates)
+    is_window = base.warm_start_run is None and len(list_patterns(base.data.train)) > 1
+    is_declared = job.warm_start_run or job.data.train_range
+    if has_range and is_window and base.date != job.date and not is_declared:
+        raise UnusableBaseError("data.train has a date range. Use data.train_range to continue it")
+
+
+def reject_base(job: Job, selection: Selection, base: Run, error: UnusableBaseError) -> None:
+    """Raise `InvalidJobError`, or note that the run starts from scratch."""
+    if isinstance(error, ReplacedFilesError):
+        has_times = all(get_comparable_kind(job.data, file) for file in selection.train)
+        if not (job.data.time and has_times):
+            remedy = "set data.time to the column with each row's time, and data.train_range"
+            raise create_warm_start_error(job, base, f"{error}: {remedy}")
+    if job.warm_start_run is not None or isinstance(error, NoUnseenRowsError):
+        raise create_warm_start_error(job, base, str(error))
+    _logger.warning(
+        f"note: this run starts from scratch, and not from run {base.spec.run_id}: {error}"
+    )
+
+
+def repeats_run(job: Job, selection: Selection, run: Run, source: FileSource) -> bool:
+    """Return whether `job` names the input of `run` again, which may have been corrected since."""
+    config = job.data
+    other = run.spec.job.data
+    return (
+        _list_sources(other) <= _list_sources(config)
+        and describe_row_filter(other) == describe_row_filter(config)
+        and other.train_range == config.train_range
+        and (config.time is None or _shares_rows(job, selection, run, source))
+    )
+
+
+def check_replaced_runs(
+    job: Job, selection: Selection, runs: Sequence[Run], source: FileSource
+) -> None:
+    """Refuse to drop a model of the job's date that has trained on entirely other rows."""
+    for run in runs:
+        if not _shares_rows(job, selection, run, source):
+            raise create_warm_start_error(
+                job,
+                run,
+                f"its chain has trained on the job's rows, and an earlier model lacks the other "
+                f"rows that it added for {job.date}. Select those too, or discard them with "
+                f"`scatterfit registry rollback {job.name}`",
+            )
+
+
+def _shares_rows(job: Job, selection: Selection, run: Run, source: FileSource) -> bool:
+    return Continuation(job, selection, add_run(Chain(), run.spec), source).has_trained_rows()
+
+
+def _list_sources(config: DataConfig) -> set[str]:
+    """A frame has another temporary directory in each run."""
+    patterns = list_patterns(config.train)
+    return {PurePath(path).name if path.startswith(FRAME_PREFIX) else path for path in patterns}
