@@ -55,7 +55,7 @@ def train_run(platform):
 def test_each_file_holds_out_what_no_ancestor_has_trained_on(train_run, is_large, monkeypatch):
     if is_large:
         monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
-    base = train_run("day2", 0.5, train_run("day1", 0.1), is_stored=True)
+    base = train_run("day2", 0.5, train_run("day1", 0.1), is_stored=True, time="day")
     assert base.row_count == pytest.approx(0.5 * ROW_COUNT, rel=0.03)
     result = train_run("day*", 0.5, base)
     assert result.metrics.auc == CHANCE
@@ -80,10 +80,13 @@ def test_renamed_and_appended_files_are_known_by_their_bytes(train_run):
         assert train_run(name, 0.5, base).metrics.auc == CHANCE
 
 
-def test_rewritten_file_of_the_same_size_has_the_whole_fraction(train_run):
-    base = train_run("day1", None)
+def test_rewritten_file_needs_a_time_to_have_the_whole_fraction(train_run):
+    base = train_run("day1", None, time="day")
     write_day(1).assign(day=2).to_csv("day1", index=False)
-    assert train_run("day1", 0.5, base).row_count == pytest.approx(0.5 * ROW_COUNT, rel=0.03)
+    with pytest.raises(InvalidJobError, match=r"set data\.time"):
+        train_run("day1", 0.5, base)
+    result = train_run("day1", 0.5, base, time="day")
+    assert result.row_count == pytest.approx(0.5 * ROW_COUNT, rel=0.03)
 
 
 def test_rows_that_the_filter_of_the_base_has_dropped_are_held_out(train_run):
@@ -139,8 +142,8 @@ def test_night_whose_chain_has_trained_on_its_holdout_starts_from_scratch(platfo
     assert result.warm_start_run is None and result.metrics.auc == CHANCE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run records files, and not rows")
-def test_compacted_rows_are_not_held_out_by_a_larger_fraction(train_run):
-    base = train_run("day1", 0.2)
+@pytest.mark.parametrize("time", [None, "day"])
+def test_compacted_rows_are_not_held_out_by_a_larger_fraction(train_run, time):
+    base = train_run("day1", 0.2, time=time)
     write_day(1).to_parquet("compacted")
-    assert train_run("compacted", 0.5, base).metrics.auc == CHANCE
+    assert train_run("compacted", 0.5, base, time=time).metrics.auc == CHANCE

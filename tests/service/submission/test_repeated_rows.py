@@ -1,5 +1,6 @@
 """A night starts from scratch only if its chain has trained on the rows that it selects."""
 
+from contextlib import nullcontext
 from pathlib import Path
 
 import deltalake
@@ -9,6 +10,7 @@ import pytest
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.launcher import open_local_emulator
+from scatterfit.errors import InvalidJobError
 from tests.jobs import INSTANT_EMULATOR
 
 
@@ -69,7 +71,7 @@ def test_files_in_a_moved_directory_are_known_by_their_bytes(tmp_path, train_nig
         text = (tmp_path / f"2026-01-0{min(day, 4)}.csv").read_text()
         text = text.replace("2026", "2027") if has_other_rows or day == 5 else text
         (tmp_path / f"moved/2026-01-0{day}.csv").write_text(text)
-    result = train_night(5, train="moved/{date-2..date}.csv")
+    result = train_night(5, train="moved")
     assert result.warm_start_run == (base.run_id if has_other_rows else None)
 
 
@@ -97,7 +99,8 @@ def test_filter_on_a_compacted_table_or_an_appended_log(train_night, is_table, f
         else:
             generate_day(day).to_csv(path, mode="a", header=day == 1, index=False)
         if day >= 4:
-            result = train_night(day, train=path, filter=f"day >= '{first_day}'")
+            time = "day" if is_table else None
+            result = train_night(day, train=path, time=time, filter=f"day >= '{first_day}'")
     assert bool(result.warm_start_run) == (first_day == "{date}")
 
 
@@ -123,25 +126,43 @@ def test_weight_that_selects_a_new_day_continues_the_chain(train_night):
     assert train_night(3, **data).warm_start_run == base.run_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run records files, and not rows")
-def test_window_in_one_overwritten_file_starts_from_scratch(train_night):
-    for day in (4, 5):
+def expect_refusal(is_expected):
+    return pytest.raises(InvalidJobError, match=r"set data\.time") if is_expected else nullcontext()
+
+
+@pytest.mark.parametrize("times", [(None, None), (None, "day"), ("day", "day")])
+def test_window_in_one_overwritten_file_needs_a_time_and_starts_from_scratch(train_night, times):
+    for day, time in zip((4, 5), times, strict=True):
         pd.concat(map(generate_day, (day - 1, day))).to_parquet("latest")
-        result = train_night(day, train=Path("latest").absolute())
-    assert result.warm_start_run is None
+        with expect_refusal(day == 5 and time is None):
+            assert not train_night(day, train=Path("latest").absolute(), time=time).warm_start_run
 
 
+def test_table_that_was_compacted_after_a_deletion_of_new_rows_starts_from_scratch(train_night):
+    path = Path("logs").absolute()
+    deltalake.write_deltalake(path, generate_day(3))
+    assert train_night(4, train=path, time="day").promotion.is_promoted
+    for day in (4, 5):
+        deltalake.write_deltalake(path, generate_day(day), mode="append")
+    deltalake.DeltaTable(path).delete("day = '2026-01-04'")
+    deltalake.DeltaTable(path).optimize.compact()
+    with expect_refusal(True):
+        train_night(6, train=path, shuffle=False)
+    assert train_night(6, train=path, time="day").warm_start_run is None
+
+
+@pytest.mark.parametrize("time", [None, "time"])
 @pytest.mark.parametrize("layout", ["appended", "retention", "emptied"])
-def test_new_rows_in_changed_files_continue_the_chain(train_night, layout):
+def test_new_rows_in_changed_files_continue_the_chain(train_night, layout, time):
     path = Path("logs").absolute()
     for day in (4, 5):
-        rows = generate_day(day)
+        rows = generate_day(day).eval("time = day")
         condition = None if day == 4 else "day = '{date}'"
         if layout == "appended":
             rows.assign(user=0).to_csv(path, mode="a", header=day == 4, index=False)
         elif layout == "retention":
             rows = pd.concat(map(generate_day, range(1 if day == 4 else 5, day + 1)))
-            deltalake.write_deltalake(path, rows.reset_index(drop=True), mode="append")
+            deltalake.write_deltalake(path, rows.eval("time = day").reset_index(drop=True), mode="append")
             deltalake.DeltaTable(path).optimize.compact()
             deltalake.DeltaTable(path).delete(f"day < '2026-01-0{day - 3}'")
         else:
@@ -149,5 +170,6 @@ def test_new_rows_in_changed_files_continue_the_chain(train_night, layout):
             rows[3:].to_csv(path / "2026-01-04.csv", index=False)
             rows[:3].to_csv(path / "2026-01-05.csv", index=False)
             condition = None
-        result = train_night(day, train=path, filter=condition)
-    assert result.warm_start_run
+        with expect_refusal(day == 5 and time is None and layout != "appended"):
+            result = train_night(day, train=path, time=time, filter=condition)
+            assert bool(result.warm_start_run) == (day == 5)

@@ -38,10 +38,12 @@ def reject_base(job: Job, selection: Selection, base: Run, error: UnusableBaseEr
     if isinstance(error, ReplacedFilesError):
         has_times = all(get_comparable_kind(job.data, file) for file in selection.train)
         if not (job.data.time and has_times):
-            remedy = "set data.time to the column with each row's time, and data.train_range"
-            raise create_warm_start_error(job, base, f"{error}: {remedy}")
+            remedy = "set data.time to the column with each row's time"
+            if job.data.time:
+                remedy = "set data.train_range, because the files have no bounds of data.time"
+            raise create_warm_start_error(job, base, f"{error}: {remedy}") from None
     if job.warm_start_run is not None or isinstance(error, NoUnseenRowsError):
-        raise create_warm_start_error(job, base, str(error))
+        raise create_warm_start_error(job, base, str(error)) from None
     _logger.warning(
         f"note: this run starts from scratch, and not from run {base.spec.run_id}: {error}"
     )

@@ -2,13 +2,14 @@
 
 import logging
 from collections.abc import Mapping, Sequence
+from functools import cache
 
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job
-from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.input_files import FileSource, InputFile, TimeKind
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.order.intervals import subtract_intervals
+from scatterfit.data.order.intervals import Intervals, intersect_intervals, subtract_intervals
 from scatterfit.data.order.times import exclude_times, merge_intervals
 from scatterfit.nightly.chain import (
     Chain,
@@ -121,18 +122,26 @@ class Continuation:
         return replace(train, files=tuple(files))
 
     def _limit_possible_copies(self, digest: str, fraction: float) -> dict[str, float]:
-        """A new file without a time may be a converted copy, so the chain's fraction stays."""
+        """A new file may be a converted copy, so it keeps the fraction unless its time is new."""
         fractions = (reading.get_unseen_fraction(digest) for reading in self._chain.readings)
-        limit = min(filter(None, fractions), default=1.0)
+        if (limit := min(filter(None, fractions), default=1.0)) >= fraction:
+            return {}
+
+        @cache
+        def get_trained_times(kind: TimeKind | None) -> Intervals:
+            files = (file for file in self._chain.files if kind in (None, file.time_kind))
+            return merge_intervals(*(file.intervals for file in files))
+
         files = [
             file
             for index, file in enumerate(self._selection.train)
-            if limit < fraction and file.time_kind is None and index not in self._matches
+            if index not in self._matches
+            and intersect_intervals(get_trained_times(get_comparable_kind(self._config, file)), get_file_times(self._config, file))
         ]
         if files:
             _logger.warning(
-                f"note: {describe_files(files)} may repeat rows of the warm-start chain, so only "
-                f"its fraction of {limit:g} is held out. Set data.time to hold out {fraction:g}"
+                f"note: only the warm-start chain's fraction of {limit:g} is held out from "
+                f"{describe_files(files)}, because data.time does not show that the rows are new"
             )
         return {file.name: limit for file in files}
 

@@ -1,0 +1,120 @@
+"""In any history, a chain trains on each selected row once, and evaluates on no trained row."""
+
+import asyncio
+from pathlib import Path
+from random import Random
+from typing import NamedTuple
+
+import pytest
+
+from scatterfit.nightly.manual_entries import roll_back_registry
+from scatterfit.service.connection import Connection
+from tests.nightly.idle_nights import (
+    IdlePlatform,
+    draw_times,
+    get_date,
+    get_day,
+    run_night,
+    write_rows,
+)
+
+WINDOW = ["{date-6}", "{date-1}"]
+JOBS = {
+    "range of a column": {"time": "ts", "train_range": WINDOW},
+    "range of paths": {"train_range": WINDOW},
+    "dated path": {"train": "logs/dt={date-2}"},
+    "filter": {"filter": "ts::DATE = '{date-2}'"},
+}
+
+
+class Logs:
+    def __init__(self, random, is_partitioned):
+        self.random = random
+        self.is_partitioned = is_partitioned
+        self.files = {}
+        self.day_count = 0
+        self.rewrite_count = 0
+        self.late_rows = set()
+
+    def add_rows(self, times):
+        for day in {get_day(time) for time in times} if self.is_partitioned else [None]:
+            directory = "logs" if day is None else f"logs/dt={get_date(day)}"
+            path = f"{directory}/{''.join(self.random.choices('ghijklmn', k=12))}.parquet"
+            self.files[path] = {time for time in times if day in (None, get_day(time))}
+            write_rows(path, self.files[path])
+
+    def append_days(self, day_count):
+        for day in range(self.day_count, day_count):
+            self.add_rows(draw_times(day))
+        self.day_count = day_count
+
+    def append_late_rows(self):
+        day = self.day_count - self.random.randint(1, 4)
+        times = draw_times(day, 20, self.random.randrange(1, 10**9))
+        self.late_rows |= times
+        self.add_rows(times)
+
+    def rewrite_files(self):
+        """Compact or split some files, and erase a row."""
+        paths = self.random.sample(sorted(self.files), self.random.randint(1, len(self.files)))
+        times = sorted(set().union(*map(self.files.pop, paths)))
+        for path in paths:
+            Path(path).unlink()
+        del times[self.random.randrange(len(times))]
+        split_index = self.random.choice([0, self.random.randint(0, len(times))])
+        for part in filter(None, (times[:split_index], times[split_index:])):
+            self.add_rows(part)
+        self.rewrite_count += 1
+
+    def select_rows(self, days):
+        return {time for times in self.files.values() for time in times if get_day(time) in days}
+
+
+class Model(NamedTuple):
+    run_id: str | None = None
+    day: int = 0
+    trained: frozenset = frozenset()
+    exempt: frozenset = frozenset()
+    """Held out by a fraction, or late and first listed together with rewritten files."""
+    rewrite_count: int = 0
+
+
+def draw_holdout(random, data):
+    if "train_range" in data and random.random() < 0.5:
+        return {"holdout_range": ["{date-1}", "{date}"]}
+    return {"holdout_fraction": random.choice([0.1, 0.3, 0.5])}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("name", JOBS)
+def test_rows_are_trained_once_and_evaluated_before_that(name, seed):
+    random = Random(f"{name}{seed}")
+    data = JOBS[name]
+    platform = IdlePlatform()
+    logs = Logs(random, is_partitioned="path" in name)
+    lineage = [Model()]
+    day = 6
+    for _ in range(12):
+        day += random.choice([0, 1, 1, 1, 3, 7])
+        logs.append_days(day)
+        if random.random() < 0.4:
+            logs.append_late_rows()
+        if random.random() < 0.4:
+            logs.rewrite_files()
+        if len(lineage) > 2 and random.random() < 0.2:
+            client = Connection(platform).client
+            asyncio.run(roll_back_registry(client, platform.buckets, "job", None))
+            lineage.pop()
+        base = next(model for model in reversed(lineage) if model.day < day)
+        night = run_night(platform, day, **data, **(holdout := draw_holdout(random, data)))
+        assert night.base_run_id == base.run_id
+        trained = base.trained | night.trained
+        assert not night.trained & base.trained
+        assert night.evaluated and not night.evaluated & trained
+        exempt = base.exempt | (night.evaluated if "holdout_fraction" in holdout else set())
+        if base.run_id and base.rewrite_count < logs.rewrite_count:
+            exempt |= {time for time in logs.late_rows if get_day(time) < base.day - 1}
+        selected = logs.select_rows(range(day - (6 if "train_range" in data else 2), day - 1))
+        assert night.trained <= selected
+        assert not selected - trained - exempt
+        lineage.append(Model(night.run_id, day, trained, exempt, logs.rewrite_count))
