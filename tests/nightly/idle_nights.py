@@ -75,9 +75,11 @@ def create_job(**data):
 
 
 async def finish_run(run):
-    await commit_result(run)
+    row_count = msgspec.json.decode(run.spec.inputs, type=Inputs).train.summary.row_count
+    await commit_result(run, row_count=row_count)
     await record_success(run, await find_latest_control(run), "worker", 0.0)
-    assert (await promote_run(run, compare_stored_metrics, 0.0)).is_promoted
+    promotion = await promote_run(run, compare_stored_metrics, 0.0)
+    assert promotion.is_promoted, promotion.failures
 
 
 def run_night(platform, day, **data):

@@ -136,7 +136,10 @@ class Continuation:
             file
             for index, file in enumerate(self._selection.train)
             if index not in self._matches
-            and intersect_intervals(get_trained_times(get_comparable_kind(self._config, file)), get_file_times(self._config, file))
+            and intersect_intervals(
+                get_trained_times(get_comparable_kind(self._config, file)),
+                get_file_times(self._config, file),
+            )
         ]
         if files:
             _logger.warning(

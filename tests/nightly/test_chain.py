@@ -1,0 +1,163 @@
+"""Which model a night continues, and what it reads to decide that."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from scatterfit.errors import InvalidJobError
+from scatterfit.nightly.chain_storage import read_chain
+from scatterfit.protocol.model_copies import open_model
+from scatterfit.service.connection import Connection
+from scatterfit.storage.interface import Location
+from tests.nightly import idle_nights
+from tests.nightly.idle_nights import (
+    IdlePlatform,
+    draw_times,
+    get_date,
+    get_day,
+    write_rows,
+)
+
+DAY = "logs/dt={date-1}"
+RANGE = {"time": "ts", "train_range": ["{date-4}", "{date}"]}
+
+
+@pytest.fixture
+def platform():
+    return IdlePlatform()
+
+
+@pytest.fixture
+def run_night(platform):
+    for day in range(12):
+        write_rows(f"logs/dt={get_date(day)}/part", draw_times(day))
+    return partial(idle_nights.run_night, platform)
+
+
+def list_days(night):
+    return sorted(set(map(get_day, night.trained)))
+
+
+def delete_objects(platform, predicate):
+    async def list_and_delete():
+        client = Connection(platform).client
+        listing = await client.list_objects(Location("toy", ""))
+        locations = [Location("toy", info.key) for info in listing if predicate(info.key)]
+        assert locations
+        await client.delete(locations)
+
+    asyncio.run(list_and_delete())
+
+
+def read_record(platform, night):
+    async def open_and_read():
+        client = Connection(platform).client
+        return await read_chain(await open_model(client, platform.buckets, night.run_id))
+
+    return asyncio.run(open_and_read())
+
+
+def test_second_run_of_a_date_on_other_rows_continues_the_first(run_night):
+    write_rows("stream", draw_times(2, seed=1))
+    run_night(1, train=DAY)
+    night = run_night(2, train=DAY)
+    assert run_night(2, train="stream").base_run_id == night.run_id
+    refresh = run_night(2, train="stream")
+    assert refresh.base_run_id == night.run_id
+    with pytest.raises(InvalidJobError, match="registry rollback"):
+        run_night(2, train=DAY)
+    assert run_night(3, train=DAY).base_run_id == refresh.run_id
+
+
+def test_repeated_night_replaces_the_first_one_also_with_corrected_or_further_logs(run_night):
+    base = run_night(1, train=DAY)
+    run_night(2, train=DAY)
+    write_rows(f"logs/dt={get_date(1)}/part", draw_times(1, 1000))
+    assert run_night(2, train=DAY).base_run_id == base.run_id
+    write_rows("stream", draw_times(2, 5000, seed=1))
+    assert run_night(2, train=[DAY, "stream"]).base_run_id == base.run_id
+
+
+def test_overwritten_file_with_later_times_continues_a_model_of_its_date(run_night):
+    nights = []
+    for day in (1, 2):
+        write_rows("latest", draw_times(day))
+        nights.append(run_night(3, train="latest", time="ts"))
+    assert nights[1].base_run_id == nights[0].run_id
+
+
+def test_small_overlap_of_an_overwritten_file_is_left_out(run_night):
+    write_rows("latest", draw_times(1))
+    base = run_night(2, train="latest", time="ts")
+    write_rows("latest", draw_times(2).union(sorted(draw_times(1))[-20:]))
+    night = run_night(3, train="latest", time="ts")
+    assert (night.base_run_id, list_days(night)) == (base.run_id, [2])
+
+
+def test_date_range_starts_from_scratch_after_missed_nights(run_night):
+    for day in (2, 6, 7):
+        assert run_night(day, train="logs/dt={date-2..date-1}").base_run_id is None
+
+
+def test_date_range_of_missed_days_continues_a_chain_of_single_days(run_night):
+    base = run_night(2, train=DAY)
+    assert run_night(4, train="logs/dt={date-2..date-1}").base_run_id == base.run_id
+
+
+def test_train_range_continues_dated_paths_and_catches_up_on_missed_nights(run_night):
+    run_night(3, train=DAY)
+    assert list_days(run_night(4, **RANGE)) == [0, 1, 3]
+    assert list_days(run_night(7, **RANGE)) == [4, 5, 6]
+    assert list_days(run_night(8, **RANGE)) == [7]
+
+
+def test_train_range_skips_the_trained_times_of_a_converted_log(run_night):
+    run_night(4, **RANGE)
+    write_rows("table/part", set().union(*map(draw_times, range(6))))
+    assert list_days(run_night(5, train="table", **RANGE)) == [4]
+
+
+def test_train_range_without_new_logs_is_refused(run_night):
+    run_night(12, **RANGE)
+    with pytest.raises(InvalidJobError, match="has trained on all times"):
+        run_night(13, **RANGE)
+
+
+def test_gate_refuses_a_partial_day_of_a_train_range(run_night):
+    run_night(4, **RANGE)
+    write_rows(f"logs/dt={get_date(4)}/part", sorted(draw_times(4))[:30])
+    with pytest.raises(AssertionError, match="min_row_ratio"):
+        run_night(5, **RANGE)
+
+
+def test_record_outlives_all_ancestors(run_night, platform):
+    *ancestors, _ = (run_night(day, train=DAY) for day in (1, 2, 3))
+    prefixes = ("runs/", *(f"models/{night.run_id}/" for night in ancestors))
+    delete_objects(platform, lambda key: key.startswith(prefixes))
+    assert list_days(run_night(4, **RANGE)) == [3]
+
+
+def test_lost_record_is_derived_from_the_ancestors(run_night, platform):
+    *_, night = (run_night(day, train=DAY) for day in (1, 2, 3))
+    expected = read_record(platform, night)
+    delete_objects(platform, lambda key: "/chain" in key)
+    assert read_record(platform, night) == expected
+
+
+def test_old_files_are_merged_by_day_and_still_count(run_night, platform, monkeypatch):
+    monkeypatch.setattr("scatterfit.nightly.chain.MAX_OLD_FILE_COUNT", 0)
+    for day in range(3):
+        for seed in (1, 2):
+            write_rows(f"logs/dt={get_date(day)}/part{seed}", draw_times(day, seed=seed))
+        night = run_night(day + 1, train=DAY)
+    assert len(read_record(platform, night).files) == 2 + 3
+    assert list_days(run_night(4, **RANGE)) == [3]
+
+
+def test_many_filters_of_one_file_are_all_evaluated(run_night):
+    write_rows("all", set().union(*map(draw_times, range(12))))
+    condition = "ts::DATE = '{date-1}'" + " AND user > 0" * 60
+    nights = [run_night(day, train="all", filter=condition) for day in range(1, 9)]
+    assert all(night.base_run_id for night in nights[1:])
+    assert not run_night(9, train="all", filter="ts::DATE = '{date-9}'").base_run_id
