@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,7 +32,23 @@ from tests.service.idle_runs import RecordingLauncher, commit_result
 FIRST_DATE = datetime.date(2025, 1, 1)
 
 
+class CountingStore:
+    def __init__(self, store):
+        self._store = store
+        self.requests = Counter()
+
+    def __getattr__(self, name):
+        method = getattr(self._store, name)
+        if asyncio.iscoroutinefunction(method):
+            self.requests[name] += 1
+        return method
+
+
 class IdlePlatform(ToyPlatform):
+    def __init__(self):
+        super().__init__()
+        self.store = CountingStore(self.store)
+
     def create_launcher(self):
         return RecordingLauncher()
 

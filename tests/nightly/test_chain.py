@@ -5,15 +5,21 @@ from functools import partial
 
 import pytest
 
+import scatterfit
+from scatterfit.config.job import load_job
 from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.chain_storage import read_chain
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.service.connection import Connection
+from scatterfit.service.scheduling.submission import submit_scheduled_job
+from scatterfit.service.submission.preparation import submit_job
 from scatterfit.storage.interface import Location
 from tests.nightly import idle_nights
 from tests.nightly.idle_nights import (
     IdlePlatform,
+    create_job,
     draw_times,
+    finish_run,
     get_date,
     get_day,
     write_rows,
@@ -161,3 +167,28 @@ def test_many_filters_of_one_file_are_all_evaluated(run_night):
     nights = [run_night(day, train="all", filter=condition) for day in range(1, 9)]
     assert all(night.base_run_id for night in nights[1:])
     assert not run_night(9, train="all", filter="ts::DATE = '{date-9}'").base_run_id
+
+
+@pytest.mark.parametrize("data", [{"train": DAY}, RANGE])
+@pytest.mark.parametrize("is_scheduled", [False, True])
+def test_requests_of_a_submission_do_not_grow_with_the_chain(
+    run_night, platform, data, is_scheduled
+):
+    job = create_job(**data) | {"schedule": {"time": "02:00"}}
+    scatterfit.schedule(job, first_date=get_date(4), platform=platform)
+
+    async def count_requests(date):
+        connection = Connection(platform)
+        platform.store.requests.clear()
+        if is_scheduled:
+            run_id = await submit_scheduled_job(connection, "job", date)
+        else:
+            run_id = (await submit_job(connection, load_job(job, date))).spec.run_id
+        counts = platform.store.requests.copy()
+        run = await connection.open_run(run_id)
+        await run.find_latest_commit()
+        await finish_run(run)
+        return counts
+
+    counts = [asyncio.run(count_requests(get_date(day))) for day in range(4, 13)]
+    assert counts[2:] == [counts[2]] * 7

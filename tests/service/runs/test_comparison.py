@@ -182,3 +182,25 @@ def test_new_kernel_version_keeps_the_chain_and_new_layout_version_is_refused(
             scatterfit.train_reference(job, platform=platform)
         with pytest.raises(ModelError, match="layout version 1"):
             asyncio.run(compare_with_released_model(platform, night.run_id))
+
+
+def test_incumbent_is_not_scored_on_its_training_rows_of_a_separate_holdout(platform):
+    for day in range(4):
+        users = pa.array(range(day * 5000, (day + 1) * 5000))
+        parquet.write_table(create_rows(day, 5000).append_column("user", users), f"part{day}")
+
+    def train_model(train, holdout):
+        job = {
+            "name": "memorized",
+            "data": {"train": train, "holdout": holdout, "categorical": ["strong", "user"]},
+            "model": {"type": "linear", "parameter_count": 2**20},
+            "training": {"shard_count": 1, "epoch_count": 3, "linear_learning_rate": 0.2},
+            "registry": {"warm_start": False, "max_log_loss_ratio": 1.02},
+        }
+        return scatterfit.train(job, platform=platform).promotion
+
+    assert train_model("part0", "part3").is_promoted
+    promotion = train_model("part1", "part0")
+    assert not promotion.is_promoted and "has trained on this run's" in promotion.comparison_error
+    promotion = train_model("part1", ["part0", "part2"])
+    assert promotion.is_promoted and promotion.is_compared

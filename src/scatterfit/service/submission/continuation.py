@@ -16,6 +16,7 @@ from scatterfit.nightly.chain import (
     Reading,
     compute_split_digest,
     describe_row_filter,
+    get_comparable_kind,
     get_file_times,
 )
 from scatterfit.nightly.chain_matching import (
