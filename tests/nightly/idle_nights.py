@@ -45,6 +45,8 @@ class CountingStore:
 
 
 class IdlePlatform(ToyPlatform):
+    shares_client_disk = True
+
     def __init__(self):
         super().__init__()
         self.store = CountingStore(self.store)

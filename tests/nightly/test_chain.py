@@ -155,7 +155,7 @@ def test_old_files_are_merged_by_day_and_still_count(run_night, platform, monkey
     monkeypatch.setattr("scatterfit.nightly.chain.MAX_OLD_FILE_COUNT", 0)
     for day in range(3):
         for seed in (1, 2):
-            write_rows(f"logs/dt={get_date(day)}/part{seed}", draw_times(day, seed=seed))
+            write_rows(f"logs/dt={get_date(day)}/part{seed}", draw_times(day, 10, seed))
         night = run_night(day + 1, train=DAY)
     assert len(read_record(platform, night).files) == 2 + 3
     assert list_days(run_night(4, **RANGE)) == [3]

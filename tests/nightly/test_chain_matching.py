@@ -105,7 +105,7 @@ def test_identical_files_share_one_description_of_their_rows():
 
 
 @pytest.mark.parametrize("prefix", ["12ab", "xxh3" + "e" * 16])
-@pytest.mark.parametrize(("modified_time", "expected"), [(1, {0: 1}), (2, {})])
+@pytest.mark.parametrize(("modified_time", "expected"), [(1, {0: 1}), (2, {0: UNKNOWN})])
 def test_object_of_a_copied_emulator_is_known_by_its_version(prefix, modified_time, expected):
     old_file = InputFile("s3://logs/a", 9, "logs", etag=f'"{prefix}{1:016x}-9"')
     file = InputFile("s3://logs/a", 9, "logs", etag=f'"34cd{modified_time:016x}-9"')

@@ -38,6 +38,10 @@ def test_next_night_records_the_files_of_all_released_ancestors(tmp_path, releas
         patterns, files = asyncio.run(delete_ancestors(platform, run_id, locations))
         assert len(files) > len(patterns) > 0
         for holdout in patterns:
-            overrides = {"warm_start_run": run_id, "data.holdout": holdout}
-            with pytest.raises(InvalidJobError, match=r"has trained on rows of data\.holdout"):
+            overrides = {
+                "warm_start_run": run_id,
+                "data.holdout": holdout,
+                "data.holdout_fraction": None,
+            }
+            with pytest.raises(InvalidJobError, match="its chain has trained on"):
                 scatterfit.plan(scatterfit.load_job(job, overrides=overrides), platform=platform)

@@ -143,9 +143,16 @@ def describe_file(job: Job, file: InputFile, rows: Sequence[TrainedRows]) -> Tra
     trained_times = merge_intervals(*(part.intervals for part in rows))
     intervals = intersect_intervals(trained_times, get_file_times(job.data, file))
     time_kind = get_comparable_kind(job.data, file)
-    is_path_time = job.data.time is None and job.date is not None
-    if is_path_time and intervals and intervals[-1][1] > parse_instant(str(job.date)):
-        time_kind = None  # That day was not over, so its path may get further rows.
+    is_declared = (
+        job.data.time or job.data.train_range or set(job.data.path_templates) & set(job.data.train)
+    )
+    if (
+        job.date
+        and not is_declared
+        and intervals
+        and intervals[-1][1] > parse_instant(str(job.date))
+    ):
+        time_kind = None  # That day was not over, so a replacement may have only later rows.
     return TrainedFile(
         normpath(file.name), file.size, get_version(file), tuple(rows), time_kind, intervals
     )

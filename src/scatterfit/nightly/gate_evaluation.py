@@ -27,7 +27,13 @@ from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
-from scatterfit.protocol.model_copies import copy_model, open_model, open_promoted_model, read_model
+from scatterfit.protocol.model_copies import (
+    copy_model,
+    get_slice_concurrency,
+    open_model,
+    open_promoted_model,
+    read_model,
+)
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.protocol.versions import open_version
@@ -120,7 +126,7 @@ async def _check_slices(run: Run) -> None:
     async def check_slice(index: int) -> None:
         await version.read_slice(index, version.expected_slice_size)
 
-    await map_concurrently(check_slice, run.topology.shards)
+    await map_concurrently(check_slice, run.topology.shards, get_slice_concurrency(version))
 
 
 async def _list_date_failures(run: Run, registry: Registry, last_number: int) -> list[str]:

@@ -78,10 +78,11 @@ class Continuation:
     def select_unseen_rows(self) -> Selection:
         """Return the job's files, with a registry without the times that were trained on."""
         config = self._config
-        if self._job.warm_start_run is None and not config.train_range:
+        if not config.train_range:
             self._check_repeated_share()
         if self._job.registry and (config.time or config.train_range):
             self._exclude_trained_times()
+            self._check_repeated_share()
         self._check_holdout()
         return self._selection
 
@@ -150,7 +151,9 @@ class Continuation:
         return {file.name: limit for file in files}
 
     def _check_repeated_share(self) -> None:
-        """Further epochs overfit."""
+        """Further epochs overfit, so only `warm_start_run` can ask for them."""
+        if self._job.warm_start_run is not None:
+            return
         files = self._selection.train
         meter = self._create_meter(files)
         certain = {

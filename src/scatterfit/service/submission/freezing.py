@@ -87,10 +87,10 @@ async def _freeze_warm_start(
 async def _continue_chain(
     job: Job, selection: Selection, base: Run, source: FileSource
 ) -> FrozenJob:
+    check_date_range(job, base.spec.job)
     chain = await read_chain(base)
     continuation = await asyncio.to_thread(Continuation, job, selection, chain, source)
     selection = await asyncio.to_thread(continuation.select_unseen_rows)
-    check_date_range(job, base.spec.job)
     job, inputs = adopt_base(*await _inspect_job(job, base.client, selection, base), base)
     train = await asyncio.to_thread(continuation.limit_held_out_rows, inputs.train)
     chain = await asyncio.to_thread(continuation.update_record)
