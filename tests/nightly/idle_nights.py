@@ -25,6 +25,7 @@ from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.outcome import record_success
 from scatterfit.service.connection import Connection
 from scatterfit.service.submission.preparation import submit_job
+from scatterfit.storage.memory import MemoryStore
 from tests.nightly.test_promotion import compare_stored_metrics
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.idle_runs import RecordingLauncher, commit_result
@@ -49,7 +50,8 @@ class IdlePlatform(ToyPlatform):
 
     def __init__(self):
         super().__init__()
-        self.store = CountingStore(self.store)
+        self.store_time = 0.0
+        self.store = CountingStore(MemoryStore(lambda: self.store_time))
 
     def create_launcher(self):
         return RecordingLauncher()

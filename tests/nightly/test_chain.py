@@ -7,6 +7,7 @@ import pytest
 
 import scatterfit
 from scatterfit.config.job import load_job
+from scatterfit.config.times import parse_instant
 from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.chain_storage import read_chain
 from scatterfit.protocol.model_copies import open_model
@@ -179,6 +180,7 @@ def test_requests_of_a_submission_do_not_grow_with_the_chain(
 
     async def count_requests(date):
         connection = Connection(platform)
+        platform.store_time = parse_instant(f"{date}T03:00") / 1e6
         platform.store.requests.clear()
         if is_scheduled:
             run_id = await submit_scheduled_job(connection, "job", date)
