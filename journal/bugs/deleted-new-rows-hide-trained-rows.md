@@ -7,6 +7,6 @@ The chain trains on its old rows again.
 
 **Cause:** All deleted rows are subtracted from the trained ones.
 
-**Status:** open. No fix was tried.
+**Fix:** The [chain's record](../chain-record.md) compares times and reads no table history. Without `data.time`, the job is refused.
 
-**Test:** None.
+**Test:** `test_table_that_was_compacted_after_a_deletion_of_new_rows_starts_from_scratch`.

@@ -7,6 +7,7 @@ Later nights start from scratch and are refused, with a range of two or three da
 
 **Cause:** Only the overlap with the served chain decides on a warm start, and that chain has more days than the next window.
 
-**Status:** open. No fix was tried.
+**Fix:** A date range in a path never continues a model that was trained from scratch on several paths. `data.train_range`
+declares a range that continues.
 
-**Test:** None.
+**Test:** `tests/nightly/test_chain.py::test_date_range_starts_from_scratch_after_missed_nights`.

@@ -16,4 +16,6 @@ less those that the job's filter drops and those that the table's log shows as d
 been incomplete are no rewrite. The cost is up to two samples at submission, and that a rewritten window of two days can be
 missed, as in 64e03f7, if it ends on the run's date or its table has lost a day.
 
+The [chain's record](../chain-record.md) has since replaced the last two rules: those layouts need `data.time`.
+
 **Test:** `test_new_rows_in_changed_files_continue_the_chain` in `tests/service/submission/test_repeated_rows.py`.

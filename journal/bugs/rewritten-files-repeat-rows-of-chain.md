@@ -8,15 +8,12 @@ start on 86% trained rows. The log loss was 0.5% worse, and the gate refused the
 **Cause:** Only a file's name and size identified its rows. The choice of the base, the chain's holdout and the gate each
 had a rule of their own.
 
-**Fix:** All three use `nightly/trained_files.py`. A file matches by its bytes, as the replacement of a day's files, or
-as a copy in a table's log. Such a file may have newer rows too, which a filter such as `day >= '{date-1}'` of the base
-would keep. So no more rows count than the base had, less those that the job's filter drops. For a sampled input those
-count 1.5 times, so that noise does not restart a chain of single days, and a window of two rewritten days can be missed.
-The cost is one pass over the local files that may be shared, and with filters up to two more samples.
+**First fix:** A file matched by its bytes, as the replacement of a day's files, or as a copy in a Delta Lake log. That
+missed a `MERGE`, Iceberg, and an overwritten `latest.csv`, which may have one new day or the last two. Samples of two
+large inputs share almost no row, so stored hashes of rows were not tried.
 
-**Status:** open for other rewrites. An overwritten `latest.csv` may have one new day or the last two, and the specs
-cannot tell these apart. Samples of two large inputs share almost no row, so stored hashes of rows were not tried.
-A `MERGE` and the commits of Iceberg may insert rows, so there only dates in the paths count.
+**Fix:** The [chain's record](../chain-record.md) has the times of trained files, and their replacements inherit them.
+Without a time, the warm start is refused and names `data.time`.
 
-**Test:** `tests/nightly/test_trained_files.py`, and `tests/service/submission/test_repeated_rows.py`, whose last test is
-expected to fail.
+**Test:** `tests/nightly/test_chain_matching.py`, `tests/nightly/test_random_chains.py` and
+`tests/service/submission/test_repeated_rows.py`.

@@ -13,9 +13,6 @@ of 0.1.0, had the same effect, as had a `data.holdout` that named one of its tra
 `data.holdout`. If the filters differ, a sample tells in which files they keep the same rows. The cost is one
 sequential GET for each ancestor, and after a change of the split one pass over the local files that may be shared.
 
-**Status:** open if the split changes and the rows were also rewritten [without a trace](rewritten-files-repeat-rows-of-chain.md), or the ancestor was deleted
-without being promoted. A filter that changes only in a date is assumed to keep the preceding rows, which holds for
-dates in time order. Limiting all files to the chain's smallest fraction would cover rewritten rows. It was rejected,
-because a base with a month at 0.002 would leave every later night a twenty-fifth of the holdout that 0.05 asks for.
+**Later fix:** That missed rewritten files and deleted ancestors, which the [chain's record](../chain-record.md) covers.
 
-**Test:** `tests/service/submission/test_chain_holdout.py`, whose last test is expected to fail.
+**Test:** `tests/service/submission/test_chain_holdout.py`.
