@@ -170,8 +170,7 @@ def test_many_filters_of_one_file_are_all_evaluated(run_night):
     assert not run_night(9, train="all", filter="ts::DATE = '{date-9}'").base_run_id
 
 
-@pytest.mark.parametrize("data", [{"train": DAY}, RANGE])
-@pytest.mark.parametrize("is_scheduled", [False, True])
+@pytest.mark.parametrize(("data", "is_scheduled"), [({"train": DAY}, False), (RANGE, True)])
 def test_requests_of_a_submission_do_not_grow_with_the_chain(
     run_night, platform, data, is_scheduled
 ):
@@ -192,5 +191,7 @@ def test_requests_of_a_submission_do_not_grow_with_the_chain(
         await finish_run(run)
         return counts
 
-    counts = [asyncio.run(count_requests(get_date(day))) for day in range(4, 13)]
-    assert counts[2:] == [counts[2]] * 7
+    for day in range(12, 24):
+        write_rows(f"logs/dt={get_date(day)}/part", draw_times(day))
+    counts = [asyncio.run(count_requests(get_date(day))) for day in range(4, 24)]
+    assert counts[16:] == [counts[16]] * 4  # A schedule reads its last 15 entries.

@@ -149,13 +149,14 @@ def test_run_that_repeats_the_files_of_its_base_starts_from_scratch(tmp_path, pl
     assert (single_day.warm_start_run, single_day.promotion.model_number) == (first.run_id, 2)
 
 
-def test_object_that_was_rewritten_with_the_same_size_is_not_repeated(tmp_path, platform):
+def test_object_that_was_rewritten_with_the_same_size_needs_a_time(tmp_path, platform):
     def upload_rows(seed):
         csv.write_csv(create_rows(seed), tmp_path / "latest.csv")
         asyncio.run(connection.client.put(location, (tmp_path / "latest.csv").read_bytes()))
 
-    def train_night(day):
+    def train_night(day, time="day"):
         job = create_job(tmp_path, day)
+        job["data"] |= {"time": time, "derived": {"day": "'{date}'::DATE"}}
         job["data"]["train"] = f"s3://{location.bucket}/{location.key}"
         return scatterfit.train(job, platform=platform)
 
@@ -166,6 +167,8 @@ def test_object_that_was_rewritten_with_the_same_size_is_not_repeated(tmp_path, 
     repeated = train_night(1)
     assert repeated.warm_start_run is None
     upload_rows(1)
+    with pytest.raises(scatterfit.InvalidJobError, match=r"set data\.time"):
+        train_night(2, time=None)
     assert train_night(2).warm_start_run == repeated.run_id
 
 
