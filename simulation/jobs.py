@@ -126,6 +126,9 @@ def _draw_time(random: Random, data: Table) -> Table:
     keys = {"time": TIME_COLUMN, **draw_optional_keys(random, train_range=ranges)}
     if not (data["holdout"] or "holdout_fraction" in data):
         keys |= draw_optional_keys(random, holdout_range=[["2024-02-27", "2024-02-28"]])
+    keys |= draw_optional_keys(random, label_delay_seconds=[0, 3600, 2 * 86_400])
+    if "label_delay_seconds" in keys:
+        keys |= draw_optional_keys(random, label_cutoff=["2024-02-27T12:00:00Z", "2024-03-05"])
     if "column_names" in data:
         keys["column_names"] = [*data["column_names"], TIME_COLUMN]
     return keys

@@ -24,8 +24,6 @@ EXCLUDED_KEYS = {
     "training.tune": "it applies only to larger inputs, and before a run starts",
     "training.tuned": "tuning sets it",
     "model.pinned": "the submission sets it",
-    "data.label_delay_seconds": "the random logs have no time",
-    "data.label_cutoff": "the random logs have no time",
     "data.weight_kind": "it selects defaults before a run starts",
     "data.max_search_mb": "it applies only to larger inputs, and before a run starts",
     "data.features": "inspection sets it",

@@ -28,7 +28,9 @@ class DroppedRowCounter:
         for item in items:
             if isinstance(item, RowBatch):
                 self.skipped_count += item.skipped_row_count
-                self.filtered_count += item.excluded_row_count - sum(rows.row_count for rows in item.observations if isinstance(rows, OpenRows))
+                self.filtered_count += item.excluded_row_count - sum(
+                    rows.row_count for rows in item.observations if isinstance(rows, OpenRows)
+                )
                 self._has_run |= LABEL_RUN in item.observations
             yield item
 

@@ -45,6 +45,10 @@ class InputSummary(msgspec.Struct, frozen=True):
     """Whether the model has trained on the rows of an earlier run before these."""
     has_partition_copies: bool = False
     """Whether interleaved partitions have the same rows, which a pilot round would memorize."""
+    is_shuffled: bool = False
+    """Whether all rows are trained in random order, so that the last ones are not the newest."""
+    forecast_ratio: float | None = None
+    """The click rate that a chain's earlier weeks forecast, over that of these rows."""
 
     @property
     def total_field_count(self) -> int:
@@ -90,6 +94,8 @@ class Columns(NamedTuple):
     """Whether batches have `segment_names`, which only inspection needs."""
     has_times: bool = False
     """Whether batches have `times`."""
+    time_field_index: int | None = None
+    """The timestamp feature that gives those times, if the files have none."""
     time_kind: TimeKind | None = None
     excluded_intervals: tuple[TimeInterval, ...] = ()
     """Like `time_kind`, those of one file. `open_cursor` sets them if it reads the time column."""

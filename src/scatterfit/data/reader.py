@@ -16,6 +16,7 @@ from scatterfit.core.schedule import Interval
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_split_cursor
+from scatterfit.data.labels.cursors import open_label_cursor
 from scatterfit.data.order.alignment import list_file_ends, locate_task
 from scatterfit.data.order.plan import ReadPlan, Window, split_window
 from scatterfit.data.sources.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
@@ -66,7 +67,8 @@ class RangeReader:
             content = open_content(self._read_cached_head(file))
         else:
             content = open_content(read_head(file, self._source))
-        return open_split_cursor(file, content, self._request, start, end)
+        open_rows = partial(open_split_cursor, file, content, start=start, end=end)
+        return open_label_cursor(self._request, open_rows)
 
     def read_range(self, file_range: FileRange) -> list[RowBatch]:
         """Return the rows of one range that fits in memory."""

@@ -22,6 +22,7 @@ from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant, parse_t
 from scatterfit.core.input_files import InputFile, TimeKind
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.labels.maturity import get_open_start
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
     Intervals,
@@ -29,7 +30,7 @@ from scatterfit.data.order.intervals import (
     subtract_intervals,
 )
 from scatterfit.data.order.path_times import assign_path_times
-from scatterfit.data.order.times import merge_intervals
+from scatterfit.data.order.times import MAX_TIME, merge_intervals
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 
@@ -180,7 +181,8 @@ def get_file_times(config: DataConfig, file: InputFile) -> Intervals:
 
 def get_closed_times(config: DataConfig) -> Intervals:
     """Return the times that `data.label_delay_seconds` admits, given an inspected `config`."""
-    return ALL_TIMES
+    open_start = get_open_start(config)
+    return ALL_TIMES if open_start is None else ((-MAX_TIME, open_start),)
 
 
 def get_range_times(config: DataConfig) -> Intervals:

@@ -45,6 +45,7 @@ def list_gate_failures(
     evaluation: Evaluation,
     history: Sequence[Statistics],
     comparison: Comparison | None,
+    has_holdout: bool = True,
 ) -> list[str]:
     """Return why the candidate must not be promoted. An empty list means that it passes."""
     metrics = evaluation.metrics
@@ -58,6 +59,7 @@ def list_gate_failures(
             "max_calibration_ratio",
         ),
     ]
+    checks = checks if has_holdout else []
     if len(history) != 1:  # The shards of a first round score their rows with the untrained model.
         entropy = _compute_late_entropy(history)
         checks.insert(1, ("training normalized entropy", entropy, "max_normalized_entropy"))

@@ -66,7 +66,12 @@ async def evaluate_gate(
     comparison = None
     comparison_error = None
     is_final = True
-    if last_number and not failures:
+    evaluation = await read_evaluation(run)
+    # If all held-out labels are immature, the progressive loss decides.
+    has_holdout = (
+        evaluation.metrics.log_loss is not None or run.spec.job.data.label_delay_seconds is None
+    )
+    if last_number and has_holdout and not failures:
         try:
             entry = await registry.get_intact_entry(last_number)
             incumbent = await open_promoted_model(run.client, run.spec.buckets, entry.run_id)
@@ -84,9 +89,8 @@ async def evaluate_gate(
             f"the comparison with model {last_number} failed: {comparison_error}. "
             f"To promote without one, {remedy}"
         )
-    evaluation = await read_evaluation(run)
     history = run.latest.manifest.history
-    failures = failures or list_gate_failures(config, evaluation, history, comparison)
+    failures = failures or list_gate_failures(config, evaluation, history, comparison, has_holdout)
     recent_inputs = await _adopt_recent_models(run, registry, last_number)
     failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
     is_promoted = not failures and not config.require_approval

@@ -13,13 +13,16 @@ LevelChanges = Mapping[datetime.date, float]
 """By a run's date, its model's level over that of the previous date's model on the same rows."""
 
 
-def forecast_level_ratio(changes: LevelChanges, date: datetime.date, day_count: int) -> float | None:
+def forecast_level_ratio(
+    changes: LevelChanges, date: datetime.date, day_count: int
+) -> float | None:
     """Return the change from `date` to `day_count` days later, or None to keep the run's own level.
 
     The weekly rule applies only if it has predicted `changes` better than a constant level.
     """
     gain = math.fsum(
-        _compute_squared_error(change) - _compute_squared_error(change / _repeat_change(changes, day))
+        _compute_squared_error(change)
+        - _compute_squared_error(change / _repeat_change(changes, day))
         for day, change in changes.items()
     )
     if gain < MIN_GAIN:

@@ -1,6 +1,7 @@
 """The input files of a run in the store. Imports no kernel."""
 
 import asyncio
+import datetime
 from itertools import pairwise
 
 import msgspec
@@ -33,6 +34,8 @@ class Inputs(msgspec.Struct, frozen=True):
     """What inspection has tuned. The job of a stored run has it as `training.tuned`."""
     new_duration: float = 0.0
     """The microseconds of `data.train_range` that no ancestor has trained on."""
+    level_changes: dict[datetime.date, float] = {}
+    """The `Promotion.level_change` of the ancestors of the last weeks, by their date."""
 
     def list_datasets(self) -> list[Dataset]:
         return [self.train, *filter(None, [self.holdout])]

@@ -11,10 +11,13 @@ from scatterfit.config.model import ResolvedTraining, TunedSettings
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.labels import LabelResult, OpenRows
 from scatterfit.core.metrics import Metrics
+from scatterfit.core.profile import InputProfile
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.core.statistics import Statistics
+from scatterfit.data.profile.open_rows import OPEN_ROWS
 from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
@@ -51,7 +54,8 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     model_digest: str | None = None
     """The hash of the final model. Equal digests mean identical models."""
     row_count: int
-    """The rows that the committed rounds trained on. Each counts once, whatever the epochs."""
+    """The rows that the committed rounds trained on. Each counts once, whatever the epochs. A
+    run that has succeeded also counts those that `data.label_delay_seconds` has left out."""
     positive_count: int
     """The rows among `row_count` that have a positive label."""
     skipped_row_count: int = 0
@@ -61,8 +65,10 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     """The rows of `data.train` that `data.filter` dropped in the committed rounds."""
     metrics: Metrics | None = None
     """The quality of the final model on the holdout."""
+    labels: dict[str, LabelResult] | None = None
+    """For each label of a finished model: `positive_count`, `immature_row_count` and `metrics`."""
     segment_metrics: tuple[SegmentMetrics, ...] = ()
-    """The same for the 20 most frequent values of each column of `data.segments`, and the rest."""
+    """`metrics` for the 20 most frequent values of each column of `data.segments`, and the rest."""
     intercept: InterceptFit | None = None
     """The `offset` that the last step added to every logit, and the calibration before it."""
     tuned: TunedSettings | None = None
@@ -130,6 +136,25 @@ def summarize_history(
     )
 
 
+def add_labels(result: RunResult, label: str, profile: InputProfile) -> RunResult:
+    """Return `result` with `labels` and its open rows, if it has metrics."""
+    if result.metrics is None:
+        return result
+    open_rows = OPEN_ROWS.get_value(profile) or OpenRows()
+    positive_count = result.positive_count + open_rows.positive_count
+    label_result = LabelResult(
+        positive_count=positive_count,
+        immature_row_count=open_rows.row_count,
+        metrics=result.metrics,
+    )
+    return msgspec.structs.replace(
+        result,
+        row_count=result.row_count + open_rows.row_count,
+        positive_count=positive_count,
+        labels={label: label_result},
+    )
+
+
 def add_total_seconds(result: RunResult, start_time: float) -> RunResult:
     """Return `result` with the time since `start_time`, a value of `time.monotonic`."""
     return msgspec.structs.replace(result, total_seconds=round(time.monotonic() - start_time, 3))
@@ -145,7 +170,7 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
         3 if state == "stalled" else 1 + control.is_invalid_input if has_ended_early else 0
     )
     end_time = manifest.commit_time if manifest and evaluation else now
-    return msgspec.structs.replace(
+    result = msgspec.structs.replace(
         summarize_history(
             manifest.history if manifest else (),
             run.spec.job.training,
@@ -167,6 +192,7 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
             (control.time if has_ended_early else end_time) - run.spec.submit_time, 3
         ),
     )
+    return add_labels(result, run.spec.job.data.label, evaluation.profile if evaluation else {})
 
 
 def describe_damaged_run(run_id: str, reason: str) -> RunResult:

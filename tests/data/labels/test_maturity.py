@@ -61,7 +61,9 @@ def input_size(request, monkeypatch):
 
 @pytest.mark.parametrize(("suffix", "shuffle"), [("parquet", None), ("csv", True)])
 @pytest.mark.parametrize("cutoff", [None, "2026-03-11T20:00:00"])
-def test_open_rows_are_counted_but_neither_trained_nor_evaluated(input_size, tmp_path, suffix, shuffle, cutoff):
+def test_open_rows_are_counted_but_neither_trained_nor_evaluated(
+    input_size, tmp_path, suffix, shuffle, cutoff
+):
     rows = generate_rows()
     end = (pd.Timestamp(cutoff) if cutoff else get_percentile(rows.time)) - pd.Timedelta(hours=12)
     rows["is_open"] = rows.time > end

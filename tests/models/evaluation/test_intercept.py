@@ -26,7 +26,9 @@ def sum_rows(logits, labels, weights=None, bin_step=1):
     return sum_totals([sums.encode_sums()])
 
 
-def fit_levels(seed, levels, holdout_level=None, is_separate=True, holdout_count=400_000, facts=NO_FACTS):
+def fit_levels(
+    seed, levels, holdout_level=None, is_separate=True, holdout_count=400_000, facts=NO_FACTS
+):
     """`levels` and `holdout_level` are added to the true logits."""
     random = np.random.default_rng(seed)
     rows = np.ones(ROW_COUNT, SCORED_ROW)
@@ -39,7 +41,9 @@ def fit_levels(seed, levels, holdout_level=None, is_separate=True, holdout_count
         logits = random.normal(-3.8, 0.4, holdout_count)
         labels = random.random(len(logits)) < apply_sigmoid(logits + holdout_level)
         holdout = sum_rows(logits + MODEL_ERROR, labels)
-    return fit_intercept(rows, int(rows["stratum_positive_weight"].sum()), holdout, is_separate, 1, facts)
+    return fit_intercept(
+        rows, int(rows["stratum_positive_weight"].sum()), holdout, is_separate, 1, facts
+    )
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -33,7 +33,11 @@ class TimeSample:
     """The times of all selected rows of a small input, or of a sample of a large one."""
 
     def __init__(
-        self, files: Sequence[InputFile], config: DataConfig, options: RowOptions, source: FileSource
+        self,
+        files: Sequence[InputFile],
+        config: DataConfig,
+        options: RowOptions,
+        source: FileSource,
     ) -> None:
         self._files = [file for file in files if file.size]
         self._source = source

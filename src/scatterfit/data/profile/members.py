@@ -9,9 +9,13 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.profile.interface import ProfiledRun, ProfiledTask, ProfileMember
 from scatterfit.data.profile.label_counts import LABEL_COUNTS
+from scatterfit.data.profile.open_rows import OPEN_ROWS
+from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.data.profile.presence import PRESENCE
 
 MEMBERS: list[ProfileMember[Any]] = [
+    OPEN_ROWS,
+    PERIOD_LABELS,
     PRESENCE,
     LABEL_COUNTS,
 ]

@@ -42,7 +42,9 @@ class _Counter:
             weights = np.rint(weights * ratios)
         hour_count = self._total.hour_count
         periods, indices = _index_periods(compute_periods(batch.times, hour_count))
-        columns = (np.bincount(indices, values) for values in (weights, weights * (batch.labels > 0)))
+        columns = (
+            np.bincount(indices, values) for values in (weights, weights * (batch.labels > 0))
+        )
         sums = {
             int(period): (int(weight), int(positive_weight))
             for period, weight, positive_weight in zip(periods, *columns, strict=True)

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.dataset import describe_files
-from scatterfit.data.features.columns import get_columns
+from scatterfit.data.features.columns import get_columns, remove_fields
 from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
 from scatterfit.data.order.plan import split_range
 from scatterfit.data.reader import list_whole_ranges
@@ -231,15 +231,7 @@ class Sampler:
         """Return the files around the kept rows of a denser sample, which decodes no feature."""
         if self.layout.is_streamed:  # Only in a columnar format are those heads cheaper.
             return []
-        config = replace(
-            request.config,
-            numeric=(),
-            categorical=tuple(request.config.list_field_names()[:1]),  # None means Criteo's.
-            crosses=(),
-            segments=(),
-            holdout_fraction=None,
-            features=replace(request.columns.features, fields=()),
-        )
+        config = remove_fields(request.config)
         request = RowRequest(config, get_columns(config))
         sampler = Sampler(self.files, self.source)
         sampler._set_layout(request)

@@ -9,7 +9,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from scatterfit.core.statistics import LOSS_SCALE, Statistics, sum_statistics
-from scatterfit.models.embeddings.click_count_weights import MIN_SCALED_ROUND_COUNT, ClickCountWeights
+from scatterfit.models.embeddings.click_count_weights import (
+    MIN_SCALED_ROUND_COUNT,
+    ClickCountWeights,
+)
 from scatterfit.models.embeddings.click_rate import estimate_click_rate
 
 MAX_DAMPING = 0.47

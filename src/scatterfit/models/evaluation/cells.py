@@ -1,6 +1,5 @@
 """The observed and the predicted positives in consecutive parts of the training rows."""
 
-import math
 from typing import Any, NamedTuple
 
 import numpy as np

@@ -26,6 +26,7 @@ from scatterfit.data.holdout.overlap import EncodedSample, OverlapSample, check_
 from scatterfit.data.holdout.set_aside import SetAsideRows
 from scatterfit.data.profile.interface import ProfiledRun
 from scatterfit.data.profile.members import finish_profile, merge_profiles
+from scatterfit.data.profile.period_labels import PERIOD_LABELS, PeriodLabels
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.evaluation.final_divergence import check_final_model
 from scatterfit.models.evaluation.intercept import LogFacts, fit_intercept
@@ -36,8 +37,12 @@ from scatterfit.models.evaluation.sample_loss import (
     find_first_checked_round,
     measure_sample_loss,
 )
-from scatterfit.models.evaluation.scored_rows import SCORED_ROW, join_rounds, score_samples, sort_by_time
-from scatterfit.data.profile.period_labels import PERIOD_LABELS, PeriodLabels
+from scatterfit.models.evaluation.scored_rows import (
+    SCORED_ROW,
+    join_rounds,
+    score_samples,
+    sort_by_time,
+)
 
 
 class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):

@@ -12,13 +12,32 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.intercept import InterceptBasis, InterceptFit
-from scatterfit.kernels.arithmetic import compute_log
-from scatterfit.models.evaluation.cells import CELL_COUNT, DEVIATION_COUNT, WINDOW_CELL_COUNT, Cells, Reals, average_weeks, list_changes, measure_range, sum_cells, sum_values, sum_windows
 from scatterfit.errors import InvalidInputError
-from scatterfit.models.evaluation.later_level import HoldoutLevel, count_mature_cells, estimate_weekly_change, estimate_lasting_change, limit_change
-from scatterfit.models.evaluation.plateau import MIN_WEEKEND_CELL_COUNT, Plateau, find_plateau, may_end_in_first_weekend
+from scatterfit.kernels.arithmetic import compute_log
+from scatterfit.models.evaluation.cells import (
+    CELL_COUNT,
+    Cells,
+    Reals,
+    average_weeks,
+    measure_range,
+    sum_cells,
+    sum_values,
+)
+from scatterfit.models.evaluation.later_level import (
+    HoldoutLevel,
+    count_mature_cells,
+    estimate_lasting_change,
+    estimate_weekly_change,
+    limit_change,
+)
 from scatterfit.models.evaluation.logit_sums import LogitTotals
 from scatterfit.models.evaluation.metrics import compute_probabilities
+from scatterfit.models.evaluation.plateau import (
+    MIN_WEEKEND_CELL_COUNT,
+    Plateau,
+    find_plateau,
+    may_end_in_first_weekend,
+)
 
 MAX_OFFSET = 8.0
 OFFSET_RESOLUTION = 2**-10
@@ -112,7 +131,9 @@ def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -
     return _Level("holdout" if holdout else "last rows", change) if change else _Level()
 
 
-def _explain_plateau(plateau: Plateau, holdout: HoldoutLevel | None, facts: LogFacts) -> _Level | None:
+def _explain_plateau(
+    plateau: Plateau, holdout: HoldoutLevel | None, facts: LogFacts
+) -> _Level | None:
     """Return None if the plateau may be the weekend of a single, undated week."""
     if holdout and 2 * (1 + holdout.change) > plateau.level + plateau.earlier_level:
         return _Level("mature rows", cell_count=plateau.start)  # Whatever the cause, it has ended.
@@ -126,7 +147,8 @@ def _explain_plateau(plateau: Plateau, holdout: HoldoutLevel | None, facts: LogF
         f"{plateau.level / plateau.earlier_level:.0%} of the earlier positive rate. If their labels "
         "are incomplete, set data.label_delay_seconds to the time that a label takes to arrive. If "
         "the rate has really fallen, set data.label_delay_seconds = 0"
-        + ". If the rows are not in time order, set data.shuffle = true" * (facts.times is None)
+        + ". If the rows are not in time order, set data.shuffle = true"
+        * (facts.times is None)
     )
 
 
@@ -195,5 +217,3 @@ def _compute_click_rate(rows: NDArray[Any]) -> float:
 def _predict_rate(logits: NDArray[Any], weights: NDArray[Any], offset: float) -> float:
     probabilities = compute_probabilities(logits + np.float32(offset))
     return sum_values(weights * probabilities) / sum_values(weights)
-
-

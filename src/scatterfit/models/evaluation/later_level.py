@@ -2,14 +2,21 @@
 
 import math
 from statistics import median
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR
-from scatterfit.models.evaluation.metrics import compute_probabilities
-from scatterfit.models.evaluation.cells import CELL_COUNT, DEVIATION_COUNT, WINDOW_CELL_COUNT, Cells, Reals, list_changes, measure_range, sum_cells, sum_values, sum_windows
+from scatterfit.models.evaluation.cells import (
+    CELL_COUNT,
+    DEVIATION_COUNT,
+    WINDOW_CELL_COUNT,
+    Cells,
+    Reals,
+    list_changes,
+    sum_values,
+    sum_windows,
+)
 
 IMMATURE_RATIO = 0.7
 """Labels are incomplete if the last cell has less than this of the last quarter's level."""
@@ -80,7 +87,9 @@ def estimate_weekly_change(cells: Cells, times: Reals | None, follows_last_day: 
     return level - 1 if abs(level - 1) > max(MAX_GRADUAL_CHANGE, DEVIATION_COUNT * error) else 0.0
 
 
-def estimate_lasting_change(cells: Cells, holdout: HoldoutLevel | None, is_fall_real: bool) -> float:
+def estimate_lasting_change(
+    cells: Cells, holdout: HoldoutLevel | None, is_fall_real: bool
+) -> float:
     """Return the relative change of the level from all training rows to later ones."""
     changes = list_changes(cells)
     slope = changes[-1] - changes[-1 - WINDOW_CELL_COUNT]
@@ -122,5 +131,3 @@ def _measure_novelty(change: float, changes: Reals) -> float:
 
 def limit_change(change: float, limit: float) -> float:
     return math.copysign(max(0.0, min(abs(change), limit)), change)
-
-

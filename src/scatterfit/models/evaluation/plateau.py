@@ -1,14 +1,18 @@
 """Finds a final step to a lower click rate, which late labels and a real fall both explain."""
 
 import math
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from scatterfit.config.times import MICROSECONDS_PER_DAY
-from scatterfit.models.evaluation.metrics import compute_probabilities
-from scatterfit.models.evaluation.cells import CELL_COUNT, DEVIATION_COUNT, WINDOW_CELL_COUNT, Cells, Reals, list_changes, measure_range, sum_cells, sum_values, sum_windows
+from scatterfit.models.evaluation.cells import (
+    CELL_COUNT,
+    DEVIATION_COUNT,
+    Cells,
+    Reals,
+    sum_values,
+)
 
 MAX_LEVEL_RATIO = 0.72
 """A plateau has less than this of the level before it."""

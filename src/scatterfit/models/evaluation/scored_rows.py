@@ -70,7 +70,9 @@ def sort_by_time(
     if labels is not None:
         periods, indices = np.unique(compute_periods(times, labels.hour_count), return_inverse=True)
         totals = np.array([labels.sums.get(period, (0, 0)) for period in periods.tolist()], float)
-        for name, total in zip(("stratum_weight", "stratum_positive_weight"), totals.T, strict=True):
+        for name, total in zip(
+            ("stratum_weight", "stratum_positive_weight"), totals.T, strict=True
+        ):
             values = rows[name] + np.float64(1)  # Spreads the total evenly if all values are 0.
             rows[name] = values * (total / np.bincount(indices, values))[indices]
     return rows, times[(2 * np.arange(CELL_COUNT) + 1) * len(rows) // (2 * CELL_COUNT)]

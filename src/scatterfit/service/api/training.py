@@ -36,6 +36,7 @@ from scatterfit.service.runs.liveness import (
 )
 from scatterfit.service.status import (
     RunResult,
+    add_labels,
     add_total_seconds,
     summarize_history,
 )
@@ -224,7 +225,7 @@ async def _compute_reference(
     result = summarize_history(
         tuple(reference.history), job.training, "succeeded", is_restarted=bool(reference.revision)
     )
-    return replace(
+    result = replace(
         result,
         model_digest=reference.model_digest,
         metrics=reference.metrics,
@@ -233,3 +234,4 @@ async def _compute_reference(
         settings=describe_settings(job),
         holdout_skipped_row_count=reference.holdout_skipped_row_count,
     )
+    return add_labels(result, job.data.label, reference.profile)

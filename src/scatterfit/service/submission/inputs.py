@@ -102,11 +102,17 @@ def _inspect_selection(
     from scatterfit.data.inspection.files import inspect_files, inspect_samples
     from scatterfit.data.inspection.partition_copies import has_partition_copies
     from scatterfit.data.inspection.profiling import add_profiles
+    from scatterfit.data.labels.fit_times import request_times
     from scatterfit.data.sampling.sampler import Sampler
     from scatterfit.service.submission.tuning import tune_inputs
 
     options = get_row_options(job.model)
     config = replace(job.data, table_schemas=selection.table_schemas, path_templates={})
+    holdout_files = selection.holdout
+    if config.label_delay_seconds or config.label_cutoff:
+        from scatterfit.data.labels.cutoff import resolve_cutoff
+
+        config, holdout_files = resolve_cutoff(config, *selection[:2], options, source)
     sampler = Sampler(selection.train, source)
     inspection = inspect_samples(sampler, config, options, job.training.seed, base)
     train, rows = inspection[:2]
@@ -124,9 +130,9 @@ def _inspect_selection(
         )
     holdout = None
     holdout_rows = rows if job.data.holdout_fraction else None
-    if selection.holdout:
+    if holdout_files:
         holdout, holdout_rows = inspect_files(
-            selection.holdout,
+            holdout_files,
             train.config,
             source,
             options,
@@ -136,8 +142,11 @@ def _inspect_selection(
         holdout = replace(holdout, is_resident=holdout.is_resident and train.is_exact)
     if job.data.shuffle is None and train.order.is_mixed:
         _logger.warning("note: the training order is: %s", train.order.describe())
+    if train.order.shuffles_blocks and not train.order.file_periods:
+        train = replace(train, summary=replace(train.summary, is_shuffled=True))
     inputs = Inputs(add_profiles(train, rows, holdout_rows), holdout)
-    return inputs if base else tune_inputs(job, inputs, inspection)
+    inputs = inputs if base else tune_inputs(job, inputs, inspection)
+    return replace(inputs, train=request_times(inputs.train, inputs.holdout, sampler.source))
 
 
 def _index_files(files: list[InputFile]) -> dict[str, InputFile]:

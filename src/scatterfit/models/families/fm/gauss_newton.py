@@ -28,7 +28,11 @@ from scatterfit.models.embeddings.click_count_weights import (
     ClickCountWeights,
     derive_click_count_weights,
 )
-from scatterfit.models.embeddings.round_settings import RoundSettings, average_rounds, derive_round_settings
+from scatterfit.models.embeddings.round_settings import (
+    RoundSettings,
+    average_rounds,
+    derive_round_settings,
+)
 from scatterfit.models.families.fm.settings import FmSettings
 from scatterfit.models.families.fm.shape import FM_WIDTH, LINEAR_WIDTH, RowShape
 from scatterfit.models.families.fm.step_sizes import (
