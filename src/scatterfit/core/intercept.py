@@ -14,7 +14,7 @@ class InterceptFit(msgspec.Struct, frozen=True, kw_only=True):
     """Added to every logit."""
     basis: InterceptBasis
     """The rows whose click rate the model predicts: all training rows, those whose labels are
-    complete, the last ones or the holdout, or the next day as a chain's earlier weeks forecast it."""
+    complete, the last ones or the holdout, or the next day as earlier weeks forecast it."""
     training_calibration_before: float
     """The mean prediction over the click rate on the training rows, without `offset`."""
     holdout_calibration_before: float | None

@@ -7,7 +7,7 @@ from statistics import median
 
 WEEK_COUNT = 5
 MIN_GAIN = 0.005
-"""The squared error that the weekly rule must save, which is that of one day with an error of 7%."""
+"""The squared error that the weekly rule must save: that of one day with an error of 7%."""
 
 LevelChanges = Mapping[datetime.date, float]
 """By a run's date, its model's level over that of the previous date's model on the same rows."""

@@ -10,9 +10,9 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.job import load_job
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.core.rows import RowOptions
-from scatterfit.data.labels.cutoff import resolve_cutoff
+from scatterfit.data.times.label_cutoff import resolve_cutoff
 from scatterfit.data.labels.maturity import get_open_start
-from scatterfit.data.labels.time_percentile import TimeSample
+from scatterfit.data.times.percentile import TimeSample
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError, ScatterfitError
 from scatterfit.service.submission.inputs import select_inputs

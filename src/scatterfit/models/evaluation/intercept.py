@@ -144,8 +144,8 @@ def _explain_plateau(
         return None
     raise InvalidInputError(
         f"the last {cell_count / CELL_COUNT:.0%} of the training rows have only "
-        f"{plateau.level / plateau.earlier_level:.0%} of the earlier positive rate. If their labels "
-        "are incomplete, set data.label_delay_seconds to the time that a label takes to arrive. If "
+        f"{plateau.level / plateau.earlier_level:.0%} of the earlier positive rate. If their "
+        "labels are incomplete, set data.label_delay_seconds to the longest delay of a label. If "
         "the rate has really fallen, set data.label_delay_seconds = 0"
         + ". If the rows are not in time order, set data.shuffle = true"
         * (facts.times is None)

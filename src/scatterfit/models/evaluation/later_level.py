@@ -81,6 +81,9 @@ def estimate_weekly_change(cells: Cells, times: Reals | None, follows_last_day: 
     levels = compute_level(week), compute_level(day), compute_level(day) / day_effect
     level = median(levels)
     level = level if follows_last_day else median((1, level, levels[0]))
+    has_month = times[-1] - times[1] > 32 * MICROSECONDS_PER_DAY
+    if has_month and 2 * (compute_level(select_days(31, 30)) - 1) * (level - 1) > (level - 1) ** 2:
+        return 0.0  # A monthly cycle.
     part = week if level == levels[0] else day
     expected = sum_values(cells.expected[part])
     error = math.sqrt(expected + sum_values(cells.excess_variances[part])) / expected

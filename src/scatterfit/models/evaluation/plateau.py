@@ -74,7 +74,7 @@ def may_end_in_first_weekend(times: Reals | None) -> bool:
 
 
 def _fit_ramp(cells: Cells) -> tuple[int, int]:
-    """Return the bounds of the linear fall between two constant levels that fits the last half best."""
+    """Return the bounds of the linear fall between two levels that fits the last half best."""
     first = CELL_COUNT // 2
     observed, expected = cells.observed[first:], cells.expected[first:]
     starts, ends = np.triu_indices(len(observed) + 1)

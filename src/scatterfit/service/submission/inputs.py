@@ -102,7 +102,7 @@ def _inspect_selection(
     from scatterfit.data.inspection.files import inspect_files, inspect_samples
     from scatterfit.data.inspection.partition_copies import has_partition_copies
     from scatterfit.data.inspection.profiling import add_profiles
-    from scatterfit.data.labels.fit_times import request_times
+    from scatterfit.data.times.fit_times import request_times
     from scatterfit.data.sampling.sampler import Sampler
     from scatterfit.service.submission.tuning import tune_inputs
 
@@ -110,7 +110,7 @@ def _inspect_selection(
     config = replace(job.data, table_schemas=selection.table_schemas, path_templates={})
     holdout_files = selection.holdout
     if config.label_delay_seconds or config.label_cutoff:
-        from scatterfit.data.labels.cutoff import resolve_cutoff
+        from scatterfit.data.times.label_cutoff import resolve_cutoff
 
         config, holdout_files = resolve_cutoff(config, *selection[:2], options, source)
     sampler = Sampler(selection.train, source)

@@ -1,4 +1,4 @@
-"""Finds the 99.9th percentile of the selected rows' times, and reads only the newest rows for it."""
+"""Finds the 99.9th percentile of the selected rows' times, and reads only the newest rows."""
 
 import math
 from collections.abc import Sequence
@@ -114,7 +114,7 @@ class TimeSample:
 
 
 def find_percentile(samples: Sequence[TimeSample]) -> float:
-    """Return the lowest time that at most one in `ROWS_PER_LATER_ROW` rows of all inputs exceeds."""
+    """Return the lowest time that at most one in `ROWS_PER_LATER_ROW` of all rows exceeds."""
     rank = sum(sample.count_rows() for sample in samples) // ROWS_PER_LATER_ROW + 1
     times = np.concatenate([sample.times for sample in samples])
     scales = np.concatenate([sample.scales for sample in samples])

@@ -11,7 +11,7 @@ from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.dataset import describe_files
 from scatterfit.data.labels.maturity import get_open_start
-from scatterfit.data.labels.time_percentile import TimeSample, find_percentile
+from scatterfit.data.times.percentile import TimeSample, find_percentile
 from scatterfit.data.order.times import MAX_TIME, exclude_times, get_time_kind
 from scatterfit.errors import InvalidInputError, InvalidJobError
 
