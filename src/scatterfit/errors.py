@@ -37,6 +37,10 @@ class WorkerImageError(ScatterfitError):
 class MemoryLimitError(ScatterfitError):
     """Decoding an input file needs more memory than the function has."""
 
+    def __init__(self, message: str, required_memory_mb: int) -> None:
+        super().__init__(message)
+        self.required_memory_mb = required_memory_mb
+
 
 class ModelError(ScatterfitError):
     """The computation fails reproducibly, so a retry cannot succeed."""

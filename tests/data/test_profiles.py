@@ -76,6 +76,14 @@ def test_prediction_notes_all_shifted_fields_once(model, caplog):
     assert message.endswith("'tokens' has 100% unseen values")
 
 
+def test_mostly_zero_column_gives_no_note_on_its_training_rows(tmp_path, caplog):
+    random = np.random.default_rng(0)
+    prices = (random.random(200_000) < 0.1) * random.uniform(0.88, 1, 200_000)
+    columns = create_columns(7, 200_000) | {"price": prices}
+    train_model(tmp_path, columns).predict(columns)
+    assert not caplog.messages
+
+
 @pytest.mark.parametrize("is_sampled", [False, True])
 def test_training_notes_constant_fields_and_a_shifted_holdout(
     tmp_path, caplog, monkeypatch, is_sampled

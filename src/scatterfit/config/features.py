@@ -64,17 +64,24 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     boundaries: tuple[float, ...] = ()
     """For a numeric field, the ascending bin boundaries. Without any, bins are logarithmic."""
     first_bin_index: int = 0
-    """Negative if a warm start has added lower `boundaries`, so that old bins keep their index."""
+    """Only from earlier releases: where the indices start without `bin_indices`."""
+    bin_indices: tuple[int, ...] = ()
+    """What is hashed for each bin, once a warm start has divided one."""
     cycle_hour_count: int = 0
     """For a timestamp, 24 or 168 if its last bin is divided by the hour of the day or the week."""
     units_per_hour: int = 0
     """With `cycle_hour_count`, the difference of two values that are one hour apart."""
     moved_ranges: tuple[tuple[float, float], ...] = ()
-    """The ranges of the chain's last consecutive samples that were mostly in an outermost bin."""
+    """The ranges of the chain's last consecutive samples that were mostly in one bin."""
     has_provisional_bins: bool = False
     """Whether no sample of a numeric field has had two values yet. The next one chooses bins."""
     members: tuple[str, ...] = ()
     """For a cross, the names of the columns that it combines."""
+
+    def get_bin_indices(self) -> tuple[int, ...] | range:
+        """Return what is hashed for the bin before each boundary, and for the last bin."""
+        first = self.first_bin_index
+        return self.bin_indices or range(first, first + len(self.boundaries) + 1)
 
 
 class FieldProfile(msgspec.Struct, frozen=True, kw_only=True):

@@ -46,7 +46,8 @@ def check_free_memory(size: int, subject: str, later_size: int = 0) -> None:
     added_mb = math.ceil((size + later_size) / 2**20)
     raise MemoryLimitError(
         f"{subject} needs up to {added_mb} MB more, which is not free in workers.memory_mb = "
-        f"{memory_mb}; resume with --memory-mb {memory_mb + added_mb}"
+        f"{memory_mb}; resume with --memory-mb {memory_mb + added_mb}",
+        memory_mb + added_mb,
     )
 
 

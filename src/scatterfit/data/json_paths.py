@@ -1,5 +1,16 @@
 """The dotted paths of the members of parsed JSON."""
 
+from collections.abc import Collection
+
+MAX_KEY_COUNT = 256
+ANY_KEY = "\0"
+"""Stands for more than `MAX_KEY_COUNT` keys."""
+
+
+def is_map(keys: Collection[str]) -> bool:
+    """Return whether objects have so many `keys` that a new one means nothing."""
+    return ANY_KEY in keys or len(keys) > MAX_KEY_COUNT
+
 
 def list_paths(value: object) -> list[str]:
     """Return the dotted path of each member of a parsed JSON value."""

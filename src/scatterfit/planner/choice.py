@@ -92,6 +92,13 @@ def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environm
     return min(candidates, key=lambda c: (-c.job.workers.count, c.price)).job
 
 
+def list_larger_memory_sizes(job: PlannedJob, environment: Environment) -> tuple[int, ...]:
+    """Return the sizes above `workers.memory_mb` with which the job's workers can start."""
+    max_size = environment.machine_memory_mb / job.workers.count
+    sizes = sorted(environment.memory_sizes_mb) or MEMORY_STEPS_MB
+    return tuple(size for size in sizes if job.workers.memory_mb < size <= max_size)
+
+
 def predict_memory_sizes(
     job: ResolvedJob, worker_count: int, inputs: InputProfile, environment: Environment
 ) -> list[Candidate]:

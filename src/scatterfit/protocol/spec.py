@@ -26,6 +26,8 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     """None if training sets no rows aside, as in kernel version 3 and earlier."""
     listing_time: float | None = None
     """When the submission began to list the input. Specs of earlier releases lack it."""
+    larger_memory_sizes_mb: tuple[int, ...] = ()
+    """What the run may raise a planned `workers.memory_mb` to, in ascending order."""
 
     @property
     def has_all_copies(self) -> bool:

@@ -154,6 +154,8 @@ class _Worker:
         supervisor = await self._open_supervisor(run)
         if isinstance(error, DamagedVersionError) and error.run_id == run.spec.run_id:
             await supervisor.start_replay(error)
+        if isinstance(error, MemoryLimitError):
+            await supervisor.raise_memory(error)
         if isinstance(error, REPAIRABLE_ERRORS):
             await supervisor.end_run("stalled", str(error))
         await supervisor.end_run("failed", str(error), isinstance(error, InvalidInputError))

@@ -81,20 +81,38 @@ def test_inspection_does_not_open_every_file(monkeypatch):
     assert len(storage.read_sizes) < 300
 
 
-@pytest.mark.slow
-def test_run_stalls_with_the_cause_and_resumes_with_the_advised_memory(tmp_path):
+@pytest.fixture
+def job_with_large_page(tmp_path):
+    """The second row group of one among many files has a dictionary of 300 MB."""
+    logs = tmp_path / "logs"
+    logs.mkdir()
+    for index in range(40):
+        (logs / f"{index}.parquet").write_bytes(encode_table(generate_table(500, seed=index)))
     values = pa.array(["a"] * ROW_COUNT + [f"{index:050000}" for index in range(ROW_COUNT)])
     table = generate_table(len(values), ad=values)
-    options = {"compression": "zstd", "row_group_size": 6000, "dictionary_pagesize_limit": 1 << 30}
-    (tmp_path / "logs.parquet").write_bytes(encode_table(table, **options))
-    job = {
-        "data": {"train": tmp_path / "logs.parquet", "label": "clicked", "categorical": ["ad"]},
+    options = {"row_group_size": ROW_COUNT, "dictionary_pagesize_limit": 1 << 30}
+    (logs / "20.parquet").write_bytes(encode_table(table, compression="zstd", **options))
+    return {
+        "data": {"train": logs, "label": "clicked", "categorical": ["ad"]},
         "model": {"parameter_count": 40_000},
-        "workers": {"memory_mb": 700},
+        "training": {"tune": False},
         "emulator": INSTANT_EMULATOR,
     }
-    result = scatterfit.train(job)
+
+
+@pytest.mark.slow
+def test_run_raises_a_planned_memory_size(job_with_large_page, monkeypatch):
+    monkeypatch.setattr("scatterfit.planner.choice.MIN_MEMORY_GAIN", 0.99)
+    assert scatterfit.plan(job_with_large_page).memory_mb < 900
+    result = scatterfit.train(job_with_large_page)
+    assert result.state == "succeeded"
+    assert result.model_digest == scatterfit.train_reference(job_with_large_page).model_digest
+
+
+@pytest.mark.slow
+def test_run_with_a_fixed_size_stalls_and_resumes_with_the_advised_one(job_with_large_page):
+    result = scatterfit.train(job_with_large_page | {"workers": {"memory_mb": 700}})
     assert result.state == "stalled"
-    advice = re.search(r"logs\.parquet: a page of column 'ad' .*--memory-mb (\d+)", result.reason)
+    advice = re.search(r"20\.parquet: a page of column 'ad' .*--memory-mb (\d+)", result.reason)
     changes = scatterfit.RunChanges(memory_mb=int(advice[1]))
     assert scatterfit.resume(result.run_id, changes=changes).state == "succeeded"

@@ -14,7 +14,7 @@ from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.inspection import files
-from scatterfit.data.sampling.bin_choice import choose_bins
+from scatterfit.data.sampling.bin_choice import MAX_BOUNDARY_COUNT, choose_bins
 from scatterfit.models.serving.serving_input import iterate_input_batches
 from tests.data.helpers import MemoryStorage, create_reader, read_intervals
 
@@ -88,8 +88,10 @@ def test_chain_keeps_bins_unless_they_never_distinguished_values():
     assert choose_features(latitudes, released).fields == choose_features(latitudes).fields
 
 
-def test_chain_adds_bins_for_a_new_range_and_keeps_the_hashes_of_the_old_one(tmp_path):
-    nights = [start + 10 * FRACTIONS for start in (100, 120, 80, 60)]
+@pytest.mark.parametrize("seed", range(4))
+def test_chain_adds_bins_for_a_new_range_and_keeps_the_hashes_of_the_old_ones(tmp_path, seed):
+    starts = np.random.default_rng(seed).permutation(range(60, 200, 20))
+    nights = [start + 10 * FRACTIONS for start in starts]
     features = None
     expected = []
     for values in nights:
@@ -105,20 +107,20 @@ def test_chain_adds_bins_for_a_new_range_and_keeps_the_hashes_of_the_old_one(tmp
     assert [value for batch in batches for value in batch.hashes[:, 0].tolist()] == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a counter")
-def test_chain_adds_bins_for_new_ranges_in_consecutive_nights():
+@pytest.mark.parametrize("starts", [(100, 120, 80, 60), range(100, 700, 20), (100, 140, 140, 120)])
+def test_chain_adds_bins_for_each_range_that_it_jumps_to(starts):
     features = None
-    for values in (start + 10 * FRACTIONS for start in (100, 120, 80, 60)):
+    for values in (start + 10 * FRACTIONS for start in starts):
         features = choose_features(values, features)
         assert len(set(hash_values(features, values))) >= 32
+    assert len(features.fields[0].boundaries) <= MAX_BOUNDARY_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only outermost bins are divided")
-def test_chain_adds_bins_for_a_range_between_two_earlier_ones():
+def test_missed_night_gives_a_counter_no_bins():
     features = None
-    for start in (100, 140, 140, 120, 120):
+    for start in (100, 110, 120, 140):
         features = choose_features(start + 10 * FRACTIONS, features)
-    assert len(set(hash_values(features, 120 + 10 * FRACTIONS))) >= 32
+    assert len(set(hash_values(features, 140 + 10 * FRACTIONS))) == 1
 
 
 @pytest.mark.parametrize("last_start", [120, 130, 140])

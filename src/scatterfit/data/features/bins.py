@@ -1,5 +1,6 @@
 """The bins of numeric fields."""
 
+from collections.abc import Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -14,13 +15,19 @@ def hash_numeric_field(field: Field, values: NDArray[np.float64]) -> NDArray[np.
     hashes = np.empty(len(values), np.uint32)
     if field.boundaries:
         boundaries = _round_up(field.boundaries)
+        indices = _create_index_array(field.get_bin_indices())
         cycle = field.cycle_hour_count, field.units_per_hour
         column_kernels.hash_bins(
-            field.hash_key, boundaries, field.first_bin_index, *cycle, values, hashes
+            field.hash_key, boundaries, indices, *cycle, values, hashes
         )
     else:
         column_kernels.hash_numbers(field.hash_key, values, hashes)
     return hashes
+
+
+@lru_cache(maxsize=1024)
+def _create_index_array(indices: Sequence[int]) -> NDArray[np.int64]:
+    return np.array(indices, np.int64)
 
 
 @lru_cache(maxsize=1024)

@@ -43,7 +43,7 @@ MAX_CLASSIFIED_COUNT = 64
 def hash_bins(
     hash_key: int,
     boundaries: NDArray[np.float32],
-    first_index: int,
+    bin_indices: NDArray[np.int64],
     hour_count: int,
     units_per_hour: int,
     values: NDArray[np.float64],
@@ -56,13 +56,15 @@ def hash_bins(
         for boundary in boundaries:
             for row in range(len(block)):
                 indices[row] += np.int32(boundary <= block[row])
+        for row in range(len(block)):
+            indices[row] = bin_indices[np.uint32(indices[row])]
         for row in range(len(block) if hour_count else 0):
-            if indices[row] == len(boundaries):
+            if indices[row] == bin_indices[-1]:
                 indices[row] += get_cycle_hour(values[start + row], hour_count, units_per_hour)
         output = hashes[start : start + _BLOCK_ROW_COUNT]
         for row in range(len(block)):
             size = 4 if block[row] == block[row] else 0
-            token = truncate_word(uint64(first_index + indices[row]), size)
+            token = truncate_word(uint64(np.int64(indices[row])), size)
             output[row] = hash_first_word(hash_key, size, token) >> uint64(32)
 
 

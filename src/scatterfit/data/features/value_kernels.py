@@ -201,16 +201,16 @@ def get_cycle_hour(value: float, hour_count: int, units_per_hour: int) -> int:
 
 @inline_kernel_without_refcounts
 def hash_bin(
-    hash_key: int, boundaries: NDArray[np.float64], first_index: int, hour: int, value: float
+    hash_key: int, boundaries: NDArray[np.float64], bin_indices: NDArray[np.int64], hour: int, value: float
 ) -> uint64:
     """Return the hash of a numeric field that has `boundaries`. `hour` divides the last bin."""
     rounded = np.float64(np.float32(value))
     index = uint64(0)
     for boundary_index in range(len(boundaries)):  # Vectorized, unlike a binary search.
         index += uint64(boundaries[boundary_index] <= rounded)
-    index += uint64(hour if index == uint64(len(boundaries)) else 0)
+    hour = hour if index == uint64(len(boundaries)) else 0
     size = 4 if value == value else 0
-    token = truncate_word(index + uint64(first_index), size)
+    token = truncate_word(uint64(bin_indices[index] + hour), size)
     return hash_first_word(hash_key, size, token) >> uint64(32)
 
 

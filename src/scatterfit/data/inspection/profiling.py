@@ -13,6 +13,8 @@ from scatterfit.data.features.segments import choose_segments
 
 MAX_PROFILE_ROW_COUNT = 16_384
 
+_SEED = 0x5CA77E2F17
+
 
 def add_profiles(train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None) -> Dataset:
     """Return `train` with profiles and segments, and note constant and shifted fields."""
@@ -29,6 +31,10 @@ def add_profiles(train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None) 
 
 
 def subsample_rows(rows: RowBatch) -> RowBatch:
-    """Return about `MAX_PROFILE_ROW_COUNT` rows or fewer. They are random, to avoid aliasing."""
-    draws = np.random.default_rng(0).random(rows.row_count)
-    return select_rows(rows, draws * rows.row_count < MAX_PROFILE_ROW_COUNT)
+    """Return up to `MAX_PROFILE_ROW_COUNT` rows: a random one of each stratum, to avoid aliasing.
+
+    One draw per row could repeat the draws with which the logs were generated or split.
+    """
+    count = min(rows.row_count, MAX_PROFILE_ROW_COUNT)
+    bounds = np.arange(count + 1) * rows.row_count // max(count, 1)
+    return select_rows(rows, np.random.default_rng(_SEED).integers(bounds[:-1], bounds[1:]))

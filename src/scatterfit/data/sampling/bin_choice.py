@@ -3,6 +3,9 @@
 The choice depends only on the float32 values of the sample, and not on their order or notation.
 """
 
+from collections.abc import Sequence
+from itertools import pairwise
+
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -19,7 +22,7 @@ TAIL_FRACTIONS = (1 / 64, 1 / 128)
 MIN_TAIL_ROW_COUNT = 200
 """An outermost bin also gets all values beyond the sample, so its weight must not be noisy."""
 MAX_BOUNDARY_COUNT = 512
-"""Limits the bins of a field that leaves its range every night, such as a counter."""
+"""Beyond this count, a chain merges the bins that are farthest from the new ones."""
 MAX_MOVED_RANGE_COUNT = 64
 MIN_LOGARITHMIC_BIN_COUNT = 16
 MAX_MERGED_FRACTION_PER_BIN = 0.125
@@ -27,6 +30,7 @@ NEGLIGIBLE_MERGED_FRACTION = 0.01
 
 Values = NDArray[np.float64]
 Counts = NDArray[np.intp]
+Range = tuple[float, float]
 
 
 def choose_bins(
@@ -51,34 +55,54 @@ def choose_bins(
 
 
 def _extend_bins(field: Field, column: NDArray[np.float32]) -> Field:
-    """Divide an outermost inherited bin that has most of the sample. All bins keep their hashes.
-
-    A field that had also moved in the base must repeat a range first. A counter never does, and
-    its later values would get the weight of a few last rows.
-    """
+    """Divide an inherited bin that has most of the sample. All other bins keep their hashes."""
     distinct, counts = np.unique(column[np.isfinite(column)], return_counts=True)
     values = distinct.astype(np.float64)
     weights = np.minimum(counts, np.sort(counts)[:-1].max(initial=0))  # Without a default like 0.
-    min_merged_count = max(MIN_TAIL_ROW_COUNT, weights.sum() / 2)
-    for is_inside in (values < field.boundaries[0], values >= field.boundaries[-1]):
-        if weights[is_inside].sum() - weights[is_inside].max(initial=0) >= min_merged_count:
-            moved_values = np.repeat(values[is_inside], weights[is_inside])
-            start, median, end = np.quantile(moved_values, [0.05, 0.5, 0.95]).tolist()
-            ranges = field.moved_ranges
-            if not ranges or any(lower <= median <= upper for lower, upper in ranges):
-                added = _compute_boundaries(values[is_inside], counts[is_inside], QUANTILE_COUNT)
-                field = _add_boundaries(field, added)
-            return replace(field, moved_ranges=(*ranges, (start, end))[-MAX_MOVED_RANGE_COUNT:])
-    return replace(field, moved_ranges=())
+    positions = np.searchsorted(field.boundaries, values, side="right")
+    position = int(np.bincount(positions, weights, 1).argmax())
+    is_inside = positions == position
+    merged_count = weights[is_inside].sum() - weights[is_inside].max(initial=0)
+    if merged_count < max(MIN_TAIL_ROW_COUNT, weights.sum() / 2):
+        return replace(field, moved_ranges=())
+    moved_values = np.repeat(values[is_inside], weights[is_inside])
+    start, median, end = np.quantile(moved_values, [0.05, 0.5, 0.95]).tolist()
+    ranges = (*field.moved_ranges, (start, end))[-MAX_MOVED_RANGE_COUNT:]
+    if not _is_counter(ranges) or any(lower <= median <= upper for lower, upper in ranges[:-1]):
+        added = _compute_boundaries(values[is_inside], counts[is_inside], QUANTILE_COUNT)
+        field = _divide_bin(field, position, added)
+    return replace(field, moved_ranges=ranges)
 
 
-def _add_boundaries(field: Field, added: tuple[float, ...]) -> Field:
-    boundaries = tuple(sorted((*field.boundaries, *added)))
-    lower_count = sum(boundary < field.boundaries[0] for boundary in added)
-    if len(boundaries) > MAX_BOUNDARY_COUNT:
-        return field
+def _is_counter(ranges: Sequence[Range]) -> bool:
+    """Return whether a night has continued the range of the previous one, instead of jumping.
+
+    All later values of a counter would get the weight of the few rows in its last bin.
+    """
+    return any(
+        max(start - previous_end, previous_start - end) < (end - start) / 2
+        for (previous_start, previous_end), (start, end) in pairwise(ranges)
+    )
+
+
+def _divide_bin(field: Field, position: int, added: tuple[float, ...]) -> Field:
+    """The parts that adjoin other bins have the earlier values, and so keep the bin's index."""
+    indices = list(field.get_bin_indices())
+    old_index = indices[position]
+    if position == 0:
+        parts = [*range(min(indices) - len(added), min(indices)), old_index]
+    else:
+        parts = [old_index, *range(max(indices) + 1, max(indices) + 1 + len(added))]
+        if position < len(field.boundaries) and len(added) > 1:
+            parts[-1] = old_index
+    indices[position : position + 1] = parts
+    boundaries = (*field.boundaries[:position], *added, *field.boundaries[position:])
+    first = max(0, min(position - MAX_BOUNDARY_COUNT // 2, len(boundaries) - MAX_BOUNDARY_COUNT))
     return replace(
-        field, boundaries=boundaries, first_bin_index=field.first_bin_index - lower_count
+        field,
+        boundaries=boundaries[first:][:MAX_BOUNDARY_COUNT],
+        bin_indices=tuple(indices[first:][: MAX_BOUNDARY_COUNT + 1]),
+        first_bin_index=0,
     )
 
 

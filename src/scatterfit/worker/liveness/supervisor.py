@@ -3,8 +3,10 @@
 import asyncio
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from scatterfit.core.concurrency import get_monotonic_time
-from scatterfit.errors import DamagedVersionError
+from scatterfit.errors import DamagedVersionError, MemoryLimitError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import relaunch_fleet
@@ -85,6 +87,17 @@ class Supervisor:
                 await self.end_run("stalled", reason)
             view = await read_replay_view(self._run, replay)
             await self._relaunch(view, reason, replay=replay, generation=generation)
+
+    async def raise_memory(self, error: MemoryLimitError) -> NoReturn:
+        """Replace the fleet by one with enough memory, or stall if the spec allows no such size."""
+        sizes = self._run.spec.larger_memory_sizes_mb
+        memory_mb = next((size for size in sizes if size >= error.required_memory_mb), None)
+        if memory_mb is None:
+            await self.end_run("stalled", str(error))
+        reason = f"an input file needs workers.memory_mb = {memory_mb}"
+        while True:
+            fleet = replace(self.control.fleet, memory_mb=memory_mb)
+            await self._relaunch(self._run, reason, fleet=fleet)
 
     async def record_stalls(self) -> None:
         """End the run as stalled once the store shows no progress for the stall timeout."""

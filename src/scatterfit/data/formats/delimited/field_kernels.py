@@ -71,7 +71,8 @@ class Workspace(NamedTuple):
     """The bin boundaries of all fields, one field after the other."""
     boundary_offsets: NDArray[np.int64]
     """Where each field starts in `boundaries`, and where the last one ends."""
-    first_bin_indices: NDArray[np.int64]
+    bin_indices: NDArray[np.int64]
+    """Like `boundaries`, with one more for each field."""
     cycle_hour_counts: NDArray[np.int64]
     units_per_hour: NDArray[np.int64]
     row_offsets: NDArray[np.int64]
@@ -238,6 +239,7 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
     rules = workspace.value_rules[field_index]
     offsets = workspace.boundary_offsets
     boundaries = workspace.boundaries[offsets[field_index] : offsets[field_index + 1]]
+    bin_indices = workspace.bin_indices[offsets[field_index] + field_index :]
     if is_numeric and len(boundaries) and row_count:  # The vector loop has only logarithmic bins.
         pending_rows = ~uint64(0) >> uint64(BLOCK_ROW_COUNT - row_count)
     else:
@@ -251,10 +253,9 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
             if not (is_valid and has_time_unit(value, rules)):
                 return row
             if len(boundaries):
-                first_index = workspace.first_bin_indices[field_index]
                 hour_count = workspace.cycle_hour_counts[field_index]
                 hour = get_cycle_hour(value, hour_count, workspace.units_per_hour[field_index])
-                words[row] = hash_bin(hash_key, boundaries, first_index, hour, value)
+                words[row] = hash_bin(hash_key, boundaries, bin_indices, hour, value)
             else:
                 words[row] = hash_number(hash_key, value)
         else:
