@@ -143,10 +143,17 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """By categorical column, the notations that a sample of this warm-start chain has hashed as
     canonical text. Empty in what earlier releases stored."""
     object_paths: tuple[str, ...] = ()
-    """Where training had maps, JSON, NaN or words for null, which Python objects do not tell from
-    structs and nulls. Examples are `user.tags.MAP`, `user.JSON`, `prices.[].NaN` and `os.NULL`."""
+    """Where training had maps, JSON or NaN, which Python objects do not tell from structs and
+    nulls. Examples are `user.tags.MAP`, `user.JSON` and `prices.[].NaN`. Earlier releases have
+    `os.NULL` instead of `null_words`. This and the next three fields come from the sample in a
+    run's spec, and from all rows in its export."""
     json_keys: dict[str, tuple[str, ...]] = {}
-    """By column of JSON objects, the dotted keys of the sampled ones."""
+    """By column of JSON objects, their dotted keys."""
+    null_words: dict[str, tuple[str, ...]] = {}
+    """By column of delimited text that an expression reads as strings, words such as `NULL`."""
+    fractions: dict[str, tuple[str, ...]] = {}
+    """By categorical column, texts such as `2.10` in this warm-start chain. Tasks report further
+    ones only for these columns."""
     delimiters: tuple[str, ...] = ()
     """If `data.quoting` is `none` or `backslash`, those of the sampled training files. If there
     are any, that key does not apply to a file to score with another delimiter."""

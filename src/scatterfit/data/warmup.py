@@ -24,6 +24,8 @@ def compile_other_kernels() -> None:
     from scatterfit.config.features import FeatureSpec, HoldoutKey
     from scatterfit.data.arrow.columns import hash_categories
     from scatterfit.data.features import column_kernels, lists
+    from scatterfit.data.features.fractions import observe_fractions
+    from scatterfit.data.features.profiles import create_string_column
     from scatterfit.data.features.invalid_values import describe_invalid_text
     from scatterfit.data.formats.delimited.boundaries import RowSearch
     from scatterfit.data.formats.jsonl.json_lines import JsonDecoder
@@ -38,7 +40,8 @@ def compile_other_kernels() -> None:
     for key in (HoldoutKey((), False), HoldoutKey((), False, copy_count=2)):
         SplitHasher(replace(_COLUMNS.features, holdout_key=key)).add_hashes(rows)
     json_parser = TextParser(replace(create_criteo_schema(2), fields=(0, 0)), _COLUMNS)
-    JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser).decode_text(b'{"a": {"b": 1}}', 1, True, 0)
+    decoder = JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser, lists_keys=True)
+    decoder.decode_text(b'{"a": {"b": 1}}', 1, True, 0)
     features = FeatureSpec(fields=_COLUMNS.features.fields, is_provisional=True)
     sampling_parser = TextParser(
         create_criteo_schema(2), _COLUMNS._replace(declared_features=features)
@@ -56,6 +59,7 @@ def compile_other_kernels() -> None:
     parquet_kernels.split_strings(page, 0)
     parquet_kernels.measure_snappy_elements(page, 0)
     transpose_matrix(*np.zeros((2, 1, 1), np.float32))
+    observe_fractions("", *create_string_column(b"2.10"))
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
     column_kernels.hash_bins(

@@ -80,12 +80,12 @@ def list_input_failures(
 
 
 def _list_profile_presences(features: FeatureSpec) -> dict[str, Presence]:
+    version_names = {*VERSION_NOTATIONS[3], *VERSION_NOTATIONS[4]}
     return {
         profile.name: Presence(
             1 - profile.missing_share,
             profile.row_count,
-            includes_markers=get_categorical_rules(features, profile.name).kept_notations
-            not in ((), VERSION_NOTATIONS[3]),
+            includes_markers=not version_names.issuperset(get_categorical_rules(features, profile.name).kept_notations),
         )
         for profile in features.profiles
     }

@@ -23,13 +23,6 @@ class ListColumnError(InvalidInputError):
         self.column_names = column_names
 
 
-class ObjectPathError(Exception):
-    """A sample has `paths` that the provisional `FeatureSpec.object_paths` lack."""
-
-    def __init__(self, paths: Collection[str]) -> None:
-        self.paths = paths
-
-
 class ExpressionError(InvalidInputError):
     """An expression failed on `sample`, the array and the origin of each column of expressions.
 

@@ -25,7 +25,7 @@ _NAMES = (
     *("padded_integer", "whole_number", "fraction", "long_fraction"),
     *("boolean_letter", "boolean_word", "time", "uuid"),
     *(marker.decode() for marker in MISSING_NOTATIONS),
-    "version_3",
+    *("version_3", "version_4"),
 )
 NOTATIONS = {name: 1 << index for index, name in enumerate(_NAMES, CLASS_COUNT)}
 """The flag of each name in `ValueRules.kept_notations`."""
@@ -42,9 +42,13 @@ VERSION_1 = 1 << 62
 """In a mask, selects the rules of feature version 1, which have no canonical text."""
 VERSION_3 = NOTATIONS["version_3"]
 """In a mask, rounds long fractions to 7 digits, and hashes UUIDs and durations as text."""
-VERSION_MASK = VERSION_1 | VERSION_3
-VERSION_NOTATIONS = {1: ("version_1",), 2: (r"\\N", "version_3"), 3: ("version_3",)}
+VERSION_4 = NOTATIONS["version_4"]
+"""In a mask, keeps all digits of a float32 that has up to 12."""
+VERSION_MASK = VERSION_1 | VERSION_3 | VERSION_4
+VERSION_NOTATIONS = {1: ("version_1",), 2: (r"\\N", "version_3"), 3: ("version_3",), 4: ("version_4",)}
 """The `kept_notations` with which a column hashes like an earlier feature version."""
+DISTINCT_NOTATIONS = {name for name in _NAMES if not name.startswith(("version_", "\\"))}
+"""What a column keeps if `data.spellings` declares its spellings distinct."""
 
 REFUSED_CLASSES: dict[ValueKind, int] = {
     "text": 0,

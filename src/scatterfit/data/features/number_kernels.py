@@ -95,6 +95,16 @@ def _write_float32_digits(value: float, digits: int) -> tuple[int, int]:
 
 
 @kernel
+def _is_widened_float32(start: int, end: int, mask: int) -> bool:
+    """Return whether a number such as `54321.1015625` has all digits of a fractional float32."""
+    start = parse_sign(start, end)[1]
+    if mask & notations.VERSION_MASK or end - start <= _ROUNDED_DIGIT_COUNT + 1:
+        return False
+    value = parse_number(start, end)[0]
+    return bool(value != np.floor(value) and np.float64(np.float32(value)) == value)
+
+
+@kernel
 def write_number(start: int, end: int, output: int, mask: int) -> int:
     """Write a number in plain decimal notation and return its end, or 0 if the token is none.
 
@@ -109,6 +119,7 @@ def write_number(start: int, end: int, output: int, mask: int) -> int:
         return 0
     count = _count_without_trailing_zeros(digits, count)
     is_long = count > _MAX_EXACT_DIGIT_COUNT and integer_size <= _MAX_ROUNDED_INTEGER_SIZE
+    is_long |= _is_widened_float32(start, end, mask)
     is_exact = mask & (notations.LONG_FRACTION | notations.VERSION_3) == notations.LONG_FRACTION
     if count == 0:
         sign = integer_size = 1
@@ -139,7 +150,7 @@ def has_exponent(start: int, end: int) -> bool:
 
 
 @kernel
-def classify_number(start: int, end: int, output: int, output_end: int) -> int:
+def classify_number(start: int, end: int, output: int, output_end: int, mask: int) -> int:
     """Return the flags of a number, given the token that `write_number` has written for it."""
     has_point = False
     for address in range(start, end):
@@ -147,6 +158,7 @@ def classify_number(start: int, end: int, output: int, output_end: int) -> int:
     is_long = end - start > _MAX_EXACT_DIGIT_COUNT + 1
     for address in range(output, output_end):
         if load_byte(address) == _POINT:
+            is_long |= _is_widened_float32(start, end, mask)
             return notations.LONG_FRACTION if is_long else notations.FRACTION
     output += int(load_byte(output) == _MINUS)
     size = output_end - output

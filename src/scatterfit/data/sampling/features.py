@@ -13,14 +13,13 @@ from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.columns import (
     ExpressionError,
     ListColumnError,
-    ObjectPathError,
     get_columns,
     get_features,
 )
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.sampling.bin_choice import choose_bins
-from scatterfit.data.sampling.json_members import list_json_keys
+from scatterfit.data.profile.observed_values import apply_profile, profile_sample
 from scatterfit.data.sampling.rule_choice import choose_value_rules
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
 from scatterfit.data.sampling.sampler import Sampler
@@ -34,13 +33,13 @@ def inspect_features(
         return config, _read_samples(sampler, config, options)
     numeric_options = replace(options, has_numeric_values=True)
     config, samples = _sample_with_lists(sampler, config, numeric_options, base)
-    provisional = get_features(config)
     batches = [sample.rows for sample in samples]
-    features, is_affected = choose_value_rules(provisional, batches, _join_values(samples, config))
+    config = apply_profile(config, profile_sample(batches))
+    provisional = get_features(config)
+    features, is_affected = choose_value_rules(config, batches, _join_values(samples, config))
     features = choose_bins(
         features, _join_values(exclude_probes(samples), config), 1 + sampler.has_heads
     )
-    features = replace(features, json_keys=list_json_keys(sampler, config))
     if config.quoting in ("none", "backslash"):
         features = replace(features, delimiters=sampler.list_delimiters())
     config = replace(config, features=features)
@@ -78,7 +77,6 @@ def _sample_with_lists(
     it starts again whenever rows suggest other types for the columns of expressions.
     """
     list_names: set[str] = set()
-    object_paths: set[str] = set()
     typed = FeatureSpec(fields=())
     failures: list[ExpressionError] = []
     while True:
@@ -86,7 +84,6 @@ def _sample_with_lists(
             create_feature_spec(config, base, list_names),
             column_types=typed.column_types,
             expression_types=typed.expression_types,
-            object_paths=tuple(sorted(object_paths)),
             is_provisional=True,
         )
         try:
@@ -96,8 +93,6 @@ def _sample_with_lists(
             if list_names.issuperset(error.column_names):
                 raise
             list_names.update(error.column_names)
-        except ObjectPathError as error:
-            object_paths.update(error.paths)
         except ExpressionError as error:
             from scatterfit.data.expressions.inference import infer_types
 

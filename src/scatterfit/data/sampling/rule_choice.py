@@ -7,6 +7,9 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from scatterfit.config.data import DataConfig, Spellings
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.fractions import MAX_FRACTION_COUNT, check_fractions
 from scatterfit.config.features import FeatureSpec, ValueKind, ValueRules
 from scatterfit.core.rows import RowBatch, ValueSample
 from scatterfit.data.features import notations
@@ -23,13 +26,14 @@ _TIME_UNITS = (1, 10**3, 10**6, 10**9)
 
 
 def choose_value_rules(
-    features: FeatureSpec, batches: Iterable[RowBatch], numeric_values: NDArray[np.float32]
+    config: DataConfig, batches: Iterable[RowBatch], numeric_values: NDArray[np.float32]
 ) -> tuple[FeatureSpec, bool]:
-    """Return the provisional `features` with final rules, and whether they affect a sampled row.
+    """Return the provisional features with final rules, and whether they affect a sampled row.
 
-    `batches` were decoded with `features`, and `numeric_values` are theirs. Raises
-    `InvalidInputError` for a column of serialized lists.
+    `batches` were decoded with `config`, and `numeric_values` are theirs. Raises
+    `InvalidInputError` for a column of serialized lists or of ambiguous fractions.
     """
+    features = get_features(config)
     rules = dict(features.value_rules)
     rewritten = dict(features.rewritten_notations)
     numeric_names = [field.name for field in features.fields if field.kind == "numeric"]
@@ -57,6 +61,8 @@ def choose_value_rules(
             _check_not_serialized(writers)
         kind = _choose_kind(writers, flags, inherited)
         kept_notations, rewritten[name] = _choose_notations(writers, inherited, rewritten.get(name))
+        if name in config.spellings:
+            kept_notations = _declare_notations(kept_notations, config.spellings[name])
         lossy_types = {*column_rules.lossy_types, *_list_lossy_types(writers, kept_notations)}
         rules[name] = replace(
             column_rules,
@@ -68,7 +74,25 @@ def choose_value_rules(
         is_affected |= bool(flags & notations.REFUSED_CLASSES[kind])
     value_rules = {name: rules[name] for name in sorted(rules) if rules[name] != ValueRules()}
     features = replace(features, value_rules=value_rules, rewritten_notations=rewritten)
-    return replace(features, is_provisional=False), is_affected
+    fractions = {
+        name: texts
+        for name, texts in features.fractions.items()
+        if name not in config.spellings and _may_have_versions(features, name)
+    }
+    features = replace(features, fractions=fractions, is_provisional=False)
+    check_fractions(features)
+    return features, is_affected
+
+
+def _declare_notations(kept_notations: Sequence[str], spellings: Spellings) -> tuple[str, ...]:
+    kept = notations.DISTINCT_NOTATIONS.union(kept_notations)
+    return tuple(sorted(kept if spellings == "distinct" else kept - notations.DISTINCT_NOTATIONS))
+
+
+def _may_have_versions(features: FeatureSpec, name: str) -> bool:
+    """Return False for free text and measurements, in which merged values are a negligible few."""
+    is_text = features.get_value_rules(name).kind == "text"
+    return not is_text and len(features.fractions[name]) < MAX_FRACTION_COUNT
 
 
 def _choose_notations(

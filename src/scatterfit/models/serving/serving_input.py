@@ -46,6 +46,8 @@ def iterate_input_batches(
     Each file may have any format and needs no label. Raises `InvalidInputError` for a malformed
     row, and if the files have no row at all.
     """
+    if config.features and config.features.fractions:  # Only training reports them.
+        config = replace(config, features=replace(config.features, fractions={}))
     config, columns = replace(config, max_skipped_row_count=0), get_columns(config, options)
     if isinstance(source, Mapping) or hasattr(source, "__arrow_c_stream__"):
         from scatterfit.data.formats.tables import iterate_table_batches

@@ -15,6 +15,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch, ValueSample
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.features.column_kernels import MAX_CLASSIFIED_COUNT, classify_strings
+from scatterfit.data.features.fractions import list_watched_names, observe_fractions
 from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
 from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.formats.delimited import text_kernels
@@ -55,6 +56,7 @@ class DecodedRows(NamedTuple):
     """The offset of the next row."""
     error: MalformedRowError | None
     """Why the next row is malformed, if it could not be skipped."""
+    observations: tuple[object, ...] = ()
 
 
 class Parser(ABC):
@@ -166,18 +168,24 @@ class TextParser(Parser):
     def _parse_batch(
         self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
     ) -> tuple[RowBatch, int]:
-        is_sampled = self.columns.features.is_provisional
-        sources = list(dict.fromkeys(self._schema.fields)) if is_sampled else []
+        features = self.columns.features
+        pairs = zip(features.fields, self._schema.fields, strict=False)
+        columns = {field.name: source for field, source in pairs}
+        names = columns if features.is_provisional else features.fractions.keys() & columns.keys()
+        sources = list({columns[name] for name in names})
         rows, output, strings = self.decode_text(text, stop, is_final, max_skipped_count, sources)
         if rows.error:
             raise rows.error
         count = len(rows.hashes)
+        samples = tuple(self._sample_values(strings)) if features.is_provisional else ()
+        watched_names = filter(columns.__contains__, list_watched_names(features, samples))
         batch = RowBatch(
             output.labels[:count],
             rows.hashes,
             output.values[:count] if self.columns.options.has_numeric_values else None,
             rows.skipped_count,
-            value_samples=tuple(self._sample_values(strings)) if sources else (),
+            value_samples=samples,
+            observations=tuple(observe_fractions(name, *strings[columns[name]]) for name in watched_names),
         )
         return batch, rows.size
 

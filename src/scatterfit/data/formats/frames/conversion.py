@@ -20,7 +20,7 @@ from scatterfit.config.features import FeatureSpec
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map, is_map_type
-from scatterfit.data.features.columns import ObjectPathError, get_features
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.notations import NULL_MARKERS
 from scatterfit.data.formats.frames.json_objects import (
     find_replacing_keys,
@@ -42,8 +42,6 @@ from scatterfit.errors import InvalidInputError
 TABLE_NAME = "the table"
 
 _LIST_TYPES = (list, tuple, set, np.ndarray)
-_NULL_WORDS = pa.array([word for word in NULL_MARKERS if word != rb"\N"], pa.large_string())
-"""pandas reads these as null, and an expression as strings."""
 
 
 @contextmanager
@@ -86,8 +84,6 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
         if str(key) in names:
             members = _convert_members(frame[key], str(key), names, config, has_label)
             arrays |= members or {str(key): _convert_column(frame[key], _select_paths(paths, key))}
-    if _is_data_frame(frame, "pandas"):
-        _check_null_markers(arrays, name, config)
     return pa.table(arrays).to_reader()
 
 
@@ -97,49 +93,6 @@ def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
         table = read_frame(frame, name, config, has_label=True).read_all()
         # Row groups affect the digest of a large input, so they are those of `to_parquet`.
         pq.write_table(table, path)
-
-
-def check_object_paths(
-    batch: pa.RecordBatch, features: FeatureSpec, has_expressions: bool, file_format: Format
-) -> None:
-    """Raise `ObjectPathError` if `batch` has an entry of `object_paths` that `features` lacks."""
-    paths = set(_iterate_object_paths(batch.to_struct_array()))
-    # NaN is a missing value of a feature, so only an expression tells it from null.
-    paths = {path for path in paths if has_expressions or path.endswith("MAP")}
-    if file_format != "parquet":
-        paths.update(_iterate_text_paths(batch, features, is_json=file_format == "jsonl"))
-    if not paths.issubset(features.object_paths):
-        raise ObjectPathError(paths)
-
-
-def _iterate_text_paths(
-    batch: pa.RecordBatch, features: FeatureSpec, is_json: bool
-) -> Iterator[str]:
-    """Yield the columns that may have JSON objects, or else that write null as a word."""
-    types = {fold_name(name): kind for name, kind in features.column_types.items()}
-    for name, array in zip(map(fold_name, batch.schema.names), batch.columns, strict=True):
-        is_string = types.get(name, "").startswith("VARCHAR")
-        if is_json and (is_string or "." in name):
-            yield f"{name.partition('.')[0]}.JSON"
-        elif is_string and pc.is_in(array, _NULL_WORDS).true_count > array.null_count:
-            yield f"{name}.NULL"
-
-
-def _check_null_markers(arrays: Mapping[str, pa.Array], name: str, config: DataConfig) -> None:
-    features = get_features(config)
-    string_keys = {
-        key
-        for step in list_job_steps(config, has_label=False)
-        for key, kind in features.get_input_types(step.key, step.input_names).items()
-        if kind.name == "VARCHAR" and "NULL" in _select_paths(features.object_paths, key)
-    }
-    for key, array in arrays.items():
-        if array.null_count and fold_name(key) in map(fold_name, string_keys):
-            raise InvalidInputError(
-                f"{name}: column {key!r} has missing values, which pandas may have read from "
-                "strings such as 'NULL' or 'NA' that an expression saw in training; read the file "
-                "with keep_default_na=False, or write a missing value as an empty string"
-            )
 
 
 def _convert_members(
@@ -197,21 +150,6 @@ def _convert_polars_frame(frame: Any, paths: Sequence[str]) -> pa.Table:
             array = _convert_column(column.to_list(), _select_paths(paths, column.name))
             table = table.set_column(index, column.name, array)
     return table
-
-
-def _iterate_object_paths(array: pa.Array) -> Iterator[str]:
-    children = []
-    if pa.types.is_floating(array.type) and pc.is_nan(array.cast(pa.float64())).true_count:
-        yield "NaN"
-    elif is_map_type(array.type):
-        yield "MAP"
-        children = [("value", flatten_map(array)[2])]
-    elif is_list_type(array.type):
-        children = [("[]", array.flatten())]
-    elif pa.types.is_struct(array.type):
-        children = list(zip(array.type.names, array.flatten(), strict=True))
-    for name, child in children:
-        yield from (f"{fold_name(name)}.{path}" for path in _iterate_object_paths(child))
 
 
 def _select_paths(paths: Sequence[str], key: object) -> list[str]:

@@ -16,6 +16,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.data.formats.delimited.parser import DecodedRows, TextParser, view_bytes
 from scatterfit.data.formats.jsonl import json_kernels
 from scatterfit.data.formats.jsonl.json_kernels import PADDING, Bytes, Integers
+from scatterfit.data.formats.jsonl.nested_keys import observe_keys
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError, OverlongRowError
 from scatterfit.data.schema import MAX_JSON_ROW_SIZE, MAX_ROW_SIZE, find_partition_values
 from scatterfit.errors import InvalidInputError
@@ -64,12 +65,14 @@ class JsonDecoder:
         parser: TextParser | None = None,
         watched_names: Collection[str] = (),
         number_names: Collection[str] = (),
+        lists_keys: bool = False,
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
 
         In `number_names`, an object or an array stays text, which makes only its row invalid.
         """
         self._number_names = number_names
+        self._lists_keys = lists_keys
         self._parser = parser
         self._file_name = file_name
         self._tree = _KeyTree({name: name for name in names}, hashed_keys)
@@ -111,8 +114,11 @@ class JsonDecoder:
         hashes = np.empty((count, parser.columns.field_count if parser else 0), np.uint32)
         if parser and not json_kernels.hash_members(window, spans, parser.workspace, hashes):
             raise InvalidValueError(0, "a member is not a valid scalar")
-        columns = self._decode_columns(window, dict(zip(keys, spans[:, :count], strict=True)))
-        return DecodedRows(offsets[:count], hashes, skipped_count, size, error), columns
+        members = dict(zip(keys, spans[:, :count], strict=True))
+        columns = self._decode_columns(window, members)
+        parents = self._tree.children if self._lists_keys else ()
+        observed = tuple(observe_keys(key, window, members[key]) for key in parents)
+        return DecodedRows(offsets[:count], hashes, skipped_count, size, error, observed), columns
 
     def get_absences(self) -> Mapping[str, NDArray[np.bool_]]:
         """Return for each of `watched_names` which records of the last batch lack it."""

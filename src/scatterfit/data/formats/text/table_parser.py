@@ -120,6 +120,7 @@ class TableParser(Parser):
         if rows.error:  # Only now, because the error names the first malformed row.
             raise rows.error
         skipped_count = batch.skipped_row_count + rows.skipped_count
+        batch = dataclasses.replace(batch, observations=batch.observations + rows.observations)
         return dataclasses.replace(batch, skipped_row_count=skipped_count), rows.size
 
 
@@ -156,6 +157,7 @@ def _create_stages(
         ),
         schema.usual_keys and schema.usual_keys + schema.rare_keys,
         {config.label, config.weight or config.label, *config.numeric}.difference(config.derived),
+        lists_keys=has_label,
     )
     return partial(_decode_json, schema, decoder, converter, detector), converter
 
