@@ -123,7 +123,7 @@ def test_only_a_new_key_that_can_replace_the_member_is_refused(tmp_path):
     path = write_values(tmp_path, "jsonl", [{"a": {"b": "c"}}, {"tags": {"old": 1}}])
     config = inspect_path(path, ["x.a.b"])
     for value in ({"a": {"new": "c"}}, {"new": {"b": "c"}}, {"tags": {"b": "c"}}):
-        with pytest.raises(InvalidInputError, match="which the sampled training rows lack"):
+        with pytest.raises(InvalidInputError, match="which the training rows lack"):
             read_hashes({"x": [value]}, config)
     for value in ({"a": None, "new": 1}, {"tags": {"new": 1}}):
         assert read_hashes({"x": [value]}, config) == read_hashes({"x": [None]}, config)
@@ -157,7 +157,6 @@ def test_key_that_was_added_within_a_training_file_is_known(indices, encode, tmp
         read_hashes({"x": [{"renamed": "b"}]}, config)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the keys come from a sample")
 def test_key_of_one_training_row_is_known(tmp_path):
     config = inspect_added_key(tmp_path / "logs", [2000], gzip.compress)
     assert read_hashes({"x": [{"added": 1}]}, config) == read_hashes({"x": [None]}, config)
@@ -201,25 +200,15 @@ def test_unsigned_128_bit_value_passes_between_expressions(tmp_path):
     assert count_values(path, "y % 10 < 5", derived={"y": "md5_number(x)"}) == expected
 
 
-def test_pandas_frame_that_has_lost_null_words_is_refused(tmp_path):
-    path = write_values(tmp_path, "csv", ["NULL", "NULL", "", "search"])
+@pytest.mark.parametrize("usual_value", ["NULL", ""])
+def test_pandas_frame_that_has_lost_null_words_is_refused(tmp_path, usual_value):
+    path = write_values(tmp_path, "csv", ["NULL", usual_value, "", "search"])
     config = inspect_path(path, y="left(x, 3)")
     with pytest.raises(InvalidInputError, match="keep_default_na=False"):
         read_hashes(pd.read_csv(path), config)
     assert read_hashes(pd.read_csv(path, keep_default_na=False), config) == read_hashes(
         path, config
     )
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="pandas reads the word like the more frequent empty values",
-)
-def test_rare_null_word_has_one_value_in_a_file_and_its_frame(tmp_path):
-    path = write_values(tmp_path, "csv", ["NULL", "", "", "search"])
-    config = inspect_path(path, y="left(x, 3)")
-    assert read_hashes(pd.read_csv(path), config) == read_hashes(path, config)
 
 
 def test_constant_of_feature_version_2_keeps_its_time_zone_rule(tmp_path):

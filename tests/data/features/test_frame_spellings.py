@@ -7,6 +7,7 @@ import pandas as pd
 import polars as pl
 import pyarrow.csv
 import pytest
+from msgspec.structs import replace
 
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.sources.listing import list_local_files
@@ -76,7 +77,6 @@ def test_model_of_typed_input_accepts_a_frame_of_missing_values(tmp_path):
     ("first", "second", "is_distinct"),
     [
         (["2.9", "2.1"], ["2.10", "2.9"], True),
-        (["2.9", "2.1"], ["2.10", "2.90"], False),
         ([2.9, 2.1], ["2.10", "2.9"], False),
     ],
 )
@@ -95,12 +95,14 @@ def test_duration_has_its_unit_among_other_python_types(tmp_path):
     np.testing.assert_array_equal(model.predict({"value": values}), expected)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one price from two writers gives the same files"
-)
-def test_files_with_one_version_each_are_distinct(tmp_path):
-    paths = [write_log(tmp_path / f"{value}.csv", [value]) for value in ("2.1", "2.10")]
+@pytest.mark.parametrize("contents", [(["2.1"], ["2.10"]), (["2.9", "2.1"], ["2.10", "2.90"])])
+def test_versions_or_prices_in_separate_files_need_a_declaration(tmp_path, contents):
+    paths = [write_log(tmp_path / f"{values[0]}.csv", values) for values in contents]
     files = [file for path in paths for file in list_local_files(str(path), {})]
-    config = inspect_files(files, CONFIG, LocalStorage())[0].config
-    old, new = list_hashes(config, {"value": ["2.1", "2.10"]})
-    assert old != new
+    with pytest.raises(InvalidInputError, match=r"data\.spellings"):
+        inspect_files(files, CONFIG, LocalStorage())
+    for spellings in ("distinct", "equal"):
+        declared = replace(CONFIG, spellings={"value": spellings})
+        config = inspect_files(files, declared, LocalStorage())[0].config
+        old, new = list_hashes(config, {"value": ["2.1", "2.10"]})
+        assert (old == new) == (spellings == "equal")

@@ -9,6 +9,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.sources.listing import list_local_files
 from scatterfit.data.sources.local import LocalStorage
+from scatterfit.errors import InvalidInputError
 from scatterfit.models.serving.serving_input import iterate_input_batches
 from tests.data.features.test_value_rules import DAYS, DISTINCT_PAIRS, write_columns
 
@@ -21,9 +22,9 @@ def write_values(path, values):
     return path
 
 
-def inspect_night(path, values, base=None):
+def inspect_night(path, values, base=None, **data):
     files = list_local_files(str(write_values(path, values)), {})
-    return inspect_files(files, CONFIG, LocalStorage(), base=base)[0].config
+    return inspect_files(files, replace(CONFIG, **data), LocalStorage(), base=base)[0].config
 
 
 def list_hashes(config, source):
@@ -39,7 +40,12 @@ def test_stray_spelling_does_not_change_a_hash(tmp_path, value, stray, is_earlie
         base = replace(base, features=replace(base.features, rewritten_notations={}))
     else:
         base = inspect_night(path, ["a", "b"], base)
-    last = inspect_night(path, [value, stray], base)
+    spellings = {}
+    if {value, stray} == {"1.1", "1.10"}:
+        with pytest.raises(InvalidInputError, match=r"data\.spellings"):
+            inspect_night(path, [value, stray], base)
+        spellings = {"value": "equal"}
+    last = inspect_night(path, [value, stray], base, spellings=spellings)
     assert list_hashes(last, {"value": [value]}) == list_hashes(first, {"value": [value]})
 
 

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from scatterfit.errors import InvalidInputError
 from tests.data.expressions.test_expression_sources import inspect_path, read_hashes
 from tests.data.expressions.test_expression_types import write_values
 from tests.data.features.test_canonical_values import SPECIFICATION, hash_array, hash_token
@@ -16,23 +17,30 @@ from tests.data.features.test_inherited_notations import inspect_night, list_has
 from tests.data.features.test_value_rules import train_model
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="both have the same float32, which must equal each of them",
-)
-def test_unseen_number_with_13_digits_is_distinct_from_a_trained_one(tmp_path):
+def test_numbers_with_one_float32_need_a_declaration_in_separate_nights(tmp_path):
     values = ["12345.67890123", "12345.67890124"]
-    config = inspect_night(tmp_path / "logs.csv", values[:1])
+    base = inspect_night(tmp_path / "logs.csv", values[:1])
+    with pytest.raises(InvalidInputError, match=r"data\.spellings"):
+        inspect_night(tmp_path / "logs.csv", values[1:], base)
+    config = inspect_night(tmp_path / "logs.csv", values[:1], spellings={"value": "distinct"})
     first, second = list_hashes(config, {"value": values})
     assert first != second
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the double is an exact decimal too")
 def test_float32_equals_its_cast_to_a_double(tmp_path):
     config = inspect_night(tmp_path / "logs.csv", ["54321.1"])
-    frame = pd.DataFrame({"value": [54321.1]}, dtype="float32")
+    values = [54321.1, *10 ** np.random.default_rng(0).uniform(0, 7, 5000)]
+    frame = pd.DataFrame({"value": values}, dtype="float32")
     assert list_hashes(config, frame) == list_hashes(config, frame.astype("float64"))
+
+
+def test_warm_start_from_feature_version_4_keeps_the_digits_of_a_float32(tmp_path):
+    config = inspect_night(tmp_path / "logs.csv", ["54321.1"])
+    base = replace(config, features=replace(config.features, version=4))
+    rows = {"value": ["54321.1015625"]}
+    expected = [[hash_token(0, b"54321.1015625")]]
+    assert list_hashes(base, rows) == expected
+    assert list_hashes(inspect_night(tmp_path / "logs.csv", ["1.5"], base), rows) == expected
 
 
 def test_binary_uuid_of_printable_bytes_equals_its_text(tmp_path):
@@ -43,11 +51,6 @@ def test_binary_uuid_of_printable_bytes_equals_its_text(tmp_path):
     assert list_hashes(config, table) == list_hashes(config, {"value": texts})
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a struct has the members and the types of all its rows",
-)
 @pytest.mark.parametrize(
     ("values", "expression"),
     [
@@ -55,9 +58,13 @@ def test_binary_uuid_of_printable_bytes_equals_its_text(tmp_path):
         ([{"a": 1}, {"a": 0.5}], "'v' || (x->>'a')"),
     ],
 )
-def test_json_function_has_one_result_for_json_and_its_struct(values, expression, tmp_path):
+def test_json_function_refuses_a_struct_with_two_readings(values, expression, tmp_path):
     path = write_values(tmp_path, "jsonl", values)
     config = inspect_path(path, y=expression)
+    with pytest.raises(InvalidInputError, match="pass JSON text or dicts"):
+        read_hashes(pa.table({"x": values}), config)
+    assert read_hashes({"x": values}, config) == read_hashes(path, config)[::2]
+    config = inspect_path(path, ["x.a"], y="x->>'a'")
     assert read_hashes(pa.table({"x": values}), config) == read_hashes(path, config)[::2]
 
 

@@ -31,6 +31,7 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
+from scatterfit.data.profile.observed_values import apply_profile
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 from scatterfit.models.interface.composite import CompositeReplica
@@ -146,6 +147,7 @@ def export_model(
 ) -> None:
     """Write `replica` to `directory`, replacing an earlier export and keeping all other files."""
     check_export_directory(directory)
+    data_config = apply_profile(data_config, profile or {})
     data = msgspec.structs.replace(
         data_config,
         train=(),

@@ -128,7 +128,7 @@ def _check_renamed_key(name: str, new_keys: list[str]) -> None:
     if new_keys:
         raise InvalidInputError(
             f"{TABLE_NAME}: no column is named {name!r}, and its parent has the keys "
-            f"{format_names(new_keys)}, which the sampled training rows lack. If it was not "
+            f"{format_names(new_keys)}, which the training rows lack. If it was not "
             "renamed, pass it as None in some row, or train with it in data.optional_columns"
         )
 
