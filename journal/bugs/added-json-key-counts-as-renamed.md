@@ -11,8 +11,7 @@ training rows, and said that training had not seen that key.
 Compressed input of up to 64 MiB gives a part for every MiB. The message speaks of the sampled rows. A job with nested
 JSON keys reads and parses about 8 MiB more during inspection.
 
-**Status:** open for a key outside those parts. Larger compressed files can be decoded only from their start, and
-knowing every key would need a pass over all rows.
+**Status:** Fixed. Those parts still missed rare keys, and are deleted. The export has the keys of
+[all rows](../input-profile.md).
 
-**Test:** `test_key_that_was_added_within_a_training_file_is_known` in `tests/data/expressions/test_expression_sources.py`.
-`test_key_of_one_training_row_is_known` is expected to fail.
+**Test:** `test_unsampled_json_key_is_no_renamed_one` in `tests/data/profile/test_observed_values.py`.

@@ -28,7 +28,7 @@ takes 74 ns instead of 54 (measured once, on a loaded machine).
 
 Exports of earlier versions and their warm starts keep their tokens through the notation `version_3`.
 
-**Status:** open for two cases, in each of which one text has two meanings.
+Two cases remained, in each of which one text has two meanings.
 
 - `12345.67890123` and `12345.67890124` have the same float32, and a frame that was narrowed to it must equal each of
   them. Rounding to 13 digits keeps them apart, but separates such numbers from their float32, and 899 of 200,000 from
@@ -36,4 +36,7 @@ Exports of earlier versions and their warm starts keep their tokens through the 
 - `54321.1015625` is an exact decimal, and also the float32 `54321.1` after a cast to double.
   Numbers of up to 12 digits stay exact, which explains the last column of the table.
 
-**Test:** `tests/data/features/test_value_identity.py`, with an expected failure for the first case.
+**Status:** Fixed. The first pair is refused in separate files or nights, unless `data.spellings`
+[decides](../input-profile.md). From feature version 5, an exact float32 gets its shortest text too.
+
+**Test:** `tests/data/features/test_value_identity.py`.

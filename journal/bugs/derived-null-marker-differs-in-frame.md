@@ -15,4 +15,5 @@ one file and in the second row of the other.
 **Test:** `test_pandas_frame_that_has_lost_null_words_is_refused` in
 `tests/data/expressions/test_expression_sources.py`.
 
-For the open case, `test_rare_null_word_has_one_value_in_a_file_and_its_frame` has an expected failure.
+**Status:** Fixed. The export has the words of [all rows](../input-profile.md), and a frame is refused only if one of them
+would change its features (`tests/data/profile/test_observed_values.py`).

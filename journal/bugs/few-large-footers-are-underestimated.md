@@ -17,8 +17,9 @@ refuse jobs that fit. The cost is a request per file, and more for a footer abov
 The plan is conservative for pages, which it counts twice. A file with two dictionaries of 480 MB trained in 1,769 MB,
 which is now too little to be accepted. Counting them for the next cursors too chose 8,960 MB, and was undone.
 
-**Status:** Open for further files, since 240,000 of them would take most of a scheduled submission's 900 s (computed).
-Later row groups and frames are not examined either. Nor are the pages of an unsampled file whose footer is above
-768 KiB, or above its share of 1 GiB.
+That fix took 13 s for 4,190 files, and still missed further files, later row groups and later frames.
 
-**Test:** `tests/data/sampling/test_memory_sizes.py`, where the case with a lower file limit is expected to fail.
+**Status:** Fixed. The measurement of unsampled files is deleted. A task checks each large allocation, and the run
+[raises its memory](../input-profile.md#memory).
+
+**Test:** `tests/data/formats/test_memory_checks.py`.

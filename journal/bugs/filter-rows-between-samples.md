@@ -16,7 +16,8 @@ selective one. A note says so before the pass. A scheduled submission may time o
 A search of 8 GiB took 3.1 GB with 32 open files, so it has 8, and batches without a kept row keep no value samples.
 A search of 2.5 GiB then peaked at 1.3 GB.
 
-**Status:** That cost is open, and no exact fix exists for text. Take a file in which `ad < 0` keeps no row, and a copy in
+**Status:** Fixed by a bound, `data.max_search_mb`: see [the input profile](../input-profile.md). It needs a key, because
+no exact fix exists for text. Take a file in which `ad < 0` keeps no row, and a copy in
 which one unread `123` is `-12`. They have the same size and the same sampled bytes, but only the first keeps no row. So
 any earlier refusal also refuses valid input, as the first fix did. Two special cases were not built. Parquet's statistics
 could decide plain comparisons, but not a misspelled string between their bounds. A filter on partition directories
@@ -25,4 +26,4 @@ would still need each file's header, because a stored column takes precedence ov
 **Test:** `tests/data/sampling/test_sample_coverage.py::test_row_count_holds_under_a_filter_on_the_time`,
 `tests/data/sampling/test_sample_coverage.py::test_rows_of_a_filter_are_found_between_the_samples`,
 `tests/data/sampling/test_sample_coverage.py::test_rows_of_a_filter_are_found_in_a_very_large_input`.
-For that cost, `test_filter_without_rows_is_refused_before_a_full_pass` is expected to fail.
+For the bound, `test_filter_without_sampled_rows_is_refused_before_a_full_pass`.

@@ -26,7 +26,7 @@ Two chains of 12 nights with 3,000 rows each and the next day as the holdout, wi
 **Test:** `test_counter_gets_further_bins_only_once_its_range_recurs` and
 `test_moved_field_is_a_clock_only_if_its_holdout_moves_on` in `tests/data/sampling/test_bin_choice.py`.
 
-**Status:** open for a price that moves in consecutive nights. Its rows can equal those of a counter in shuffled logs
+That left a price that moves in consecutive nights. Its rows can equal those of a counter in shuffled logs
 whose click rate follows the time of day. The price needs bins if tomorrow's values stay in the range, and the counter
 needs none, because they leave it. Three further rules were undone (measured on such chains with `holdout_fraction`,
 with the calibration on independent rows):
@@ -38,8 +38,6 @@ with the calibration on independent rows):
 | The same, if the bins predict the labels and do not follow the rows' order | 1.009, but 7 of 8 refused, since the untrained bin has a calibration of 3.3 | 0.76 to 1.01 |
 | That test without the untrained bin | 1.011, but 4 of 8 refused | 0.76 to 1.28 |
 
-A range between two earlier ones is a constant too. Dividing an inner bin would change the hashes of the bins above it,
-and no fix was tried.
-
-`test_chain_adds_bins_for_new_ranges_in_consecutive_nights` and
-`test_chain_adds_bins_for_a_range_between_two_earlier_ones` are expected to fail.
+**Status:** Fixed for a price that [jumps](../input-profile.md#bins-of-a-chain), also between two earlier ranges
+(`test_chain_adds_bins_for_each_range_that_it_jumps_to`). One that continues the previous night's range without a gap has
+exactly the values of a counter, and gets its bins one night later.

@@ -13,5 +13,5 @@ evidence split 90 of 200 prices that one file had padded and another had not (me
 
 **Test:** `tests/data/features/test_frame_spellings.py::test_versions_in_separate_files_are_distinct`.
 
-For the open case, `test_files_with_one_version_each_are_distinct` in
-`tests/data/features/test_frame_spellings.py` is expected to fail.
+**Status:** Fixed. Those two inputs are refused unless `data.spellings` [decides](../input-profile.md)
+(`test_versions_or_prices_in_separate_files_need_a_declaration`).

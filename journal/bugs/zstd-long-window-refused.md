@@ -9,7 +9,4 @@
 **Fix:** The limit is the library's maximum of 2 GiB. A window takes memory only as far as the content fills it, and
 [the plan counts it](zstd-windows-are-not-planned.md).
 
-**Cost:** If only unsampled files have a large window, workers can run out of memory. The run then stalls until it is
-resumed with more.
-
 **Test:** `test_zstd_window_of_2_gib_is_read` in `tests/data/formats/text/test_damaged_text.py`.
