@@ -31,6 +31,7 @@ EXCLUDED_KEYS = {
     "data.label_cutoff": "the random logs have no time",
     "data.weight_kind": "it selects defaults before a run starts",
     "data.max_search_mb": "it applies only to larger inputs, and before a run starts",
+    "data.spellings": "it selects value rules before a run starts",
     "data.features": "inspection sets it",
     "data.is_holdout": "inspection sets it",
     "data.path_templates": "load_job sets it",

@@ -19,6 +19,7 @@ FieldCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_FIELD_COUNT)]
 ColumnNames = Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)]
 Format = Literal["criteo", "csv", "tsv", "jsonl", "parquet"]
 Quoting = Literal["standard", "backslash", "none"]
+Spellings = Literal["distinct", "equal"]
 TimeRange = tuple[str, str]
 
 
@@ -69,6 +70,9 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """Further columns by name, each a SQL expression on one row."""
     column_types: dict[str, ColumnType] = msgspec.field(default_factory=dict)
     """The types of columns that expressions read. The default is the declared or sampled type."""
+    spellings: dict[str, Spellings] = msgspec.field(default_factory=dict)
+    """By categorical column, whether `2.1` and `2.10`, or `007` and `7`, are `distinct` values or
+    `equal` ones. By default they are distinct if one file has both."""
     crosses: Annotated[tuple[ColumnNames, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)] = ()
     """Lists of columns. Each list adds a feature: the combination of those columns' values."""
     optional_columns: ColumnNames = ()
@@ -115,6 +119,9 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
             if self.label in names:
                 raise ValueError(f"the label column {self.label!r} is also listed as a feature")
         self._check_crosses()
+        categorical_names = {*self.list_feature_columns(), *self.segments} - {*self.numeric}
+        if unknown := self.spellings.keys() - categorical_names - {*self.categorical}:
+            raise ValueError(f"spellings has {min(unknown)!r}, which is no categorical column")
         if self.column_names and self.format in ("jsonl", "parquet"):
             raise ValueError(f"column_names is for delimited text, but format is {self.format!r}")
         if self.delimiter is not None and not _DELIMITER.fullmatch(self.delimiter):

@@ -242,7 +242,7 @@ def write_canonical_text(start: int, end: int, output: int, mask: int) -> tuple[
     if load_byte(start) <= _NINE:
         output_end = write_number(start, end, output, mask)
         if output_end:
-            return output, output_end, classify_number(start, end, output, output_end)
+            return output, output_end, classify_number(start, end, output, output_end, mask)
         kind, seconds, nanoseconds = parse_time(start, end)
         if kind != NOT_A_TIME:
             flags = notations.TIME | notations.INSTANT * (kind == INSTANT)

@@ -9,10 +9,12 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.profile.interface import ProfiledRun, ProfiledTask, ProfileMember
 from scatterfit.data.profile.label_counts import LABEL_COUNTS
+from scatterfit.data.profile.observed_values import VALUE_MEMBERS
 from scatterfit.data.profile.presence import PRESENCE
 
 MEMBERS: list[ProfileMember[Any]] = [
     PRESENCE,
+    *VALUE_MEMBERS,
     LABEL_COUNTS,
 ]
 

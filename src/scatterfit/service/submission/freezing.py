@@ -1,9 +1,11 @@
 """Freezes what a job's result depends on besides its settings: input, features and base run."""
 
+import asyncio
 import logging
 
 from msgspec.structs import replace
 
+from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, apply_tuned_settings
 from scatterfit.nightly.warm_start import (
     MAX_REPEATED_SHARE,
@@ -14,9 +16,12 @@ from scatterfit.nightly.warm_start import (
     pin_unnamed_base,
 )
 from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.model_copies import read_model
+from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
 from scatterfit.service.submission.chain_holdout import exclude_trained_rows
+from scatterfit.service.submission.compilation import wait_for_imports
 from scatterfit.service.submission.inputs import Selection, inspect_inputs, select_inputs
 from scatterfit.service.submission.repeated_rows import compute_repeated_share
 from scatterfit.storage.client import StoreClient
@@ -50,12 +55,25 @@ def _remove_deletions(inputs: Inputs) -> Inputs:
     return replace(inputs, train=datasets[0], holdout=inputs.holdout and datasets[1])
 
 
+async def _read_base_data(base: Run) -> DataConfig:
+    """Return the table of `base`. Of its profile, a warm start inherits only the fractions."""
+    data = base.spec.job.data
+    if not (data.features and data.features.fractions):
+        return data
+    profile = (await read_model(base, read_evaluation)).profile
+    await asyncio.to_thread(wait_for_imports)
+    from scatterfit.data.profile.observed_values import apply_profile  # Loads Numba.
+
+    return apply_profile(data, profile)
+
+
 async def _inspect_job(
     job: Job, client: StoreClient | None, selection: Selection, base: Run | None
 ) -> tuple[Job, Inputs]:
     if base is not None:
         job = inherit_tuned_settings(order_fields_like_base(job, base.spec.job), base.spec.job)
-    inputs = await inspect_inputs(job, client, base.spec.job.data if base else None, selection)
+    base_data = await _read_base_data(base) if base else None
+    inputs = await inspect_inputs(job, client, base_data, selection)
     job = apply_tuned_settings(job, inputs.tuned) if inputs.tuned else job
     return replace(job, data=replace(job.data, features=inputs.train.config.features)), inputs
 

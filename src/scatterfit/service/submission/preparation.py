@@ -9,6 +9,7 @@ from scatterfit.config.platform import check_function_exists
 from scatterfit.errors import InvalidJobError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.nightly.missing_entries import restore_missing_entries
+from scatterfit.planner.choice import list_larger_memory_sizes
 from scatterfit.planner.limits import list_refusals
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
@@ -41,9 +42,11 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     listing_time = time.time()
     job, inputs = await freeze_inputs(job, connection)
     environment = connection.platform.describe_environment(job.emulator)
+    is_memory_planned = job.workers.memory_mb is None
     job, profile = resolve_job(job, inputs, connection.client, environment)
     if refusals := list_refusals(job, profile, environment):
         raise InvalidJobError("; ".join(refusals))
+    larger_sizes = list_larger_memory_sizes(job, environment) if is_memory_planned else ()
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
     while True:
@@ -52,4 +55,4 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
             break
     if connection.platform.shares_client_disk:
         fill_kernel_cache(job.model)
-    return replace(create_spec(run_id, job, copies, connection.buckets), listing_time=listing_time)
+    return replace(create_spec(run_id, job, copies, connection.buckets), listing_time=listing_time, larger_memory_sizes_mb=larger_sizes)
