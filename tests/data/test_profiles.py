@@ -80,7 +80,9 @@ def test_mostly_zero_column_gives_no_note_on_its_training_rows(tmp_path, caplog)
     random = np.random.default_rng(0)
     prices = (random.random(200_000) < 0.1) * random.uniform(0.88, 1, 200_000)
     columns = create_columns(7, 200_000) | {"price": prices}
-    train_model(tmp_path, columns, create_columns(8) | {"price": prices[:ROW_COUNT]}).predict(columns)
+    train_model(tmp_path, columns, create_columns(8) | {"price": prices[:ROW_COUNT]}).predict(
+        columns
+    )
     assert not caplog.messages
 
 

@@ -25,8 +25,8 @@ def compile_other_kernels() -> None:
     from scatterfit.data.arrow.columns import hash_categories
     from scatterfit.data.features import column_kernels, lists
     from scatterfit.data.features.fractions import observe_fractions
-    from scatterfit.data.features.profiles import create_string_column
     from scatterfit.data.features.invalid_values import describe_invalid_text
+    from scatterfit.data.features.profiles import create_string_column
     from scatterfit.data.formats.delimited.boundaries import RowSearch
     from scatterfit.data.formats.jsonl.json_lines import JsonDecoder
     from scatterfit.data.formats.parquet import parquet_kernels
@@ -63,7 +63,7 @@ def compile_other_kernels() -> None:
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
     column_kernels.hash_bins(
-        0, np.zeros(1, np.float32), 0, 0, 0, np.zeros(1), np.zeros(1, np.uint32)
+        0, np.zeros(1, np.float32), np.zeros(2, np.int64), 0, 0, np.zeros(1), np.zeros(1, np.uint32)
     )
     members = [lists.wrap_in_lists(np.zeros(1, np.uint32))]
     lists.cross_hashes(0, [members[0].hashes])

@@ -85,7 +85,9 @@ def _list_profile_presences(features: FeatureSpec) -> dict[str, Presence]:
         profile.name: Presence(
             1 - profile.missing_share,
             profile.row_count,
-            includes_markers=not version_names.issuperset(get_categorical_rules(features, profile.name).kept_notations),
+            includes_markers=not version_names.issuperset(
+                get_categorical_rules(features, profile.name).kept_notations
+            ),
         )
         for profile in features.profiles
     }

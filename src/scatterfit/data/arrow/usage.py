@@ -20,6 +20,7 @@ def list_plain_names(config: DataConfig, columns: Columns, has_label: bool) -> l
         config.time,
         *config.segments,
         *config.derived,
+        *features.fractions,
         *list_input_names(list_job_steps(config, has_label)),
         *_list_zoned_names(columns),
         *(name for field in features.fields for name in field.members),

@@ -17,9 +17,7 @@ def hash_numeric_field(field: Field, values: NDArray[np.float64]) -> NDArray[np.
         boundaries = _round_up(field.boundaries)
         indices = _create_index_array(field.get_bin_indices())
         cycle = field.cycle_hour_count, field.units_per_hour
-        column_kernels.hash_bins(
-            field.hash_key, boundaries, indices, *cycle, values, hashes
-        )
+        column_kernels.hash_bins(field.hash_key, boundaries, indices, *cycle, values, hashes)
     else:
         column_kernels.hash_numbers(field.hash_key, values, hashes)
     return hashes

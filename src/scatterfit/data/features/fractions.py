@@ -39,7 +39,7 @@ def observe_fractions(
 ) -> ObservedValues:
     """Return the distinct fractions among the strings of the column `name`."""
     bounds = _find_fractions(offsets, data).tolist()
-    return ObservedValues("fractions", name, {str(data[i:j], "ascii") for i, j in bounds})
+    return ObservedValues("fractions", name, {str(data.data[i:j], "ascii") for i, j in bounds})
 
 
 def check_fractions(features: FeatureSpec) -> None:

@@ -45,7 +45,12 @@ VERSION_3 = NOTATIONS["version_3"]
 VERSION_4 = NOTATIONS["version_4"]
 """In a mask, keeps all digits of a float32 that has up to 12."""
 VERSION_MASK = VERSION_1 | VERSION_3 | VERSION_4
-VERSION_NOTATIONS = {1: ("version_1",), 2: (r"\\N", "version_3"), 3: ("version_3",), 4: ("version_4",)}
+VERSION_NOTATIONS = {
+    1: ("version_1",),
+    2: (r"\\N", "version_3"),
+    3: ("version_3",),
+    4: ("version_4",),
+}
 """The `kept_notations` with which a column hashes like an earlier feature version."""
 DISTINCT_NOTATIONS = {name for name in _NAMES if not name.startswith(("version_", "\\"))}
 """What a column keeps if `data.spellings` declares its spellings distinct."""

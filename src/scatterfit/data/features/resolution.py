@@ -75,7 +75,9 @@ def _inherit_rules(
     }
     pairs = base_columns.items()
     fractions = {name: base.fractions[old] for name, old in pairs if old in base.fractions}
-    return replace(features, value_rules=value_rules, rewritten_notations=rewritten, fractions=fractions)
+    return replace(
+        features, value_rules=value_rules, rewritten_notations=rewritten, fractions=fractions
+    )
 
 
 def get_definition(field: Field, config: DataConfig) -> Hashable:

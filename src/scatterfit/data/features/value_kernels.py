@@ -201,7 +201,11 @@ def get_cycle_hour(value: float, hour_count: int, units_per_hour: int) -> int:
 
 @inline_kernel_without_refcounts
 def hash_bin(
-    hash_key: int, boundaries: NDArray[np.float64], bin_indices: NDArray[np.int64], hour: int, value: float
+    hash_key: int,
+    boundaries: NDArray[np.float64],
+    bin_indices: NDArray[np.int64],
+    hour: int,
+    value: float,
 ) -> uint64:
     """Return the hash of a numeric field that has `boundaries`. `hour` divides the last bin."""
     rounded = np.float64(np.float32(value))

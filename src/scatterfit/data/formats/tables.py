@@ -13,6 +13,7 @@ from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.entry_hashes import EntryCache
+from scatterfit.data.arrow.observations import observe_categories, observe_columns
 from scatterfit.data.arrow.parquet_projection import list_added_names
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
@@ -28,11 +29,11 @@ from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.formats.frames.conversion import (
     TABLE_NAME,
-    check_object_paths,
     read_frame,
     translate_conversion_errors,
 )
 from scatterfit.data.formats.frames.lossy_types import check_lossy_types
+from scatterfit.data.formats.frames.readings import check_readings, has_readings
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import list_job_steps, list_source_names
 
@@ -104,6 +105,10 @@ class TableConverter:
         self, batch: pa.RecordBatch, max_skipped_count: int, hashes: Hashes | None = None
     ) -> Iterator[RowBatch]:
         """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
+        features = self._context.features
+        observed: list[object] = []
+        if self._context.has_label:
+            observed += observe_columns(batch, features, bool(self._evaluator), self._format)
         offset = 0
         for arrays, source_rows in starmap(self._apply_time_ranges, self._select_rows(batch)):
             row_count = len(source_rows) - 1
@@ -121,7 +126,10 @@ class TableConverter:
                     raise
                 max_skipped_count -= converted.skipped_row_count
                 end = int(source_rows[rows.stop])
-                yield replace(converted, excluded_row_count=end - offset - len(indices))
+                observed += observe_categories(part, features, converted.value_samples)
+                converted = replace(converted, excluded_row_count=end - offset - len(indices))
+                yield replace(converted, observations=tuple(observed)) if observed else converted
+                observed = []
                 offset = end
 
     def find_dropping_names(
@@ -137,8 +145,6 @@ class TableConverter:
 
     def _select_rows(self, batch: pa.RecordBatch) -> Iterator[tuple[Arrays, Indices]]:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one."""
-        if self._context.features.is_provisional:
-            check_object_paths(batch, self._context.features, bool(self._evaluator), self._format)
         arrays = self.selector.select_columns(batch)
         source_rows = np.arange(len(batch) + 1)
         if self._evaluator is None:
@@ -184,4 +190,23 @@ def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> I
         converter = TableConverter(batches.schema.names, TABLE_NAME, config, columns, False)
         if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
             batches = check_lossy_types(batches, config, type(table).__module__.partition(".")[0])
+        if has_readings(get_features(config)):
+            batches = _check_readings(batches, converter.selector, config, columns, table)
         yield from converter.convert_batches(batches, 0, 0)
+
+
+def _check_readings(
+    batches: Iterable[pa.RecordBatch],
+    selector: ColumnSelector,
+    config: DataConfig,
+    columns: Columns,
+    table: Any,
+) -> Iterator[pa.RecordBatch]:
+    def convert_rows(batch: pa.RecordBatch) -> RowBatch:
+        converter = TableConverter(batch.schema.names, TABLE_NAME, config, columns, False)
+        return concatenate_batches(list(converter.convert_batches([batch], 0, 0)))
+
+    library = type(table).__module__.partition(".")[0]
+    for batch in batches:
+        check_readings(selector.select_columns(batch), get_features(config), library, convert_rows)
+        yield batch

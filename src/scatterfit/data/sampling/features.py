@@ -18,8 +18,8 @@ from scatterfit.data.features.columns import (
 )
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.sampling.bin_choice import choose_bins
 from scatterfit.data.profile.observed_values import apply_profile, profile_sample
+from scatterfit.data.sampling.bin_choice import choose_bins
 from scatterfit.data.sampling.rule_choice import choose_value_rules
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
 from scatterfit.data.sampling.sampler import Sampler

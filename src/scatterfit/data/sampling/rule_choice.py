@@ -8,12 +8,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig, Spellings
-from scatterfit.data.features.columns import get_features
-from scatterfit.data.features.fractions import MAX_FRACTION_COUNT, check_fractions
 from scatterfit.config.features import FeatureSpec, ValueKind, ValueRules
 from scatterfit.core.rows import RowBatch, ValueSample
 from scatterfit.data.features import notations
 from scatterfit.data.features.column_kernels import check_time_units
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.fractions import MAX_FRACTION_COUNT, check_fractions
 from scatterfit.data.features.value_kernels import MAX_RECENT_SECONDS, MIN_RECENT_SECONDS
 from scatterfit.errors import InvalidInputError
 

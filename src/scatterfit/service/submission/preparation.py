@@ -55,4 +55,8 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
             break
     if connection.platform.shares_client_disk:
         fill_kernel_cache(job.model)
-    return replace(create_spec(run_id, job, copies, connection.buckets), listing_time=listing_time, larger_memory_sizes_mb=larger_sizes)
+    return replace(
+        create_spec(run_id, job, copies, connection.buckets),
+        listing_time=listing_time,
+        larger_memory_sizes_mb=larger_sizes,
+    )

@@ -155,7 +155,9 @@ class TextParser(Parser):
             value_rules=np.array(value_rules, np.int64),
             boundaries=np.array([value for field in fields for value in field.boundaries]),
             boundary_offsets=np.cumsum([0, *(len(field.boundaries) for field in fields)]),
-            bin_indices=np.array([index for f in fields for index in f.get_bin_indices()], np.int64),
+            bin_indices=np.array(
+                [index for f in fields for index in f.get_bin_indices()], np.int64
+            ),
             cycle_hour_counts=np.array([field.cycle_hour_count for field in fields], np.int64),
             units_per_hour=np.array([field.units_per_hour for field in fields], np.int64),
             row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
@@ -185,7 +187,9 @@ class TextParser(Parser):
             output.values[:count] if self.columns.options.has_numeric_values else None,
             rows.skipped_count,
             value_samples=samples,
-            observations=tuple(observe_fractions(name, *strings[columns[name]]) for name in watched_names),
+            observations=tuple(
+                observe_fractions(name, *strings[columns[name]]) for name in watched_names
+            ),
         )
         return batch, rows.size
 

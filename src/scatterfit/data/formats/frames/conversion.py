@@ -12,16 +12,11 @@ from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from scatterfit.config.data import DataConfig, Format
-from scatterfit.config.features import FeatureSpec
+from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.column_selection import ColumnSelector
-from scatterfit.data.arrow.lists import is_list_type
-from scatterfit.data.arrow.maps import flatten_map, is_map_type
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.features.notations import NULL_MARKERS
 from scatterfit.data.formats.frames.json_objects import (
     find_replacing_keys,
     has_value,
@@ -33,7 +28,6 @@ from scatterfit.data.schema import (
     fold_name,
     format_names,
     is_optional,
-    list_job_steps,
     list_source_names,
 )
 from scatterfit.data.sources.local import translate_os_errors

@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from typing import NamedTuple
 
-import numpy as np
 import pyarrow as pa
 
 from scatterfit.config.features import FeatureSpec
@@ -63,13 +62,14 @@ def _changes_features(
     batch = batch.filter(reading.is_affected)
     index = batch.schema.get_field_index(reading.name)
     with suppress(InvalidInputError):  # A file with those values could not be scored.
-        rows = convert_rows(batch)
-        other = convert_rows(batch.set_column(index, reading.name, reading.values))
-        if rows.numeric_values is not None and other.numeric_values is not None:
-            if not np.array_equal(rows.numeric_values, other.numeric_values, equal_nan=True):
-                return True
-        return not np.array_equal(compute_field_hashes(rows), compute_field_hashes(other))
+        other = batch.set_column(index, reading.name, reading.values)
+        return _encode_features(convert_rows(batch)) != _encode_features(convert_rows(other))
     return False
+
+
+def _encode_features(rows: RowBatch) -> list[bytes]:
+    arrays = (compute_field_hashes(rows), rows.numeric_values)
+    return [array.tobytes() for array in arrays if array is not None]
 
 
 def _iterate_null_readings(name: str, array: pa.Array, features: FeatureSpec) -> Iterator[Reading]:

@@ -38,7 +38,7 @@ def observe_keys(name: str, text: Bytes, spans: Integers) -> ObservedValues:
     row = -1
     while (row := _find_new_path(text, spans, row + 1, known_hashes)) < len(spans):
         start, end = divmod(int(spans[row]), 1 << 32)
-        value = json.loads(str(text[start:end], "utf-8", "replace"), parse_int=str)
+        value = json.loads(str(text.data[start:end], "utf-8", "replace"), parse_int=str)
         paths = list_paths(value)
         keys.update(path for path in paths if len(path) <= MAX_PATH_LENGTH and path.isprintable())
         if is_map(keys):
