@@ -69,18 +69,20 @@ def test_notation_that_is_new_to_the_chain_is_kept(tmp_path):
 )
 def test_chain_keeps_the_hashes_of_an_earlier_feature_version(tmp_path, version, name, values):
     path = tmp_path / name
+    trained_values = [v for v in values if v != "1.1"] if values is SPELLINGS else values
     base = replace(CONFIG, features=replace(get_features(CONFIG), version=version))
-    last = inspect_night(path, values, inspect_night(path, values, base))
+    last = base
+    for _ in range(2):
+        last = inspect_night(path, trained_values, last)
+    write_values(path, values)
     assert list_hashes(last, path) == list_hashes(base, path)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a notation that the chain has rewritten is never kept",
-)
 def test_versions_are_distinct_after_a_night_with_only_the_padded_one(tmp_path):
     path = tmp_path / "night.csv"
-    config = inspect_night(path, ["1.1", "1.10"] * 50, inspect_night(path, ["1.10"] * 100))
+    base = inspect_night(path, ["1.10"] * 100)
+    with pytest.raises(InvalidInputError, match=r"data\.spellings"):
+        inspect_night(path, ["1.1", "1.10"] * 50, base)
+    config = inspect_night(path, ["1.1", "1.10"] * 50, base, spellings={"value": "distinct"})
     old, new = list_hashes(config, {"value": ["1.1", "1.10"]})
     assert old != new

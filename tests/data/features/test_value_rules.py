@@ -106,7 +106,12 @@ def test_spellings_of_two_files_are_one_feature(tmp_path, pair):
         write_log(tmp_path / name, [value, "other"])
         for name, value in zip(("a.csv", "b.parquet"), pair, strict=True)
     ]
-    first, second = predict_values(train_model(tmp_path, paths), tmp_path, list(pair))
+    data = {}
+    if "1.10" in pair:
+        with pytest.raises(InvalidInputError, match=r"data\.spellings"):
+            train_model(tmp_path, paths)
+        data = {"spellings": {"value": "equal"}}
+    first, second = predict_values(train_model(tmp_path, paths, **data), tmp_path, list(pair))
     assert first == second
 
 

@@ -77,10 +77,13 @@ def _find_new_path(text: Bytes, spans: Integers, first_row: int, table: NDArray[
                 continue
             start = address
             address = skip_string(start)
-            if depth and (value := skip_colon(address)) > 0:
+            value = skip_colon(address)
+            if depth > 0 and value > 0:
                 key_hash = hash_token(0, start + 1, address - 1)
-                path_hashes[depth] = mix_bits(path_hashes[depth - 1] + key_hash)
-                is_new |= _add_hash(table, path_hashes[depth])
+                path_hash = mix_bits(path_hashes[depth - 1] + key_hash)
+                path_hashes[depth] = path_hash
+                is_added = _add_hash(table, path_hash)
+                is_new = is_new or is_added
                 address = value
         if is_new:
             return row
