@@ -1,12 +1,13 @@
 """The worker's view of the control log, and the limits that end a run or an invocation."""
 
 import asyncio
+from contextlib import suppress
 from typing import NoReturn
 
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import get_monotonic_time
-from scatterfit.errors import DamagedVersionError, MemoryLimitError
+from scatterfit.errors import DamagedVersionError, FunctionError, MemoryLimitError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import relaunch_fleet
@@ -98,6 +99,16 @@ class Supervisor:
         while True:
             fleet = replace(self.control.fleet, memory_mb=memory_mb)
             await self._relaunch(self._run, reason, fleet=fleet)
+
+    async def restore_fleet(self, round_index: int) -> None:
+        """Replace the fleet if only its core workers have stayed after the round `round_index`.
+
+        This is a shortcut, because takeovers would restart the others one by one.
+        """
+        control = self.control
+        if control.launched_count > CORE_WORKER_COUNT and control.launch_round_index <= round_index:
+            with suppress(FunctionError):  # The watchdog repeats the launch.
+                await self._relaunch(self._run, "the training restarts with the counted labels")
 
     async def record_stalls(self) -> None:
         """End the run as stalled once the store shows no progress for the stall timeout."""
