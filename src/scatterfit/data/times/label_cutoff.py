@@ -11,8 +11,8 @@ from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.dataset import describe_files
 from scatterfit.data.labels.maturity import get_open_start
-from scatterfit.data.times.percentile import TimeSample, find_percentile
 from scatterfit.data.order.times import MAX_TIME, exclude_times, get_time_kind
+from scatterfit.data.times.percentile import TimeSample, find_percentile
 from scatterfit.errors import InvalidInputError, InvalidJobError
 
 _logger = logging.getLogger(__name__)

@@ -102,8 +102,8 @@ def _inspect_selection(
     from scatterfit.data.inspection.files import inspect_files, inspect_samples
     from scatterfit.data.inspection.partition_copies import has_partition_copies
     from scatterfit.data.inspection.profiling import add_profiles
-    from scatterfit.data.times.fit_times import request_times
     from scatterfit.data.sampling.sampler import Sampler
+    from scatterfit.data.times.fit_times import request_times
     from scatterfit.service.submission.tuning import tune_inputs
 
     options = get_row_options(job.model)
