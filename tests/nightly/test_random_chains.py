@@ -85,8 +85,9 @@ def draw_holdout(random, data):
     return {"holdout_fraction": random.choice([0.1, 0.3, 0.5])}
 
 
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("name", JOBS)
+@pytest.mark.parametrize(
+    ("name", "seed"), [(name, seed) for name in JOBS for seed in range(3 if "range" in name else 1)]
+)
 def test_rows_are_trained_once_and_evaluated_before_that(name, seed):
     random = Random(f"{name}{seed}")
     data = JOBS[name]

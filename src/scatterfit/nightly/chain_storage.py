@@ -1,5 +1,6 @@
 """Reads a chain's record. A warm start stores that of its base, and its spec has its own rows."""
 
+import asyncio
 import logging
 from contextlib import suppress
 from functools import reduce
@@ -29,7 +30,7 @@ async def read_chain(model: Run) -> Chain:
             _logger.warning("note: the training rows of ancestor %s are unknown: %s", run_id, error)
             break
         specs.append(model.spec)
-    return reduce(add_run, reversed(specs), chain or Chain())
+    return await asyncio.to_thread(reduce, add_run, reversed(specs), chain or Chain())
 
 
 async def _read_record(model: Run) -> Chain | None:

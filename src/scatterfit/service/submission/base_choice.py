@@ -44,9 +44,10 @@ def reject_base(job: Job, selection: Selection, base: Run, error: UnusableBaseEr
             raise create_warm_start_error(job, base, f"{error}: {remedy}") from None
     if job.warm_start_run is not None or isinstance(error, NoUnseenRowsError):
         raise create_warm_start_error(job, base, str(error)) from None
-    _logger.warning(
-        f"note: this run starts from scratch, and not from run {base.spec.run_id}: {error}"
-    )
+    note = f"note: this run starts from scratch, and not from run {base.spec.run_id}: {error}"
+    if isinstance(error, ReplacedFilesError):
+        note += ". If they are, name that run as warm_start_run once"
+    _logger.warning(note)
 
 
 def repeats_run(job: Job, selection: Selection, run: Run, source: FileSource) -> bool:

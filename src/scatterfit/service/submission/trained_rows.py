@@ -1,7 +1,4 @@
-"""Estimates how many of a job's rows are among those that a chain's record describes.
-
-The estimate only chooses between a warm start, a start from scratch and a refusal.
-"""
+"""Estimates how many of a job's rows are among those that a chain's record describes."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
