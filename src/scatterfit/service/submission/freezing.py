@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, apply_tuned_settings
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource
@@ -18,6 +19,8 @@ from scatterfit.nightly.warm_start import (
     pin_unnamed_base,
 )
 from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.model_copies import read_model
+from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection
 from scatterfit.service.submission.base_choice import (
@@ -26,6 +29,7 @@ from scatterfit.service.submission.base_choice import (
     reject_base,
     repeats_run,
 )
+from scatterfit.service.submission.compilation import wait_for_imports
 from scatterfit.service.submission.continuation import Continuation, UnusableBaseError
 from scatterfit.service.submission.inputs import (
     ClientStorage,
@@ -97,11 +101,24 @@ async def _continue_chain(
     return FrozenJob(await pin_unnamed_base(job, base), replace(inputs, train=train), chain)
 
 
+async def _read_base_data(base: Run) -> DataConfig:
+    """Return the table of `base`. Of its profile, a warm start inherits only the fractions."""
+    data = base.spec.job.data
+    if not (data.features and data.features.fractions):
+        return data
+    profile = (await read_model(base, read_evaluation)).profile
+    await asyncio.to_thread(wait_for_imports)
+    from scatterfit.data.profile.observed_values import apply_profile  # Loads Numba.
+
+    return apply_profile(data, profile)
+
+
 async def _inspect_job(
     job: Job, client: StoreClient | None, selection: Selection, base: Run | None
 ) -> tuple[Job, Inputs]:
     if base is not None:
         job = inherit_tuned_settings(order_fields_like_base(job, base.spec.job), base.spec.job)
-    inputs = await inspect_inputs(job, client, base.spec.job.data if base else None, selection)
+    base_data = await _read_base_data(base) if base else None
+    inputs = await inspect_inputs(job, client, base_data, selection)
     job = apply_tuned_settings(job, inputs.tuned) if inputs.tuned else job
     return replace(job, data=replace(job.data, features=inputs.train.config.features)), inputs
