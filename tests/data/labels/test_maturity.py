@@ -16,6 +16,7 @@ from scatterfit.data.times.label_cutoff import resolve_cutoff
 from scatterfit.data.times.percentile import TimeSample
 from scatterfit.errors import InvalidInputError, ScatterfitError
 from scatterfit.service.submission.inputs import select_inputs
+from tests.platforms.test_toy_platform import ToyPlatform
 
 DAY = 86_400
 START = pd.Timestamp("2026-03-02")
@@ -174,3 +175,26 @@ def test_unusable_delay_is_refused(keys, message):
 def test_window_that_ends_at_the_cutoff_is_closed():
     config = DataConfig(train=(), label_delay_seconds=DAY, label_cutoff="1970-01-02")
     assert get_open_start(config) == 1
+
+
+def test_chain_trains_on_each_row_once_it_is_closed_and_passes_the_gate(tmp_path):
+    rows = generate_rows(30_000)
+    job = create_job(
+        write_days(rows, tmp_path / "logs", "parquet"),
+        train_range=["{date-6}", "{date-1}"],
+        holdout_range=["{date-1}", "{date}"],
+        label_delay_seconds=2.5 * DAY,
+        label_cutoff="{date}",
+    )
+    job |= {"name": "late", "registry": {}, "limits": {"max_cost_usd": 100}}
+    platform = ToyPlatform()
+    trained_count = 0
+    for day in (6, 7, 8):
+        job["date"] = (START + pd.Timedelta(days=day)).date()
+        result = scatterfit.train(job, platform=platform)
+        assert result.promotion.model_number == day - 5
+        assert result.metrics.log_loss is None
+        trained_count += result.row_count - result.labels["label"].immature_row_count
+        assert trained_count == (rows.time <= START + pd.Timedelta(days=day - 2.5)).sum()
+    reference = scatterfit.train_reference(job, platform=platform)
+    assert (reference.model_digest, reference.labels) == (result.model_digest, result.labels)
