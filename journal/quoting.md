@@ -38,9 +38,10 @@ whenever it cannot be a value would be sound, but a truncation after `:`, `[` or
 
 ## NUL bytes
 
-Eight NUL bytes in a row refuse the file, since they can hide a short row. The cost is that values padded with as many are
-refused too. A separate scan would read all text from memory twice. Instead, the tokenizer matches NUL along with the
-quote, and calls such a row malformed, as the JSON grammar does anyway. The cursor scans only text that has a malformed row.
+A run refuses the file if it has at least 8 bytes, and one for each column. A shorter one cannot hide a row, so it may be
+padding. No exact rule accepts longer padding: a lost sector can end where a value does. A separate scan would read all text
+from memory twice. Instead, the tokenizer matches NUL along with the quote, and calls such a row malformed, as the JSON
+grammar does anyway. The cursor scans only text that has a malformed row.
 
 ## Lists that are not lists of categories
 

@@ -12,6 +12,6 @@ the lost rows cannot be counted. Only one byte in 4,096 is examined.
 **Earlier status:** open for a shorter run. `1,2,x` followed by 512 NUL bytes and a line feed is both a value that was padded to a
 fixed width, which is valid, and a row followed by a lost sector.
 
-**Status:** fixed. [Eight NUL bytes](../quoting.md#nul-bytes) in a row refuse the file.
+**Status:** fixed. Any [run that can hide a row](../quoting.md#nul-bytes) refuses the file.
 
 **Test:** `tests/data/formats/text/test_damaged_text.py`.

@@ -39,3 +39,9 @@ def test_intervals_of_pandas_cut_equal_their_text(tmp_path):
     config = scatterfit.load_model(tmp_path / "model").description.data
     frame.to_csv(tmp_path / "rows.csv")
     assert read_hashes(frame, config) == read_hashes(tmp_path / "rows.csv", config)
+
+
+@pytest.mark.parametrize("trained_value", ["a", "7", "2026-03-01 10:00:00"])
+def test_value_with_the_separator_of_hive_is_scored(trained_value, tmp_path):
+    config = inspect_path(write_values(tmp_path, "csv", [trained_value]), ["x"])
+    assert len(read_hashes({"x": ["a\x02b", "[a\x02b"]}, config)) == 2

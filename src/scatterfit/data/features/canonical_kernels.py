@@ -202,12 +202,12 @@ def _decode_printable_uuid(start: int, end: int, output: int) -> tuple[int, int]
 
 
 @kernel
-def _classify_text(start: int, end: int) -> int:
+def _classify_text(start: int, end: int, mask: int) -> int:
     """Return the class of a token that has no canonical text other than itself."""
     last_space = last_slash = last_comma = last_colon = 0
     for address in range(start, end):
         byte = load_byte(address)
-        if byte == _HIVE_ELEMENT_SEPARATOR:
+        if byte == _HIVE_ELEMENT_SEPARATOR and mask & notations.PHRASE:  # Only in a sample.
             return notations.LIST
         last_space = address if byte == _SPACE else last_space
         last_slash = address if byte == _SLASH else last_slash
@@ -253,7 +253,7 @@ def write_canonical_text(start: int, end: int, output: int, mask: int) -> tuple[
             return output, write_number(number, number_end, output, mask), notations.TIME
     may_be_list = load_byte(start) | 0x20 == _OPENING_BRACE
     needs_class = may_be_list or mask & (notations.NAMED_ZONE | notations.PHRASE) != 0
-    return start, end, (_classify_text(start, end) if needs_class else 0)
+    return start, end, (_classify_text(start, end, mask) if needs_class else 0)
 
 
 @kernel

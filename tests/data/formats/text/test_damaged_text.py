@@ -53,8 +53,12 @@ def test_run_of_nul_bytes_in_the_header_is_refused():
         read_text(b"label,a,b,c" + bytes(100) + b"\n1,2,3,4\n")
 
 
-def test_value_may_have_a_few_nul_bytes():
-    assert len(read_text(b"label,a,b\n" + (b"1,2,x" + bytes(7) + b"\n") * 100)[0]) == 100
+@pytest.mark.parametrize(("column_count", "size"), [(3, 7), (33, 32)])
+def test_value_may_be_padded_with_too_few_nul_bytes_to_hide_a_row(column_count, size):
+    suffix = b",c" * (column_count - 3) + b"\n"
+    text = b"label,a,b" + suffix + (b'1,2,"x' + bytes(size) + b'"' + suffix) * 100
+    assert len(read_text(text)[0]) == 100
+    assert read_text(text + b"truncated", SKIPPING_CONFIG)[1] == 1
 
 
 @pytest.mark.parametrize("middle", [b"", b"0\t3\ty\n", b"\n0\t3\ty\r\n"])

@@ -29,8 +29,8 @@ from scatterfit.kernels.intrinsics import (
 )
 
 PADDING_SIZE = 72
-NUL_RUN = bytes(8)
-"""One word of NUL bytes, which may have replaced a row."""
+MIN_ZERO_FILL_SIZE = 8
+"""A run of NUL bytes may have replaced a row if it has this size, and one byte for each column."""
 BLOCK_ROW_COUNT = 64
 _STORE_GROUP_SIZE = 10
 SPARE_SEPARATOR_COUNT = 64 + -64 % _STORE_GROUP_SIZE
@@ -117,20 +117,21 @@ def _store_separator(separators: Separators, index: int, address: int) -> None:
 @inline_kernel
 def _tokenize_line(
     start: int, limit: int, delimiter: int, separators: Separators
-) -> tuple[int, int, bool]:
+) -> tuple[int, int, bool, bool]:
     """Store the addresses of the line's delimiters in `separators`, from index 1.
 
     Return the address of the line feed, or -1 if no vector that starts at or before `limit` has
-    one, the column count, and whether the line contains a quote or a NUL byte.
+    one, the column count, whether the line has a quote, and whether it may have a NUL byte.
     """
     column_count = 1
-    special_bytes = uint64(0)
+    quotes = zeros = uint64(0)
     while start <= limit:
         prefetch_address(start + _PREFETCH_SIZE)
         line_feeds = match_bytes(start, _LINE_FEED)
         line_mask = line_feeds ^ (line_feeds - uint64(1))
         delimiters = match_bytes(start, delimiter) & line_mask
-        special_bytes |= (match_bytes(start, _QUOTE) | match_bytes(start, 0)) & line_mask
+        quotes |= match_bytes(start, _QUOTE) & line_mask
+        zeros |= match_bytes(start, 0)
         index = min(column_count, separators.last_index + 1 - SPARE_SEPARATOR_COUNT)
         column_count += count_set_bits(delimiters)
         while delimiters:
@@ -140,9 +141,9 @@ def _tokenize_line(
                 delimiters &= delimiters - uint64(1)
                 index += 1
         if line_feeds:
-            return start + count_trailing_zeros(line_feeds), column_count, bool(special_bytes != 0)
+            return start + count_trailing_zeros(line_feeds), column_count, bool(quotes), bool(zeros)
         start += 64
-    return -1, column_count, False
+    return -1, column_count, False, False
 
 
 @kernel
@@ -237,13 +238,16 @@ def _are_lines_rows(start: int, end: int, dialect: Dialect) -> bool:
 
 
 @kernel
-def _has_nul_run(start: int, end: int) -> bool:
-    """Return whether `NUL_RUN` starts before the line feed at `end`."""
+def _has_zero_fill(start: int, end: int, column_count: int) -> bool:
+    """Return whether NUL bytes before the line feed at `end` may have replaced a row."""
+    run_start = run_end = start
     for address in range(start, end, 64):
         zeros = match_bytes(address, 0)
         while zeros:
-            first = address + int(np.int64(count_trailing_zeros(zeros)))
-            if first < end and not load_word(first):
+            zero = address + int(np.int64(count_trailing_zeros(zeros)))
+            run_start = run_start if zero == run_end else zero
+            run_end = zero + 1
+            if zero < end and run_end - run_start >= max(MIN_ZERO_FILL_SIZE, column_count):
                 return True
             zeros &= zeros - uint64(1)
     return False
@@ -266,7 +270,7 @@ def split_row(
     The tokens of a row with quotes are copied to the address `unquoted`.
     """
     last = start + MAX_ROW_SIZE
-    end, column_count, has_special_byte = _tokenize_line(
+    end, column_count, has_quote, has_nul = _tokenize_line(
         start, min(limit, last), dialect.delimiter, separators
     )
     if end > last or (end < 0 and last <= limit):
@@ -274,12 +278,12 @@ def split_row(
     if end < 0:
         return STOPPED, start, 0
     next_start = end + 1
-    if has_special_byte and _has_nul_run(start, end):
+    if has_nul and _has_zero_fill(start, end, dialect.column_count):
         return ZERO_FILL, next_start, 0
     if truncate_word(load_word(start), 3) == BYTE_ORDER_MARK:
         start += 3
     max_column_count = dialect.column_count if dialect.has_escapes else MAX_ROW_SIZE + 1
-    if (has_special_byte and dialect.has_quotes) or column_count > max_column_count:
+    if (has_quote and dialect.has_quotes) or column_count > max_column_count:
         # Spark writes a backslash outside quotes as it is, and a warehouse escapes delimiters
         # with it. Only the second gives a row more delimiters than the header has.
         for has_unquoted_escapes in (False, True):
@@ -291,7 +295,7 @@ def split_row(
         if status == UNCLOSED_QUOTE and limit < last and not is_final:
             status = STOPPED
         if status == VALID and end >= next_start:
-            if _has_nul_run(next_start, end):
+            if _has_zero_fill(next_start, end, dialect.column_count):
                 status = ZERO_FILL
             elif dialect.may_be_unquoted and _are_lines_rows(start, end, dialect):
                 status = QUOTED_ROWS

@@ -11,7 +11,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.formats.delimited.parser import Parser, count_line_feeds, create_tokenizer
 from scatterfit.data.formats.delimited.quoting import check_inherited_quoting
-from scatterfit.data.formats.delimited.text_kernels import NUL_RUN
+from scatterfit.data.formats.delimited.text_kernels import MIN_ZERO_FILL_SIZE
 from scatterfit.data.formats.interface import Layout, RowRequest
 from scatterfit.data.formats.text.detection import read_schema
 from scatterfit.data.formats.text.factory import create_parser
@@ -177,11 +177,12 @@ class TextCursor:
             self._join_block(block)
 
     def _check_zero_fill(self, size: int) -> None:
-        """Every parser finds a row with `NUL_RUN` malformed, so valid rows need no such scan."""
-        if NUL_RUN in bytes(self._text[:size]):
+        """Every parser finds a zero-filled row malformed, so valid rows need no such scan."""
+        if bytes(max(MIN_ZERO_FILL_SIZE, self._schema.column_count)) in bytes(self._text[:size]):
             raise InvalidInputError(
                 f"{self._content.name}: a part of the text is filled with NUL bytes, as after an "
-                "interrupted write, so an unknown number of rows is lost; restore the file"
+                "interrupted write, so an unknown number of rows is lost; restore the file. If "
+                "the bytes pad values, remove them or use Parquet"
             )
 
     def _join_block(self, block: Block) -> None:
