@@ -27,9 +27,7 @@ _EXTRACTING_FUNCTIONS = (
 _EXTRACTING_TYPES = ("ARRAY_EXTRACT", "LAMBDA", "STRUCT_EXTRACT")
 """The JSON operator `->` is parsed as a lambda."""
 _PREFIX_FUNCTIONS = ("left", "ltrim", "rtrim", "trim")
-_LOWER_BOUND_TYPES = ("COMPARE_GREATERTHANOREQUALTO", "COMPARE_LESSTHAN")
 _STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
-_CONCATENATING_FUNCTIONS = ("||", "concat", "concat_ws")
 _JSON_PATH_KEYS = re.compile(r'\$((?:\.(?:[^.\["*\\]+(?=[.\[]|$)|"[^"*\\]+"))*)(.*)', re.DOTALL)
 
 
@@ -40,8 +38,6 @@ class Comparison(NamedTuple):
     is_ordering: bool
     strings: tuple[str, ...]
     """The other operands that are string literals."""
-    is_lower_bound: bool
-    """Whether it is `column >= ...` or its negation, so that an equal value counts as greater."""
 
 
 class Conjunct(NamedTuple):
@@ -118,28 +114,30 @@ def _collect_comparisons(
     comparisons = []
     for node in iterate_nodes(parse_tree(sql)):
         operands = list_children(node) if node["type"].startswith("COMPARE_") else []
-        is_ordering = "THAN" in node["type"] or "BETWEEN" in node["type"]
         literals = [operand["literal"] for operand in operands if "literal" in operand]
         strings = tuple(literal["text"] for literal in literals if literal["kind"] == "STRING")
-        is_lower_bound = node["type"] in _LOWER_BOUND_TYPES and "literal" in operands[1]
         indices = [index for operand in operands for index in find_columns(operand)]
-        comparisons += [
-            Comparison(index, is_ordering, strings, is_lower_bound) for index in indices
-        ]
+        comparisons += [Comparison(index, _is_ordering(node), strings) for index in indices]
     return comparisons
 
 
-def find_text_columns(sql: str) -> frozenset[int]:
-    """Return the columns that are concatenated, cast to a string, or have a word as a default."""
-    indices: set[int] = set()
-    for node in iterate_nodes(parse_tree(sql)):
-        indices |= _find_prefix_columns(node)
-        operands = list_children(node)
-        default = operands[-1].get("literal", {}) if node["type"] == "OPERATOR_COALESCE" else {}
-        has_word = default.get("kind") == "STRING" and not default["text"][-1:].isdigit()
-        if has_word or get_function_name(node) in _CONCATENATING_FUNCTIONS:
-            indices.update(*map(_find_unchanged_columns, operands))
-    return frozenset(indices)
+@lru_cache(maxsize=1024)
+def list_untyped_comparisons(sql: str) -> list[tuple[str, list[int], bool]]:
+    """Return (SQL, columns, whether it orders) for each comparison of only columns and strings."""
+    return [
+        (format_tree(node), sorted(_find_columns(node)), _is_ordering(node))
+        for node in iterate_nodes(parse_tree(sql))
+        if node["type"].startswith("COMPARE_")
+        and _find_columns(node)
+        and all(
+            _find_unchanged_columns(operand) or operand.get("literal", {}).get("kind") == "STRING"
+            for operand in list_children(node)
+        )
+    ]
+
+
+def _is_ordering(node: Node) -> bool:
+    return "THAN" in node["type"] or "BETWEEN" in node["type"]
 
 
 def list_field_reads(sql: str) -> list[tuple[int, str]]:

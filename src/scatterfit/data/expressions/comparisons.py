@@ -1,31 +1,24 @@
 """Finds comparisons that succeed in the engine, but not with their apparent meaning."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from datetime import UTC, datetime
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from scatterfit.config.sql.analysis import (
-    Comparison,
-    find_text_columns,
-    list_comparisons,
-    list_prefix_comparisons,
-)
+from scatterfit.config.sql.analysis import Comparison, list_comparisons, list_prefix_comparisons
 from scatterfit.config.sql.syntax import Expression
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.expressions.conversion import decode_strings, get_value_type
+from scatterfit.data.expressions.detection import NUMBER_PATTERN
 from scatterfit.data.expressions.queries import TypedArray
 
 _ISO_DATE = r"^\d{4}-\d\d-\d\d"
 _ISO_TIME = rf"{_ISO_DATE}([T ]\d.*|[T ]|[-_/]\d\d)?$"
 _ISO_LITERAL = re.compile(rf"{_ISO_TIME}|\d{{4}}-\d\d$")
 _AFTER_YEAR = r"(0[1-9]|1[0-2])((0[1-9]|[12]\d|3[01])(([01]\d|2[0-4])\d*)?)?"
-_COMPACT_DATE = re.compile(rf"(19|20)\d\d|(19|20)?\d\d{_AFTER_YEAR}")
 _DATE_WITH_CENTURY = re.compile(rf"(19|20)\d\d{_AFTER_YEAR}")
-_LONG_INTEGER = re.compile(r"\d{6,}")
-"""Shorter numbers of one width may well have another width outside the sample."""
 _MONTH_NAME = (
     "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
     "|oct(ober)?|nov(ember)?|dec(ember)?)"
@@ -40,33 +33,12 @@ _UNPADDED_DATE = r"^\d{4}/(\d/\d\d?|\d\d/\d)( |$)"
 _OFFSET_TIME = re.compile(rf"{_ISO_DATE}[T ][\d:.]+ ?[+-][0:]*[1-9][\d:]*")
 
 
-def has_numeric_comparison(expression: Expression, name: str, samples: Sequence[pa.Array]) -> bool:
-    """Return whether `expression` needs the numeric order of `name`, or compares it with a date.
-
-    Long integers of one width have the same order as strings, and a literal such as 20260317 may
-    be the start of a compact time.
-    """
-    comparisons = list_column_comparisons(expression, name)
-    if any(_ISO_LITERAL.match(text) for other in comparisons for text in other.strings):
-        return True
-    if not (orderings := [other for other in comparisons if other.is_ordering]):
-        return False
-    texts: set[str] = set()
-    for array in samples:
-        values = decode_strings(array) if get_value_type(array) in STRING_TYPES else array
-        texts.update(map(str, values.drop_null().unique().to_pylist()))
-    widths = set(map(len, texts))
-    texts.update(text for ordering in orderings for text in ordering.strings)
-    if all(map(_COMPACT_DATE.fullmatch, texts)):
-        return len(widths) > 1
-    return len(set(map(len, texts))) > 1 or not all(map(_LONG_INTEGER.fullmatch, texts))
-
-
-def is_used_as_text(expression: Expression, name: str) -> bool:
-    """Return whether `name` is compared only with string literals, or else becomes text."""
-    if comparisons := list_column_comparisons(expression, name):
-        return all(comparison.strings for comparison in comparisons)
-    return name in (expression.column_names[i] for i in find_text_columns(expression.sql))
+def is_invalid_for_numbers(comparison: Comparison) -> bool:
+    """Return whether `comparison` has a date, or orders by another literal that is no number."""
+    return any(
+        _ISO_LITERAL.match(text) or (comparison.is_ordering and not re.match(NUMBER_PATTERN, text))
+        for text in comparison.strings
+    )
 
 
 def list_column_comparisons(expression: Expression, name: str) -> list[Comparison]:
@@ -75,21 +47,24 @@ def list_column_comparisons(expression: Expression, name: str) -> list[Compariso
     return [other for other in comparisons if expression.column_names[other.column_index] == name]
 
 
-def check_date_comparisons(expression: Expression, arguments: Sequence[TypedArray]) -> None:
-    """Raise `ColumnTypeError` if a literal date meets a column that cannot be compared with it."""
-    for index, is_ordering, strings, _ in list_prefix_comparisons(expression.sql):
+def check_date_comparisons(expression: Expression, arguments: Sequence[TypedArray], typed_names: Collection[str]) -> None:
+    """Raise `ColumnTypeError` if a literal date meets a column that cannot be compared with it.
+
+    `typed_names` are the columns whose type only their file declares.
+    """
+    for index, is_ordering, strings in list_prefix_comparisons(expression.sql):
         array = arguments[index].array
         if get_value_type(array) in STRING_TYPES or pa.types.is_integer(array.type):
             for literal in strings:
                 _check_date_notation(expression.column_names[index], array, literal, is_ordering)
-    for index, is_ordering, strings, _ in list_comparisons(expression.sql):
+    for index, is_ordering, strings in list_comparisons(expression.sql):
         name = expression.column_names[index]
         array = arguments[index].array
         is_local_time = pa.types.is_timestamp(array.type) and array.type.tz is None
         for literal in strings:
             if get_value_type(array) in STRING_TYPES:
                 _check_date_notation(name, array, literal, is_ordering, needs_padding=is_ordering)
-            elif is_ordering and pa.types.is_integer(array.type):
+            elif is_ordering and name in typed_names and pa.types.is_integer(array.type):
                 _check_digit_count(name, array, literal)
             elif is_local_time and _OFFSET_TIME.fullmatch(literal):
                 raise ColumnTypeError(
@@ -99,7 +74,7 @@ def check_date_comparisons(expression: Expression, arguments: Sequence[TypedArra
 
 
 def _check_digit_count(name: str, array: pa.Array, literal: str) -> None:
-    """Refuse to order 20260228235959 and '20260301' as numbers. Text is then read as strings."""
+    """Refuse to order 20260228235959 and '20260301' as numbers."""
     lower, upper = map(str, pc.min_max(array).as_py().values())
     are_dates = all(
         _DATE_WITH_CENTURY.fullmatch(text) and len(text) % 2 == 0

@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from duckdb.sqltypes import DuckDBPyType
+from numpy.typing import NDArray
 
 from scatterfit.config.features import InputType
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError, convert_numbers
@@ -50,6 +51,21 @@ _TIMESTAMP_REWRITES = (
 """From the notations of an instant to those that the engine parses."""
 
 
+class InvalidValuesError(ColumnTypeError):
+    """Strings are no value of a type, nor of any wider one."""
+
+    def __init__(self, strings: pa.Array, is_invalid: NDArray[np.bool_], expected: str) -> None:
+        self.is_invalid = is_invalid
+        self._strings = strings
+        self._expected = expected
+        super().__init__(self.describe_value(0))
+
+    def describe_value(self, index: int) -> str:
+        """Return the cause of an error about the invalid string with the rank `index`."""
+        value = self._strings.filter(self.is_invalid)[index].as_py()
+        return f"{value!r:.60} is not {self._expected}"
+
+
 def resolve_column_type(column_type: str) -> InputType:
     """Return the SQL type of a `ColumnType`."""
     name, bracket, _ = column_type.partition("[")
@@ -79,6 +95,12 @@ def decode_strings(array: pa.Array, null_markers: pa.Array = _NULL_MARKERS) -> p
     return _set_null(array, pc.is_in(array, null_markers)).cast(pa.large_string())
 
 
+def decode_tokens(array: pa.Array) -> pa.Array:
+    """Like `decode_strings`, without the spaces around a number, a time or a null marker."""
+    strings = _decode_dictionary(array).cast(pa.large_binary()).view(pa.large_string())
+    return decode_strings(pc.ascii_trim_whitespace(strings))
+
+
 def get_value_type(array: pa.Array) -> pa.DataType:
     """Return the type of the values of `array`, which may be a dictionary."""
     return array.type.value_type if pa.types.is_dictionary(array.type) else array.type
@@ -101,7 +123,7 @@ class _Converter:
         is_string = get_value_type(array) in STRING_TYPES
         if target.id in ("varchar", "blob", "uuid") and is_string:
             return self._convert_strings(array, target)
-        array = decode_strings(array) if is_string else self._normalize_values(array, target)
+        array = decode_tokens(array) if is_string else self._normalize_values(array, target)
         if target.id in ("list", "map", "struct"):
             return self._convert_nested(array, target)
         if array.null_count == len(array):
@@ -217,8 +239,7 @@ def _convert_to_float(array: pa.Array, target: DuckDBPyType | None = None) -> pa
     is_time = pc.match_substring_regex(array, r"\d[-:]\d").fill_null(False)
     is_valid &= ~is_time.to_numpy(zero_copy_only=False)
     if not is_valid.all():
-        value = array[int(is_valid.argmin())].as_py()
-        raise ColumnTypeError(f"{value!r:.40} is not a number")
+        raise InvalidValuesError(array, ~is_valid, "a number")
     return pa.array(numbers, from_pandas=True)
 
 
@@ -298,8 +319,9 @@ def _parse_instants(array: pa.Array) -> pa.Array:
         array = pc.replace_substring_regex(array, pattern, replacement)
     sql = r"if(regexp_matches(c0, '^\d{4}-\d\d?-\d'), TRY_CAST(c0 AS TIMESTAMPTZ), NULL)"
     instants = run_query(sql, [TypedArray(array)], len(array)).array
-    if len(others := array.filter(instants.is_null()).drop_null()):
-        raise ColumnTypeError(f"{others[0].as_py()!r:.60} is not a timestamp")
+    if instants.null_count > array.null_count:
+        is_invalid = pc.and_(instants.is_null(), array.is_valid())
+        raise InvalidValuesError(array, is_invalid.to_numpy(zero_copy_only=False), "a timestamp")
     return instants
 
 

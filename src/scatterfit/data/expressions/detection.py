@@ -1,5 +1,6 @@
 """Finds the SQL type of a column: the one that its source declares, or else that of its text."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 import duckdb
@@ -12,7 +13,7 @@ from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map
 from scatterfit.data.expressions.conversion import (
     convert_column,
-    decode_strings,
+    decode_tokens,
     get_value_type,
 )
 from scatterfit.data.expressions.queries import get_type_name, parse_type
@@ -24,6 +25,9 @@ TEXT_ORIGINS = frozenset(("text", "partition"))
 NULL_TYPE = '"NULL"'
 """The type of text that has had no value yet."""
 
+NUMBER_PATTERN = r"(?i)^ *[-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)? *$"
+
+_IMPLIED_PATTERNS = {"DOUBLE": NUMBER_PATTERN, "BOOLEAN": "(?i)^ *(yes|no|true|false) *$"}
 _INTEGER = r"-?(0|[1-9]\d*)"
 _DATE = r"\d{4}-\d\d?-\d\d?"
 _NUMBER_PATTERNS = {
@@ -61,11 +65,19 @@ def detect_type(array: pa.Array, origin: Origin) -> str:
     return get_type_name(pa.float32() if kind == pa.float16() else kind)
 
 
+def detect_implied_type(samples: Sequence[pa.Array]) -> str:
+    """Return `InputType.implied_name`: the type that most strings of `samples` may have."""
+    strings = pa.chunked_array(samples, pa.large_string())
+    for name, pattern in _IMPLIED_PATTERNS.items():
+        if (pc.mean(pc.match_substring_regex(strings, pattern)).as_py() or 0) > 0.5:
+            return name
+    return ""
+
+
 def _detect_text_type(array: pa.Array, is_quoted: bool) -> str:
-    strings = decode_strings(array).drop_null().unique()
+    strings = decode_tokens(array).drop_null().unique()
     if not len(strings):
         return NULL_TYPE
-    strings = pc.ascii_trim_whitespace(strings)
     for name, pattern in (({} if is_quoted else _NUMBER_PATTERNS) | _TIME_PATTERNS).items():
         if not pc.match_substring_regex(strings, f"^({pattern})$", ignore_case=True).false_count:
             try:

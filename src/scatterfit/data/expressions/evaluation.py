@@ -20,12 +20,13 @@ from scatterfit.config.sql.syntax import MIN_VALUE_SIZE, rewrite_for_version_2
 from scatterfit.data.arrow.column_selection import filter_rows
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.lists import get_list_lengths, is_list_type
-from scatterfit.data.arrow.row_hashing import Arrays, HashingContext
+from scatterfit.data.arrow.row_hashing import Arrays, HashingContext, RowFailure
 from scatterfit.data.expressions.absences import AbsenceTracer, BoundStep, Mask
 from scatterfit.data.expressions.comparisons import check_date_comparisons
-from scatterfit.data.expressions.conversion import convert_column
+from scatterfit.data.expressions.conversion import InvalidValuesError, convert_column, get_value_type
 from scatterfit.data.expressions.detection import TEXT_ORIGINS, Origin, detect_type
 from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
+from scatterfit.data.expressions.readings import check_readings
 from scatterfit.data.features.columns import ExpressionError
 from scatterfit.data.schema import is_optional
 from scatterfit.errors import InvalidInputError
@@ -33,6 +34,7 @@ from scatterfit.errors import InvalidInputError
 MAX_SLICE_SIZE = 128 << 20
 """Rows are evaluated in slices whose size bound is below this. A single row must fit."""
 
+_OBJECT_TYPES = ("MAP", "STRUCT")
 _ORIGINS: dict[Format, Origin] = {"parquet": "declared", "jsonl": "json"}
 
 
@@ -43,6 +45,8 @@ class EvaluatedRows(NamedTuple):
     """The given columns and the derived ones."""
     row_indices: NDArray[np.int64]
     """The index of each row in the given columns, and then that of the next given row."""
+    failures: list[RowFailure]
+    """The given rows that are left out because an expression cannot read one of their values."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -58,6 +62,8 @@ class Evaluator:
     """The input columns that the file may lack."""
     added_names: Collection[str] = ()
     """The columns that the file lacks because it is older than they are in its table."""
+    checks_readings: bool = False
+    """Whether to apply `check_readings`. Serving computes a derived column as training did."""
 
     def evaluate_rows(self, arrays: Arrays, rows: range) -> Iterator[EvaluatedRows]:
         """Yield the results for `rows` of `arrays`, in at least one slice and in bounded memory.
@@ -123,7 +129,9 @@ class Evaluator:
                 sql, arguments = state.bind_step(step, types)
                 # Serving computes a derived column as training did, whatever it compares.
                 if step.name is None or self.features.is_provisional:
-                    check_date_comparisons(step.expression, arguments)
+                    check_date_comparisons(step.expression, arguments, _list_typed_names(step, types))
+                if self.checks_readings and (texts := state.select_ambiguous_texts(step, types)):
+                    check_readings(step, texts, types, self.file_name)
                 if step.name is not None:
                     state.derived[step.name] = run_query(sql, arguments, state.row_count)
                     continue
@@ -135,7 +143,7 @@ class Evaluator:
                 message = f"{self.file_name}: {step.key}: {_describe_error(error, types)}"
                 raise ExpressionError(message, sample) from None
         derived = {name: result.array for name, result in state.derived.items()}
-        return EvaluatedRows(state.arrays | derived, state.row_indices)
+        return EvaluatedRows(state.arrays | derived, state.row_indices, state.failures)
 
     def _check_sampled_types(self, step: Step, inputs: Arrays) -> None:
         """A conversion may succeed although these values would have led to another type."""
@@ -204,6 +212,7 @@ class _Slice:
         self._is_exact = evaluator.features.version >= 4
         self.derived: dict[str, TypedArray] = {}
         self.row_indices = np.arange(rows.start, rows.stop + 1)
+        self.failures: list[RowFailure] = []
         self._converted: dict[tuple[str, InputType], TypedArray] = {}
 
     @property
@@ -211,18 +220,29 @@ class _Slice:
         return len(self.row_indices) - 1
 
     def bind_step(self, step: Step, types: Mapping[str, InputType]) -> tuple[str, list[TypedArray]]:
-        """Return the SQL of `step` and its arguments."""
+        """Return the SQL of `step` and its arguments, after removing the malformed rows."""
         expression = step.expression
         columns = zip(
             expression.column_names, step.derived_names, expression.needs_time_zone, strict=True
         )
+        row_count = self.row_count
         arguments = [
             self.derived[derived] if derived else self._convert_input(name, types, needs_time_zone)
             for name, derived, needs_time_zone in columns
         ]
+        if self.row_count < row_count:
+            return self.bind_step(step, types)
         if any(input_type.is_version_2 for input_type in types.values()):
             return rewrite_for_version_2(expression.sql), arguments
         return expression.sql, arguments
+
+    def select_ambiguous_texts(self, step: Step, types: Mapping[str, InputType]) -> Arrays:
+        """Return the input columns of `step` that may be strings or have another type."""
+        return {
+            name: self.arrays[name]
+            for name in step.direct_input_names
+            if types[name].implied_name and get_value_type(self.arrays[name]) in STRING_TYPES
+        }
 
     def keep_rows(self, is_kept: pa.Array) -> None:
         if is_kept.true_count == self.row_count:
@@ -252,8 +272,26 @@ class _Slice:
                     self.arrays[name], input_type, self._is_exact
                 )
             except ColumnTypeError as error:
-                raise ColumnTypeError(f"cannot convert column {name!r}: {error}") from None
+                is_nested = input_type.name.endswith("]") or input_type.name.startswith(_OBJECT_TYPES)
+                if is_nested or not isinstance(error, InvalidValuesError):
+                    raise ColumnTypeError(f"cannot convert column {name!r}: {error}") from None
+                self._remove_malformed_rows(name, error)
+                return self._convert_input(name, types, needs_time_zone)
         return self._converted[name, input_type]
+
+    def _remove_malformed_rows(self, name: str, error: InvalidValuesError) -> None:
+        def describe_row(index: int) -> str:
+            cause = error.describe_value(index)
+            return f"cannot convert column {name!r}: {cause}; see data.column_types"
+
+        self.failures.append(RowFailure(self.row_indices[:-1][error.is_invalid], describe_row))
+        self.keep_rows(pa.array(~error.is_invalid))
+
+
+def _list_typed_names(step: Step, types: Mapping[str, InputType]) -> set[str]:
+    """Return the columns that are derived, or whose type only their file declares."""
+    text_names = (n for n in step.direct_input_names if types[n].is_text or types[n].implied_name)
+    return set(step.expression.column_names).difference(text_names)
 
 
 def _evaluate_condition(sql: str, arguments: Sequence[TypedArray], row_count: int) -> pa.Array:

@@ -1,12 +1,12 @@
 """Chooses the types with which each expression reads its columns.
 
 A declared type stays. Text has the type that DuckDB detects in the samples, and another one only
-in an expression that fails with it. A number is never ordered as a string instead. In a
-warm start, a feature keeps the types of the base, because they decide its values.
+in an expression that fails with it. `readings.py` refuses a comparison that depends on that choice.
+In a warm start, a feature keeps the types of the base, because they decide its values.
 """
 
+import math
 import re
-from collections import deque
 from collections.abc import Collection, Iterable, Mapping
 from functools import reduce
 from itertools import islice, product
@@ -22,21 +22,18 @@ from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.config.sql.syntax import rewrite_for_version_2
 from scatterfit.data.arrow.columns import STRING_TYPES
 from scatterfit.data.arrow.lists import is_list_type
-from scatterfit.data.expressions.comparisons import has_numeric_comparison, is_used_as_text
+from scatterfit.data.arrow.row_hashing import RowFailure
+from scatterfit.data.expressions.comparisons import is_invalid_for_numbers, list_column_comparisons
 from scatterfit.data.expressions.conversion import (
     decode_strings,
     get_value_type,
     resolve_column_type,
 )
-from scatterfit.data.expressions.detection import NULL_TYPE, TEXT_ORIGINS, Origin, detect_type
+from scatterfit.data.expressions.detection import NULL_TYPE, TEXT_ORIGINS, Origin, detect_implied_type, detect_type
 from scatterfit.data.expressions.evaluation import EvaluatedRows, Evaluator
-from scatterfit.data.expressions.partition_values import (
-    check_version_order,
-    needs_numeric_equality,
-)
 from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.features.columns import ExpressionError, get_features
-from scatterfit.data.schema import find_partition_values, list_job_steps
+from scatterfit.data.schema import list_job_steps
 from scatterfit.errors import InvalidInputError
 
 MAX_TRIAL_COUNT = 256
@@ -50,7 +47,7 @@ _INSTANT = "TIMESTAMP WITH TIME ZONE"
 _WIDTH = re.compile(r"\bU?(TINY|SMALL|BIG|HUGE)?INT(EGER)?\b|(?<=DECIMAL\()\d+")
 _NUMBER_TYPE = re.compile(r"\w*INT(EGER)?|DECIMAL\(\d+,\d+\)|FLOAT|DOUBLE")
 _NUMBER_TYPES = ("BIGINT", "HUGEINT", "DOUBLE")
-_ALTERNATIVE_TYPES = ("VARCHAR", "BIGINT", "BOOLEAN", _INSTANT)
+_ALTERNATIVE_TYPES = ("VARCHAR", "BIGINT", "DOUBLE", "BOOLEAN", _INSTANT)
 
 
 def infer_types(
@@ -58,7 +55,6 @@ def infer_types(
     config: DataConfig,
     base: DataConfig | None,
     failures: list[ExpressionError],
-    file_names: Iterable[str] = (),
 ) -> FeatureSpec:
     """Return `features` with types that hold the samples of `failures`, and with which the
     expressions succeed on them if there are any such types."""
@@ -76,11 +72,9 @@ def infer_types(
         else:
             candidates[name] = _list_candidates(column_types[name], samples)
     features = replace(features, column_types=column_types, expression_types={})
-    directories = {name[: name.rfind("/") + 1] for name in file_names}
-    partitions = [find_partition_values(directory, candidates) for directory in directories]
     for count, step in enumerate(steps, 1):
         options = {
-            name: _rank_string_type(candidates[name], name, step, failures, partitions)
+            name: _rank_string_type(candidates[name], name, step, failures)
             for name in step.direct_input_names
         }
         inherited = _inherit_types(step, options, config, base)
@@ -90,8 +84,7 @@ def infer_types(
         ]
         needed = list_steps(config, filter(None, [step.name]), has_filter=True)
         needed = [other for other in steps[:count] if other in needed]
-        valid_trials = (trial for trial in trials if _is_valid(needed, trial, failures))
-        features = next(valid_trials, trials[0]) if len(trials) > 1 else trials[0]
+        features = _select_trial(needed, trials, failures) if len(trials) > 1 else trials[0]
         if inherited and features != trials[0]:
             _check_equal_values(needed, trials[0], features, failures)
     return _widen_types(steps, features, failures, config.column_types) if base else features
@@ -134,22 +127,18 @@ def _rank_string_type(
     name: str,
     step: Step,
     failures: list[ExpressionError],
-    partitions: list[dict[str, str]],
 ) -> list[InputType]:
     """Return the `candidates` of a column of numbers with VARCHAR removed, first or unchanged."""
     detected, *others = candidates
     if not others or detected.name not in _NUMBER_TYPES:
         return candidates
-    arrays, origins = zip(*(failure.sample[name] for failure in failures), strict=True)
-    values = {partition[name] for partition in partitions if name in partition}
-    if step.name is None and "partition" in origins:
-        check_version_order(step.expression, name, values)
+    comparisons = list_column_comparisons(step.expression, name)
     # Any comparison of strings succeeds, so it would turn a failed cast into wrong rows.
-    if has_numeric_comparison(step.expression, name, arrays):
+    if any(map(is_invalid_for_numbers, comparisons)):
         return [candidate for candidate in candidates if candidate.name != "VARCHAR"]
-    may_be_version = detected.name == "DOUBLE" and "partition" in origins  # `2.1` is not `2.10`.
-    may_be_version &= not needs_numeric_equality(step.expression, name, values)
-    if may_be_version and is_used_as_text(step.expression, name):
+    # As in DuckDB, the partition `2.10` is a string. But a cast to an integer operand would round.
+    is_partition = any(failure.sample[name][1] == "partition" for failure in failures)
+    if is_partition and detected.name == "DOUBLE" and all(other.strings for other in comparisons):
         return sorted(candidates, key=lambda candidate: candidate.name != "VARCHAR")
     return candidates
 
@@ -173,6 +162,8 @@ def _inherit_types(
             is_open |= unify_types(*type_names) != base_types[name].name
         matches = (other for other in candidates if is_open or other.name == base_types[name].name)
         types[name] = next(matches, base_types[name])
+        if not is_open:
+            types[name] = replace(types[name], implied_name=base_types[name].implied_name)
     return types
 
 
@@ -182,6 +173,14 @@ def _list_choices(
     """Return the types to try for the inputs of `step`, the preferred ones first."""
     combinations = islice(product(*options.values()), MAX_TRIAL_COUNT)
     choices = [dict(zip(options, types, strict=True)) for types in combinations]
+    # If a number is ordered against digits in a string, the string is converted.
+    ordered_names = [
+        name
+        for name in options
+        if options[name][0].name in _NUMBER_TYPES
+        and any(other.is_ordering for other in list_column_comparisons(step.expression, name))
+    ]
+    choices.sort(key=lambda types: sum(types[name].name == "VARCHAR" for name in ordered_names))
     if base is None or step not in list_job_steps(base, has_label=True):
         return choices
     # A warm start continues an expression that only the rules of feature version 2 accept, or in
@@ -193,8 +192,22 @@ def _list_choices(
     return [*choices, base_types] if rewrite_for_version_2(sql) == sql else [base_types, *choices]
 
 
-def _is_valid(steps: list[Step], features: FeatureSpec, failures: list[ExpressionError]) -> bool:
-    return all(_evaluate_sample(steps, features, f.sample, _list_rows(f.sample)) for f in failures)
+def _select_trial(
+    steps: list[Step], trials: list[FeatureSpec], failures: list[ExpressionError]
+) -> FeatureSpec:
+    """Return the first of `trials` with which `steps` succeed on the most sampled rows."""
+    malformed_counts = []
+    for trial in trials:
+        count = 0.0
+        for sample in (failure.sample for failure in failures):
+            if not (slices := _evaluate_sample(steps, trial, sample, _list_rows(sample))):
+                count = math.inf
+                break
+            count += sum(len(failure.rows) for rows in slices for failure in rows.failures)
+        if not count:
+            return trial
+        malformed_counts.append(count)
+    return trials[malformed_counts.index(min(malformed_counts))]
 
 
 def _check_equal_values(
@@ -235,14 +248,17 @@ def _list_rows(sample: Sample) -> range:
 def _evaluate_sample(
     steps: list[Step], features: FeatureSpec, sample: Sample, rows: range
 ) -> list[EvaluatedRows]:
-    """Return the last slice of the results, or none if an expression fails."""
+    """Return the last slice with the failures of all slices, or none if an expression fails."""
     arrays = {name: array for name, (array, _) in sample.items()}
     origins = {name: origin for name, (_, origin) in sample.items()}
     evaluator = Evaluator(steps, replace(features, is_provisional=False), "", origins, ())
+    failures: list[RowFailure] = []
     try:
-        return list(deque(evaluator.evaluate_rows(arrays, rows), maxlen=1))
+        for evaluated in evaluator.evaluate_rows(arrays, rows):
+            failures += evaluated.failures
     except ExpressionError:
         return []
+    return [evaluated._replace(failures=failures)]
 
 
 def _list_candidates(type_name: str, samples: list[tuple[pa.Array, Origin]]) -> list[InputType]:
@@ -261,8 +277,10 @@ def _list_candidates(type_name: str, samples: list[tuple[pa.Array, Origin]]) -> 
     pattern = r"^(\+\d+|0\d+|\d+\.\d*|-?\d{19,})$"
     is_verbatim = any(pc.match_substring_regex(texts, pattern).true_count for texts in strings)
     is_text = bool(origins) and origins <= TEXT_ORIGINS
+    is_undeclared = origins != {"declared"} and "[]" not in type_name
+    implied_name = detect_implied_type(strings) if is_undeclared else ""
     return [
-        InputType(name, is_text, is_verbatim and name.startswith("VARCHAR"))
+        InputType(name, is_text, is_verbatim and name.startswith("VARCHAR"), implied_name)
         for name in dict.fromkeys(names)
     ]
 
