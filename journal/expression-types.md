@@ -60,3 +60,27 @@ Refusing every shared column would also refuse `label = "ad_id = clicked_ad_id"`
 Refusing only when the features read all sources would accept `clicks > 0 OR orders > 0` with the feature
 `clicks`. So columns that the label compares with each other form a group, any other column is a group of
 its own, and the features must not cover a group.
+
+## Orderings with two readings
+
+The shape of a literal used to choose between the numeric and the string order: compact dates, integers of one width and
+versions each had a rule. `hour >= '141025'` still kept 14102401, identifiers that resembled dates were ordered as dates, and
+partitions such as `0.25` were refused as versions.
+
+| Option | Result |
+| --- | --- |
+| Only the detected type, and DuckDB's error otherwise | Refuses `substr(hour, 7, 2)` on CSV, which has one meaning |
+| Check stored integers of Parquet too | Refuses `hour >= '06'` although the file declares the type |
+| Check every string that is a number | Refuses `id < '8'` on hexadecimal identifiers, of which some have only digits |
+| Compute both orders for undeclared columns of mostly numbers, and refuse a difference | Chosen |
+
+The sample only marks the column, in `InputType.implied_name`. Every batch of training then runs the comparison on its
+distinct values with both types. Older exports have no mark, and serving checks none. A column of `yes` and `no` gets the
+same check against booleans. Reading it as `BOOLEAN`, as DuckDB does, would fail on a later `unknown`, and differ from Parquet.
+
+`hash(x)` of JSON integers stays that of `BIGINT`. DuckDB's JSON reader chooses `HUGEINT` if the signs are mixed, so
+following it would give one filter other rows in each format.
+
+A cell such as `12a` made its column a string, so that `price > 5` failed. Inspection now takes the types that leave the
+fewest malformed rows. A fraction in a sampled integer column still fails the job, because skipping it would let the sample
+decide which rows count.

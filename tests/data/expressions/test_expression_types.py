@@ -65,6 +65,13 @@ def count_values(path, condition, **data):
     return train_model(path, categorical=["ad_id"], filter=condition, **data).row_count // 2
 
 
+def count_both_readings(path, condition, number_type="float"):
+    """Expect a refusal, and return the counts with `x` declared as a number and as a string."""
+    with pytest.raises(InvalidInputError, match=r"another as strings; set data\.column_types\.x"):
+        count_values(path, condition)
+    return tuple(count_values(path, condition, column_types={"x": t}) for t in (number_type, "string"))
+
+
 @pytest.mark.parametrize("kind", ["csv", "partition"])
 @pytest.mark.parametrize("notation", NOTATIONS)
 def test_comparison_of_text_equals_that_of_duckdb_or_is_refused(notation, kind, tmp_path):
@@ -333,7 +340,6 @@ def test_feature_version_3_keeps_its_conversions(value, text, tmp_path):
     [
         ("x <> 2", 4),
         ("x >= 2.5", 1),
-        ("x >= '3.5'", 1),
         ("greatest(x, '3') = 3", 3),
         ("x <> '10.0' AND x <> 2", 3),
         ("x || '_' = '2.10_'", 1),
@@ -349,9 +355,12 @@ def test_decimal_partition_is_a_number_unless_it_is_used_as_text(condition, expe
 @pytest.mark.parametrize(
     ("values", "condition", "expected"),
     [
-        (["1.5", "2.0", "2.5"], "x = '2'", 1),
-        (["1.5", "2.0", "2.5"], "x NOT IN ('2', '2.5')", 1),
-        (["1.5", "2.5", "10.0"], "x >= '2.5'", 2),
+        (["1.5", "2.0", "2.5"], "x = 2", 1),
+        (["1.5", "2.0", "2.5"], "x NOT IN ('2', '2.5')", 2),
+        (["0.25", "0.5", "0.75"], "x >= '0.5'", 2),
+        (["2.8", "2.9", "2.10"], "x >= '2.9'", 1),
+        (["2.10", "2.11", "2.31"], "x >= '2.2'", 1),
+        (["1.9", "2.8", "2.9"], "x < '2.10'", 1),
         (["2.10", "2.50", "2.90"], "x >= '2.50'", 2),
         (["2.10", "2.50", "2.90"], "x >= 2.5", 2),
         (["2.05", "2.10", "2.50", "2.90"], "x >= '2.5'", 2),
@@ -359,31 +368,22 @@ def test_decimal_partition_is_a_number_unless_it_is_used_as_text(condition, expe
         (["2.8", "2.9", "2.10"], "string_split(x, '.')::INTEGER[] >= [2, 9]", 2),
     ],
 )
-def test_all_values_of_a_partition_decide_its_type(values, condition, expected, tmp_path):
+def test_decimal_partition_is_compared_if_its_readings_agree(values, condition, expected, tmp_path):
     assert count_values(write_values(tmp_path, "partition", values), condition) == expected
 
 
-@pytest.mark.parametrize("condition", ["x >= '2.9'", "x < '2.10'", "x BETWEEN '2.8' AND '2.10'"])
-def test_versions_in_partitions_are_not_ordered_as_numbers(condition, tmp_path):
-    with pytest.raises(InvalidInputError, match="another as versions"):
-        count_values(write_values(tmp_path, "partition", ["2.8", "2.9", "2.10"]), condition)
-
-
+@pytest.mark.parametrize("kind", ["csv", "jsonl", "partition"])
 @pytest.mark.parametrize(
-    ("values", "condition", "numeric_count"),
+    ("values", "condition", "expected"),
     [
-        (["2.9", "2.11"], "x >= '2.9'", 1),
-        (["2.10", "2.11", "2.31"], "x >= '2.2'", 1),
-        (["1.9", "2.8", "2.9"], "x < '2.10'", 1),
+        (["1.5", "2.5", "10.0"], "x >= '2.5'", (2, 1)),
+        ([14102401, 14102500, 14102501], "x >= '141025'", (3, 2)),
+        ([20010101, 20010102, 20060101], "x > '200501'", (3, 1)),
+        ([2, 9, 10], "coalesce(x, '0') BETWEEN '1' AND '5'", (1, 2)),
     ],
 )
-def test_partitions_with_two_orders_need_a_declared_type(
-    values, condition, numeric_count, tmp_path
-):
-    path = write_values(tmp_path, "partition", values)
-    with pytest.raises(InvalidInputError, match="another as versions"):
-        count_values(path, condition)
-    assert count_values(path, condition, column_types={"x": "float"}) == numeric_count
+def test_values_with_two_orders_need_a_declared_type(kind, values, condition, expected, tmp_path):
+    assert count_both_readings(write_values(tmp_path, kind, values), condition) == expected
 
 
 @pytest.mark.parametrize("kind", ["csv", "partition"])
@@ -452,7 +452,9 @@ def test_dates_without_leading_zeros_are_not_ordered_as_strings(tmp_path):
 )
 def test_times_of_one_width_may_be_ordered_and_sliced(values, literal, tmp_path):
     condition = f"x >= '{literal}' AND right(x, 2) <> '00'"
-    assert count_values(write_values(tmp_path, "csv", values), condition) == 1
+    column_types = {} if len(literal) == len(str(values[0])) else {"x": "string"}
+    path = write_values(tmp_path, "csv", values)
+    assert count_values(path, condition, column_types=column_types) == 1
 
 
 def test_equality_ignores_other_notations_of_other_days(tmp_path):
@@ -479,7 +481,7 @@ def test_compact_time_is_not_compared_with_a_shorter_date_as_a_number(kind, tmp_
         with pytest.raises(InvalidInputError, match="different numbers of digits"):
             count_values(path, "x >= '20260301'")
     else:
-        assert count_values(path, "x >= '20260301'") == 2
+        assert count_both_readings(path, "x >= '20260301'", "integer") == (3, 2)
     assert count_values(path, "x >= '20260301000000'") == 2
     assert count_values(path, "x >= '20000000'") == 3
 
@@ -497,4 +499,6 @@ def test_compact_time_is_not_compared_with_a_shorter_date_as_a_number(kind, tmp_
 def test_identifiers_are_compared_with_a_shorter_literal_as_numbers(
     values, literal, kind, tmp_path
 ):
-    assert count_values(write_values(tmp_path, kind, values), f"x > '{literal}'") == 3
+    column_types = {} if kind == "parquet" else {"x": "integer"}
+    path = write_values(tmp_path, kind, values)
+    assert count_values(path, f"x > '{literal}'", column_types=column_types) == 3

@@ -24,7 +24,7 @@ _MONTH_NAME = (
     "|oct(ober)?|nov(ember)?|dec(ember)?)"
 )
 _ANY_DATE = (
-    r"^(\d{1,4}[-/._ ]\d\d?[-/._ ]\d"  # 03/17/2026
+    r"^ *(\d{1,4}[-/._ ]\d\d?[-/._ ]\d"  # 03/17/2026
     r"|(19|20)\d\d[01]\d[0-3]\d"  # 20260317
     r"|[12]\d{9}(\d{3})*(\.\d*)?$"  # Since the Unix epoch.
     rf"|([a-z]+,? )?(\d\d?[-/. ]*{_MONTH_NAME}|{_MONTH_NAME})[-/., ]+\d)"  # Tue, 17 Mar 2026

@@ -200,7 +200,7 @@ def create_evaluator(
         name: "partition" if isinstance(sources[name], str) else origin for name in names
     }
     optional_names = [name for name in names if is_optional(name, context.config)]
-    return Evaluator(steps, context.features, context.file_name, origins, optional_names)
+    return Evaluator(steps, context.features, context.file_name, origins, optional_names, checks_readings=context.has_label)
 
 
 class _Slice:
