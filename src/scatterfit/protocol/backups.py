@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Generic
 
-from scatterfit.errors import CorruptObjectError, StoreError
+from scatterfit.errors import CorruptObjectError, StoreError, StoreUnavailableError
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.records import (
     Record,
@@ -26,6 +26,8 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
 BACKUP_TIMEOUT_SECONDS = 2.0
+MAX_SPARE_COUNT = 32
+"""Each spare follows the corruption of the previous one, so only a faulty store has that many."""
 
 
 @dataclass(frozen=True)
@@ -77,7 +79,7 @@ async def read_either_copy(
         return primary and (await read_copy(client, copies.backup, record_type) or primary)
     except CorruptObjectError:
         # The writer may be between its two requests.
-        if stored := await wait_briefly(lambda: _find_intact_copy(client, copies, record_type)):
+        if stored := await wait_briefly(lambda: find_intact_copy(client, copies, record_type)):
             return stored
         raise
 
@@ -97,7 +99,7 @@ async def create_both_copies(
         )
     if await client.create(copies.backup, stored.data):
         return stored
-    return await _find_intact_copy(client, copies, record_type) or stored
+    return await find_intact_copy(client, copies, record_type) or stored
 
 
 async def try_create_object(client: StoreClient, location: Location, data: bytes) -> None:
@@ -112,7 +114,7 @@ async def restore_copies(
     client: StoreClient, copies: RecordCopies, record_type: type[Record]
 ) -> StoredRecord[Record] | None:
     """Give the record two intact copies again, and return it. None if no copy is intact."""
-    if stored := await _find_intact_copy(client, copies, record_type):
+    if stored := await find_intact_copy(client, copies, record_type):
         await create_missing_copies(client, copies, record_type, stored.data)
     return stored
 
@@ -131,17 +133,20 @@ async def find_spare(
     client: StoreClient, copies: RecordCopies, copy: Location, record_type: type[Record]
 ) -> tuple[Location, StoredRecord[Record] | None]:
     """Return the first spare key of `copy` that is not corrupt, and its record if it exists."""
-    index = 0
-    while True:
+    for index in range(MAX_SPARE_COUNT):
         location = copies.get_spare(copy, index)
         with suppress(CorruptObjectError):
             return location, await read_copy(client, location, record_type)
-        index += 1
+    raise StoreUnavailableError(
+        f"the store returns invalid data for {MAX_SPARE_COUNT} spare keys of {copy.key}, so it "
+        "answers requests for absent keys with status 200: let proxies pass the status on"
+    )
 
 
-async def _find_intact_copy(
+async def find_intact_copy(
     client: StoreClient, copies: RecordCopies, record_type: type[Record]
 ) -> StoredRecord[Record] | None:
+    """Return the copy that counts, or None if none is intact. This does not wait for a writer."""
     return (
         await read_intact_copy(client, copies.backup, record_type)
         or (await find_spare(client, copies, copies.backup, record_type))[1]

@@ -1,8 +1,9 @@
 """The store interface. Each call is one attempt: `StoreClient` adds retries and hedging."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.errors import StoreError
@@ -18,6 +19,16 @@ DIGEST_ETAG_PREFIX = "xxh3"
 
 CONFIRMS_LISTING_END = ContextVar("confirms_listing_end", default=False)
 """Whether a listing may spend requests to prove that no malformed page has ended it early."""
+
+
+@contextmanager
+def confirm_listings() -> Iterator[None]:
+    """Set `CONFIRMS_LISTING_END`. An empty listing then imports boto3, so workers do not."""
+    token = CONFIRMS_LISTING_END.set(True)
+    try:
+        yield
+    finally:
+        CONFIRMS_LISTING_END.reset(token)
 
 
 def list_body_parts(body: Body) -> list[memoryview]:
@@ -81,3 +92,17 @@ class Store(Protocol):
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         """Delete `keys`. A missing key is not an error."""
+
+
+@runtime_checkable
+class DirectoryLister(Protocol):
+    """An optional method of a `Store`, which saves listing every object of a tree."""
+
+    async def list_directories(self, prefix: Location) -> set[str]:
+        """Return the names of the directories directly under `prefix.key`, which ends in `/`."""
+
+
+def get_directory_names(prefix: Location, objects: Iterable[ObjectInfo]) -> set[str]:
+    """Return the result of `list_directories`, given all `objects` under `prefix`."""
+    paths = (info.key.removeprefix(prefix.key) for info in objects)
+    return {path.partition("/")[0] for path in paths if "/" in path}

@@ -33,6 +33,7 @@ from scatterfit.storage.interface import (
     Location,
     ObjectInfo,
     RangeOutsideObjectError,
+    get_directory_names,
     list_body_parts,
 )
 from scatterfit.storage.send_queues import report_upload_progress
@@ -64,6 +65,8 @@ _ECHOED_CREDENTIALS = re.compile(
 _RESPONSE_NOISE = re.compile(r"Generic S3 error: |Server returned non-2xx |<\?xml.*?\?>\s*")
 _STATUS = re.compile(r"status code: (\d{3}) ")
 _UNADDRESSABLE_KEY = re.compile(r"(^|/)\.{0,2}(/|\Z)|[\x00-\x1f\x7f]")
+_INVALID_PATH_ERROR = "Encountered object with invalid path"
+"""obstore fails a whole listing for one key that it cannot address."""
 _ERROR_TYPES: dict[type[Exception], type[errors.StoreError]] = {
     exceptions.AlreadyExistsError: errors.ObjectExistsError,
     exceptions.PreconditionError: errors.ObjectChangedError,
@@ -267,11 +270,21 @@ class S3Store:
         try:
             objects = sorted(await self._list_paths(prefix))
         except errors.StoreError as error:
-            # obstore fails the whole listing for one key that it cannot address.
-            if "Encountered object with invalid path" not in str(error):
+            if _INVALID_PATH_ERROR not in str(error):
                 raise
             objects = sorted(await self._boto_requests.list_objects(prefix))
         return [info for info in objects if info.size or not _has_children(info.key, objects)]
+
+    async def list_directories(self, prefix: Location) -> set[str]:
+        try:
+            with _translate_errors(prefix):
+                client = self._get_client(prefix.bucket)
+                level = await obstore.list_with_delimiter_async(client, prefix.key or None)
+        except errors.StoreError as error:
+            if _INVALID_PATH_ERROR not in str(error):
+                raise
+            return get_directory_names(prefix, await self.list_objects(prefix))
+        return {path.removeprefix(prefix.key) for path in level["common_prefixes"]}
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
         if keys:
@@ -282,10 +295,26 @@ class S3Store:
         with _translate_errors(prefix):
             path = _validate_key(prefix.key.removesuffix("/")) if prefix.key else None
             listing = await _list_tree(self._get_client(prefix.bucket), path, LISTING_CONCURRENCY)
-        if not listing and CONFIRMS_LISTING_END.get():
-            await self._boto_requests.confirm_empty_listing(prefix)
+        if not listing and CONFIRMS_LISTING_END.get() and not await self._is_empty(prefix):
+            raise errors.StoreUnavailableError(
+                f"s3://{prefix.bucket}/{prefix.key}: the first page of the listing is malformed"
+            )
         # obstore strips the slash of a directory marker, which leaves it outside its own prefix.
         return [_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key)]
+
+    async def _is_empty(self, prefix: Location) -> bool:
+        """Confirm an empty listing with boto3, or else by the listing of the parent directory."""
+        is_empty = await self._boto_requests.is_listing_empty(prefix)
+        if is_empty is not None:
+            return is_empty
+        parent, separator, name = prefix.key.removesuffix("/").rpartition("/")
+        try:
+            names = await self.list_directories(Location(prefix.bucket, parent + separator))
+        except errors.StoreUnavailableError:
+            raise
+        except errors.StoreError:  # The credentials may cover only `prefix`.
+            return True
+        return name not in names
 
     async def _write_object(self, location: Location, data: Body, is_exclusive: bool) -> None:
         parts = list_body_parts(data)
