@@ -7,6 +7,8 @@ The job is refused.
 
 **Cause:** Numbers and versions have different orders.
 
-**Status:** open. A fix was drafted, but not verified.
+**Earlier status:** open. A fix was drafted, but not verified.
 
-**Test:** None.
+**Status:** fixed. Only [numbers and strings](../expression-types.md#orderings-with-two-readings) are compared, and they agree here.
+
+**Test:** `tests/data/expressions/test_expression_types.py`.

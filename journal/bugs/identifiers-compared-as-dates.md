@@ -11,5 +11,6 @@
 **Cost:** `hour >= '141025'` compares `14102401` as a number, as in 64e03f7. Identifiers that are such dates, as
 `20010101` and `'200501'` are, still count as dates.
 
-**Test:** `test_identifiers_are_compared_with_a_shorter_literal_as_numbers` in
-`tests/data/expressions/test_expression_types.py`.
+**Status:** fixed. Text with [two orders](../expression-types.md#orderings-with-two-readings) is refused unless `data.column_types` decides.
+
+**Test:** `tests/data/expressions/test_expression_types.py`.

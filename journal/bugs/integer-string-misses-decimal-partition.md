@@ -11,4 +11,6 @@ DuckDB also reads it as VARCHAR, and matches nothing.
 the same number. This differs from DuckDB on purpose, because `2` and `2.0` are equal both as numbers and as
 versions. `a = '2.5'` does not match `a=2.50`, as in DuckDB.
 
-**Test:** `test_all_values_of_a_partition_decide_its_type` in `tests/data/expressions/test_expression_types.py`.
+**Status:** fixed. That rule is [deleted](../expression-types.md#orderings-with-two-readings). As in DuckDB, `x = '2'` compares strings, and `x = 2` numbers.
+
+**Test:** `tests/data/expressions/test_expression_types.py`.

@@ -13,5 +13,6 @@ zero, which missed `2.9` and `2.11`.
 **Cost:** Prices such as `2.25` or `2.10` under `bid >= '2.5'` are the same input, and are refused too. The number `2.5`
 works, as do `data.column_types` and the declared type of a table.
 
-**Test:** `test_versions_in_partitions_are_not_ordered_as_numbers` and
-`test_partitions_with_two_orders_need_a_declared_type` in `tests/data/expressions/test_expression_types.py`.
+**Status:** fixed. The check for versions is [replaced](../expression-types.md#orderings-with-two-readings). As in DuckDB, no operator has their order.
+
+**Test:** `tests/data/expressions/test_expression_types.py`.

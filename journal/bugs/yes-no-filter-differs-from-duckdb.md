@@ -7,6 +7,8 @@
 
 **Cause:** DuckDB detects a Boolean in CSV, and the reference says that these words are strings.
 
-**Status:** unchanged. The same words are strings in Parquet, and a filter must keep the same rows in every format.
+**Earlier status:** unchanged. The same words are strings in Parquet, and a filter must keep the same rows in every format.
 
-**Test:** `tests/data/expressions/test_detected_types.py`, expected to fail.
+**Status:** fixed. A comparison with [two results](../expression-types.md#orderings-with-two-readings) is refused.
+
+**Test:** `tests/data/expressions/test_detected_types.py`.

@@ -45,6 +45,8 @@ class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether training read delimited text, so that an empty string, `\\N` and NaN are null."""
     is_verbatim: bool = False
     """Whether a number cannot replace a string, because strings such as `01234` occur."""
+    implied_name: str = ""
+    """DOUBLE or BOOLEAN if nothing declares the type, and the text may be that type or strings."""
 
     @property
     def is_version_2(self) -> bool:

@@ -69,7 +69,9 @@ def count_both_readings(path, condition, number_type="float"):
     """Expect a refusal, and return the counts with `x` declared as a number and as a string."""
     with pytest.raises(InvalidInputError, match=r"another as strings; set data\.column_types\.x"):
         count_values(path, condition)
-    return tuple(count_values(path, condition, column_types={"x": t}) for t in (number_type, "string"))
+    return tuple(
+        count_values(path, condition, column_types={"x": t}) for t in (number_type, "string")
+    )
 
 
 @pytest.mark.parametrize("kind", ["csv", "partition"])

@@ -47,7 +47,9 @@ def list_column_comparisons(expression: Expression, name: str) -> list[Compariso
     return [other for other in comparisons if expression.column_names[other.column_index] == name]
 
 
-def check_date_comparisons(expression: Expression, arguments: Sequence[TypedArray], typed_names: Collection[str]) -> None:
+def check_date_comparisons(
+    expression: Expression, arguments: Sequence[TypedArray], typed_names: Collection[str]
+) -> None:
     """Raise `ColumnTypeError` if a literal date meets a column that cannot be compared with it.
 
     `typed_names` are the columns whose type only their file declares.

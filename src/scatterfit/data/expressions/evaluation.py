@@ -23,7 +23,11 @@ from scatterfit.data.arrow.lists import get_list_lengths, is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext, RowFailure
 from scatterfit.data.expressions.absences import AbsenceTracer, BoundStep, Mask
 from scatterfit.data.expressions.comparisons import check_date_comparisons
-from scatterfit.data.expressions.conversion import InvalidValuesError, convert_column, get_value_type
+from scatterfit.data.expressions.conversion import (
+    InvalidValuesError,
+    convert_column,
+    get_value_type,
+)
 from scatterfit.data.expressions.detection import TEXT_ORIGINS, Origin, detect_type
 from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.expressions.readings import check_readings
@@ -62,6 +66,8 @@ class Evaluator:
     """The input columns that the file may lack."""
     added_names: Collection[str] = ()
     """The columns that the file lacks because it is older than they are in its table."""
+    skips_malformed_rows: bool = False
+    """Whether a malformed row is in `EvaluatedRows.failures`, instead of an `ExpressionError`."""
     checks_readings: bool = False
     """Whether to apply `check_readings`. Serving computes a derived column as training did."""
 
@@ -129,7 +135,9 @@ class Evaluator:
                 sql, arguments = state.bind_step(step, types)
                 # Serving computes a derived column as training did, whatever it compares.
                 if step.name is None or self.features.is_provisional:
-                    check_date_comparisons(step.expression, arguments, _list_typed_names(step, types))
+                    check_date_comparisons(
+                        step.expression, arguments, _list_typed_names(step, types)
+                    )
                 if self.checks_readings and (texts := state.select_ambiguous_texts(step, types)):
                     check_readings(step, texts, types, self.file_name)
                 if step.name is not None:
@@ -200,7 +208,15 @@ def create_evaluator(
         name: "partition" if isinstance(sources[name], str) else origin for name in names
     }
     optional_names = [name for name in names if is_optional(name, context.config)]
-    return Evaluator(steps, context.features, context.file_name, origins, optional_names, checks_readings=context.has_label)
+    return Evaluator(
+        steps,
+        context.features,
+        context.file_name,
+        origins,
+        optional_names,
+        skips_malformed_rows=True,
+        checks_readings=context.has_label,
+    )
 
 
 class _Slice:
@@ -209,6 +225,7 @@ class _Slice:
     def __init__(self, arrays: Arrays, rows: range, evaluator: Evaluator) -> None:
         self.arrays = dict(arrays)
         self._origins = evaluator.origins
+        self._skips_rows = evaluator.skips_malformed_rows
         self._is_exact = evaluator.features.version >= 4
         self.derived: dict[str, TypedArray] = {}
         self.row_indices = np.arange(rows.start, rows.stop + 1)
@@ -272,8 +289,10 @@ class _Slice:
                     self.arrays[name], input_type, self._is_exact
                 )
             except ColumnTypeError as error:
-                is_nested = input_type.name.endswith("]") or input_type.name.startswith(_OBJECT_TYPES)
-                if is_nested or not isinstance(error, InvalidValuesError):
+                is_nested = input_type.name.endswith("]") or input_type.name.startswith(
+                    _OBJECT_TYPES
+                )
+                if is_nested or not (self._skips_rows and isinstance(error, InvalidValuesError)):
                     raise ColumnTypeError(f"cannot convert column {name!r}: {error}") from None
                 self._remove_malformed_rows(name, error)
                 return self._convert_input(name, types, needs_time_zone)

@@ -7,7 +7,7 @@ In a warm start, a feature keeps the types of the base, because they decide its 
 
 import math
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from functools import reduce
 from itertools import islice, product
 
@@ -29,7 +29,13 @@ from scatterfit.data.expressions.conversion import (
     get_value_type,
     resolve_column_type,
 )
-from scatterfit.data.expressions.detection import NULL_TYPE, TEXT_ORIGINS, Origin, detect_implied_type, detect_type
+from scatterfit.data.expressions.detection import (
+    NULL_TYPE,
+    TEXT_ORIGINS,
+    Origin,
+    detect_implied_type,
+    detect_type,
+)
 from scatterfit.data.expressions.evaluation import EvaluatedRows, Evaluator
 from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.features.columns import ExpressionError, get_features
@@ -251,7 +257,9 @@ def _evaluate_sample(
     """Return the last slice with the failures of all slices, or none if an expression fails."""
     arrays = {name: array for name, (array, _) in sample.items()}
     origins = {name: origin for name, (_, origin) in sample.items()}
-    evaluator = Evaluator(steps, replace(features, is_provisional=False), "", origins, ())
+    evaluator = Evaluator(
+        steps, replace(features, is_provisional=False), "", origins, (), skips_malformed_rows=True
+    )
     failures: list[RowFailure] = []
     try:
         for evaluated in evaluator.evaluate_rows(arrays, rows):

@@ -102,6 +102,6 @@ def _sample_with_lists(
             from scatterfit.data.expressions.inference import infer_types
 
             failures.append(error)
-            typed = infer_types(features, config, base, failures, (f.name for f in sampler.files))
+            typed = infer_types(features, config, base, failures)
             if typed == features:
                 raise
