@@ -46,7 +46,8 @@ class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
     is_verbatim: bool = False
     """Whether a number cannot replace a string, because strings such as `01234` occur."""
     implied_name: str = ""
-    """DOUBLE or BOOLEAN if nothing declares the type, and the text may be that type or strings."""
+    """If nothing declares the type, what the text may mean besides its strings: DOUBLE, BOOLEAN,
+    or VARCHAR for strings without the space that follows a delimiter."""
 
     @property
     def is_version_2(self) -> bool:

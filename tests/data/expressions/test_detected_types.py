@@ -60,6 +60,14 @@ def test_two_orders_outside_the_sample_are_refused_in_training_only(data):
     assert len(read_hashes({"x": ["100"], "id": [1]}, config)) == 1
 
 
+def test_string_after_a_space_is_not_silently_unequal():
+    text = encode_values(["US", "US", "DE", "DE"], ", ")
+    with pytest.raises(InvalidInputError, match=r"x = ' US'.*data\.column_types\.x"):
+        count_rows(text, filter="x <> 'US'")
+    assert count_rows(text, filter="trim(x) <> 'US'") == (2, 0)
+    assert count_rows(text, filter="x <> 'US'", column_types={"x": "string"}) == (4, 0)
+
+
 def test_identifiers_of_which_some_are_digits_are_ordered_as_strings():
     assert count_rows(encode_values(["1234", "0a1f", "9c00", "ff10"]), filter="x < '8'") == (2, 0)
 
@@ -110,8 +118,8 @@ def draw_condition(generator, values):
     return f"id < 2 OR {left} {operator} {right}"
 
 
-@pytest.mark.parametrize("kind", ["csv", "spaced csv", "jsonl", "quoted jsonl"])
-@pytest.mark.parametrize("template", ["{}", "{:02}", "{}.5"])
+@pytest.mark.parametrize("kind", ["csv", "jsonl", "quoted jsonl"])
+@pytest.mark.parametrize("template", ["{}", "0{}", "{}.5"])
 def test_ordering_is_refused_only_if_duckdb_has_two_results(kind, template):
     generator = random.Random(kind + template)
     database = duckdb.connect(config={"threads": 1})
@@ -130,7 +138,8 @@ def test_ordering_is_refused_only_if_duckdb_has_two_results(kind, template):
                 expected[column_type] = database.sql(
                     f"SELECT id FROM ({source}) WHERE {condition}"
                 ).fetchall()
-        if expected.get("string", expected["float"]) == expected["float"]:
+        has_strings = "'" in condition or kind == "quoted jsonl" or template == "0{}"
+        if not has_strings or expected.get("string", expected["float"]) == expected["float"]:
             assert count_rows(text, filter=condition)[0] == len(expected["float"]), condition
             continue
         with pytest.raises(InvalidInputError, match=r"another as strings; set data\.column_types"):
@@ -141,9 +150,8 @@ def test_ordering_is_refused_only_if_duckdb_has_two_results(kind, template):
 
 
 def encode_records(records, kind):
-    if "csv" in kind:
-        separator = ", " if kind == "spaced csv" else ","
+    if kind == "csv":
         rows = [records[0], *(record.values() for record in records)]
-        return "".join(separator.join(row) + "\n" for row in rows).encode()
+        return "".join(",".join(row) + "\n" for row in rows).encode()
     text = "\n".join(map(json.dumps, records))
     return (re.sub(r'"([1-9][\d.]*|0)"', r"\1", text) if kind == "jsonl" else text).encode()

@@ -290,6 +290,9 @@ def _check_exact_floats(array: pa.Array) -> pa.Array:
 def _convert_to_boolean(array: pa.Array, target: DuckDBPyType) -> pa.Array:
     if array.type == pa.bool_():
         return array
+    if array.type == pa.large_string():
+        words = pc.index_in(pc.ascii_lower(array), pa.array(["no", "yes"], array.type))
+        array = pc.coalesce(words.cast(array.type), array)
     numbers = _convert_to_integer(array).cast(pa.int64())
     others = numbers.filter(pc.not_equal(pc.bit_wise_and(numbers, -2), 0))
     if len(others):

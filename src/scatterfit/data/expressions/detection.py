@@ -27,7 +27,11 @@ NULL_TYPE = '"NULL"'
 
 NUMBER_PATTERN = r"(?i)^ *[-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)? *$"
 
-_IMPLIED_PATTERNS = {"DOUBLE": NUMBER_PATTERN, "BOOLEAN": "(?i)^ *(yes|no|true|false) *$"}
+_IMPLIED_PATTERNS = {
+    "DOUBLE": NUMBER_PATTERN,
+    "BOOLEAN": "(?i)^ *(yes|no) *$",
+    "VARCHAR": "^ ",
+}
 _INTEGER = r"-?(0|[1-9]\d*)"
 _DATE = r"\d{4}-\d\d?-\d\d?"
 _NUMBER_PATTERNS = {

@@ -53,7 +53,7 @@ _INSTANT = "TIMESTAMP WITH TIME ZONE"
 _WIDTH = re.compile(r"\bU?(TINY|SMALL|BIG|HUGE)?INT(EGER)?\b|(?<=DECIMAL\()\d+")
 _NUMBER_TYPE = re.compile(r"\w*INT(EGER)?|DECIMAL\(\d+,\d+\)|FLOAT|DOUBLE")
 _NUMBER_TYPES = ("BIGINT", "HUGEINT", "DOUBLE")
-_ALTERNATIVE_TYPES = ("VARCHAR", "BIGINT", "DOUBLE", "BOOLEAN", _INSTANT)
+_ALTERNATIVE_TYPES = ("VARCHAR", "BIGINT", "BOOLEAN", _INSTANT)
 
 
 def infer_types(
@@ -201,7 +201,11 @@ def _list_choices(
 def _select_trial(
     steps: list[Step], trials: list[FeatureSpec], failures: list[ExpressionError]
 ) -> FeatureSpec:
-    """Return the first of `trials` with which `steps` succeed on the most sampled rows."""
+    """Return the first of `trials` with which `steps` succeed on the most sampled rows.
+
+    Types with which half of the rows are malformed do not count.
+    """
+    row_count = sum(len(_list_rows(failure.sample)) for failure in failures)
     malformed_counts = []
     for trial in trials:
         count = 0.0
@@ -212,7 +216,7 @@ def _select_trial(
             count += sum(len(failure.rows) for rows in slices for failure in rows.failures)
         if not count:
             return trial
-        malformed_counts.append(count)
+        malformed_counts.append(min(count, row_count / 2))
     return trials[malformed_counts.index(min(malformed_counts))]
 
 
@@ -279,13 +283,14 @@ def _list_candidates(type_name: str, samples: list[tuple[pa.Array, Origin]]) -> 
         suffix = "[]" * type_name.count("[]")
         names += [name + suffix for name in _ALTERNATIVE_TYPES]
         names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
+        names += ["DOUBLE"] * (type_name == "VARCHAR")
         if "json" in origins:
             names += [name + suffix for name in _detect_object_types(strings)]
     # Reading these strings as numbers changes them.
     pattern = r"^(\+\d+|0\d+|\d+\.\d*|-?\d{19,})$"
     is_verbatim = any(pc.match_substring_regex(texts, pattern).true_count for texts in strings)
     is_text = bool(origins) and origins <= TEXT_ORIGINS
-    is_undeclared = origins != {"declared"} and "[]" not in type_name
+    is_undeclared = origins != {"declared"} and type_name in ("VARCHAR", *_NUMBER_TYPES)
     implied_name = detect_implied_type(strings) if is_undeclared else ""
     return [
         InputType(name, is_text, is_verbatim and name.startswith("VARCHAR"), implied_name)

@@ -1,4 +1,4 @@
-"""Refuses a comparison whose result depends on a type that neither the job nor the file declares."""
+"""Refuses a comparison whose result depends on a type that no job or file declares."""
 
 from collections.abc import Mapping, Sequence
 
@@ -13,7 +13,11 @@ from scatterfit.data.expressions.conversion import decode_strings
 from scatterfit.data.expressions.queries import TypedArray, run_query
 from scatterfit.errors import InvalidInputError
 
-_DESCRIPTIONS = {"DOUBLE": ("numbers", '"integer", "float"'), "BOOLEAN": ("booleans", '"boolean"')}
+_DESCRIPTIONS = {
+    "DOUBLE": ("as numbers", '"integer", "float" or "string"'),
+    "BOOLEAN": ("as booleans", '"boolean" or "string"'),
+    "VARCHAR": ("without the spaces", '"string", or apply trim to the column'),
+}
 
 
 def check_readings(
@@ -29,7 +33,8 @@ def check_readings(
         if not all(name in texts for name in names):
             continue
         implied_name = types[names[0]].implied_name
-        if implied_name == "DOUBLE" and not is_ordering:
+        has_string = "'" in sql or any(types[name].name == "VARCHAR" for name in names)
+        if not has_string or (implied_name == "DOUBLE" and not is_ordering):
             continue
         arrays = [
             _decode_operand(texts[name] if len(names) > 1 else texts[name].unique(), types[name])
@@ -40,8 +45,8 @@ def check_readings(
             kind, column_types = _DESCRIPTIONS[implied_name]
             raise InvalidInputError(
                 f"{file_name}: {step.key}: for {' and '.join(values)}, a comparison has one result "
-                f"as {kind} and another as strings; set data.column_types.{names[0]} to "
-                f'{column_types} or "string"'
+                f"{kind} and another as strings; set data.column_types.{names[0]} to "
+                f"{column_types}"
             )
 
 
@@ -56,10 +61,9 @@ def _find_differing_row(
     """Return the first row for which `sql` differs on strings and on `implied_name`, or -1."""
     row_count = len(arrays[0])
     results = []
-    for type_name in ("VARCHAR", implied_name):
+    for cast in ("c0", f"TRY_CAST(trim(c0) AS {implied_name})"):
         arguments = [TypedArray(pa.nulls(row_count))] * (max(indices) + 1)
         for index, array in zip(indices, arrays, strict=True):
-            cast = f"TRY_CAST(c0 AS {type_name})"
             arguments[index] = run_query(cast, [TypedArray(array)], row_count)
         try:
             results.append(run_query(sql, arguments, row_count).array)
