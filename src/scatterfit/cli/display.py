@@ -19,7 +19,6 @@ from scatterfit.core.billing import Cost, RequestCounts
 from scatterfit.core.segments import tabulate_segments
 from scatterfit.errors import FAILED_CHECK_EXIT_STATUS, INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
-from scatterfit.protocol.topology import RoundKind, get_round_kind
 from scatterfit.service.runs.follow import ProgressCallback
 from scatterfit.service.status import RunResult, add_total_seconds
 
@@ -45,8 +44,7 @@ def display_progress() -> Iterator[ProgressCallback]:
             text = "no rows" if loss is None else f"progressive loss {loss:.5f}"
             console.print(f"round {version}/{status.round_count}: {text}")
         printed_version = status.version
-        kind = get_round_kind(status.version + 1, status.round_count)
-        description = "evaluating" if kind is RoundKind.EVALUATION else "training"
+        description = "evaluating" if status.version == status.round_count else "training"
         bar.update(
             task, description=description, completed=status.version, total=status.round_count
         )
@@ -144,7 +142,7 @@ def format_bill(cost: Cost) -> str:
 
 
 def format_result(result: RunResult) -> str:
-    rows = [("run", result.run_id), ("state", result.state), ("reason", result.reason)]
+    rows = [("run", result.run_id), ("state", result.describe_state()), ("reason", result.reason)]
     qualifier = "at least " if result.is_version_lower_bound else ""
     rows += [
         ("version", f"{qualifier}{result.version} of {result.round_count}"),
@@ -193,7 +191,7 @@ def exit_with_result(result: RunResult, is_json: bool, is_checking: bool = False
         result = add_total_seconds(result, START_TIME)
     print_result(result, is_json)
     if result.reason is not None:
-        print_error(f"the run is {result.state}: {result.reason}")
+        print_error(f"the run is {result.describe_state()}: {result.reason}")
     promotion = result.promotion
     if is_checking and promotion and promotion.failures and not promotion.is_promoted:
         print_error(f"the model was {promotion.format_outcome()}")
