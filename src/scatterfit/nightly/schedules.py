@@ -18,6 +18,8 @@ class Schedule(msgspec.Struct, frozen=True):
     job: Job
     """The job with its date templates."""
     first_date: datetime.date
+    is_quoting_declared: bool = False
+    """False in the schedules of earlier releases, which stored the default `data.quoting` too."""
 
     def get_due_date(self, now: float) -> datetime.date | None:
         assert self.job.schedule is not None

@@ -83,6 +83,8 @@ def infer_types(
             name: _rank_string_type(candidates[name], name, step, failures)
             for name in step.direct_input_names
         }
+        if base and _has_one_reading(step, base):
+            options = {k: [replace(t, implied_name="") for t in v] for k, v in options.items()}
         inherited = _inherit_types(step, options, config, base)
         trials = [
             replace(features, expression_types=features.expression_types | {step.key: types})
@@ -149,6 +151,13 @@ def _rank_string_type(
     return candidates
 
 
+def _has_one_reading(step: Step, base: DataConfig) -> bool:
+    """Return whether `base` has computed `step` for a feature without comparing two readings."""
+    types = get_features(base).get_input_types(step.key, step.input_names).values()
+    is_feature = step in list_job_steps(base, has_label=False)
+    return is_feature and not any(input_type.implied_name for input_type in types)
+
+
 def _inherit_types(
     step: Step, options: Mapping[str, list[InputType]], config: DataConfig, base: DataConfig | None
 ) -> dict[str, InputType]:
@@ -168,8 +177,6 @@ def _inherit_types(
             is_open |= unify_types(*type_names) != base_types[name].name
         matches = (other for other in candidates if is_open or other.name == base_types[name].name)
         types[name] = next(matches, base_types[name])
-        if not is_open:
-            types[name] = replace(types[name], implied_name=base_types[name].implied_name)
     return types
 
 

@@ -65,7 +65,7 @@ def schedule(
             default_date = min(
                 [due_date, *await list_submitted_dates(client, bucket, template.name)]
             )
-        stored = Schedule(template, first_date or default_date)
+        stored = Schedule(template, first_date or default_date, bool(template.data.quoting))
         await write_schedule(client, bucket, stored)
         return await describe_schedule(connection, stored, time.time())
 

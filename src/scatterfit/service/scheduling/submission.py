@@ -60,7 +60,10 @@ async def _read_scheduled_job(connection: Connection, name: str) -> Job:
     schedule = await read_schedule(connection.client, connection.buckets[0], name)
     if schedule is None:
         raise InvalidJobError(f"job {name} has no schedule")
-    return _remove_ignored_keys(schedule.job)
+    job = schedule.job
+    if job.data.quoting == "standard" and not schedule.is_quoting_declared:
+        job = replace(job, data=replace(job.data, quoting=None))
+    return _remove_ignored_keys(job)
 
 
 def _remove_ignored_keys(job: Job) -> Job:
