@@ -17,6 +17,7 @@ from scatterfit.data.arrow.parquet_projection import list_added_names
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
     HashingContext,
+    RowFailure,
     RowHasher,
     check_list_columns,
     split_rows,
@@ -105,7 +106,9 @@ class TableConverter:
     ) -> Iterator[RowBatch]:
         """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
         offset = 0
-        for arrays, source_rows in starmap(self._apply_time_ranges, self._select_rows(batch)):
+        failures: list[RowFailure] = []
+        selections = self._select_rows(batch, failures)
+        for arrays, source_rows in starmap(self._apply_time_ranges, selections):
             row_count = len(source_rows) - 1
             check_list_columns(arrays, self._context)
             for rows in split_rows(arrays, row_count, self._context.features):
@@ -114,14 +117,16 @@ class TableConverter:
                 kept_hashes = hashes
                 if hashes is not None and len(indices) < len(hashes):
                     kept_hashes = hashes.take(indices, axis=0)
-                try:
-                    converted = self._hash_rows(part, len(indices), kept_hashes, max_skipped_count)
-                except MalformedRowError as error:
-                    error.offset = int(indices[error.offset])
-                    raise
-                max_skipped_count -= converted.skipped_row_count
+                converted, invalid = self._hash_rows(part, len(indices), kept_hashes)
+                failures += (failure._replace(rows=indices[failure.rows]) for failure in invalid)
                 end = int(source_rows[rows.stop])
-                yield replace(converted, excluded_row_count=end - offset - len(indices))
+                skipped_count = _count_malformed_rows(failures, offset, end, max_skipped_count)
+                max_skipped_count -= skipped_count
+                yield replace(
+                    converted,
+                    skipped_row_count=skipped_count,
+                    excluded_row_count=end - offset - converted.row_count - skipped_count,
+                )
                 offset = end
 
     def find_dropping_names(
@@ -135,8 +140,13 @@ class TableConverter:
         arrays = self.selector.select_columns(batch)
         return self._evaluator.find_dropping_names(arrays, absences, substitutes)
 
-    def _select_rows(self, batch: pa.RecordBatch) -> Iterator[tuple[Arrays, Indices]]:
-        """Yield the columns to hash, with the index in `batch` of each row and of the next one."""
+    def _select_rows(
+        self, batch: pa.RecordBatch, failures: list[RowFailure]
+    ) -> Iterator[tuple[Arrays, Indices]]:
+        """Yield the columns to hash, with the index in `batch` of each row and of the next one.
+
+        The rows that an expression cannot read are added to `failures` instead.
+        """
         if self._context.features.is_provisional:
             check_object_paths(batch, self._context.features, bool(self._evaluator), self._format)
         arrays = self.selector.select_columns(batch)
@@ -146,6 +156,7 @@ class TableConverter:
             return
         evaluator = replace(self._evaluator, added_names=list_added_names(batch, arrays))
         for evaluated in evaluator.evaluate_rows(arrays, range(len(source_rows) - 1)):
+            failures += evaluated.failures
             yield evaluated.arrays, source_rows[evaluated.row_indices]
 
     def _apply_time_ranges(self, arrays: Arrays, source_rows: Indices) -> tuple[Arrays, Indices]:
@@ -154,8 +165,9 @@ class TableConverter:
         return arrays, source_rows
 
     def _hash_rows(
-        self, arrays: Arrays, row_count: int, hashes: Hashes | None, max_skipped_count: int
-    ) -> RowBatch:
+        self, arrays: Arrays, row_count: int, hashes: Hashes | None
+    ) -> tuple[RowBatch, list[RowFailure]]:
+        """Return the valid rows, and the malformed ones."""
         hasher = RowHasher(arrays, row_count, self._context)
         batch = hasher.hash_rows(hashes)
         if self._context.columns.has_segment_names and batch.segment_hashes is not None:
@@ -168,13 +180,17 @@ class TableConverter:
         is_valid = np.ones(row_count, np.bool_)
         for failure in hasher.failures:
             is_valid[failure.rows] = False
-        malformed_rows = np.flatnonzero(~is_valid)
-        if len(malformed_rows) <= max_skipped_count:
-            kept_rows = is_valid if len(malformed_rows) else slice(None)
-            return select_rows(batch, kept_rows, len(malformed_rows))
-        row = int(malformed_rows[max_skipped_count])
-        rows, describe = next(failure for failure in hasher.failures if row in failure.rows)
-        raise MalformedRowError(row, describe(int(rows.searchsorted(row))))
+        return select_rows(batch, slice(None) if is_valid.all() else is_valid, 0), hasher.failures
+
+
+def _count_malformed_rows(failures: list[RowFailure], start: int, end: int, max_count: int) -> int:
+    """Count those from `start` to `end`. Raises `MalformedRowError` above `max_count`."""
+    rows = sorted({row for f in failures for row in f.rows.tolist() if start <= row < end})
+    if len(rows) <= max_count:
+        return len(rows)
+    row = rows[max_count]
+    failure = next(failure for failure in failures if row in failure.rows)
+    raise MalformedRowError(row, failure.describe(int(failure.rows.searchsorted(row))))
 
 
 def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> Iterator[RowBatch]:
