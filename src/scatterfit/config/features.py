@@ -45,6 +45,9 @@ class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether training read delimited text, so that an empty string, `\\N` and NaN are null."""
     is_verbatim: bool = False
     """Whether a number cannot replace a string, because strings such as `01234` occur."""
+    implied_name: str = ""
+    """If nothing declares the type, what the text may mean besides its strings: DOUBLE, BOOLEAN,
+    or VARCHAR for strings without the space that follows a delimiter."""
 
     @property
     def is_version_2(self) -> bool:
