@@ -19,12 +19,19 @@ def count_parts(batch, parts):
     return counter.get_value()
 
 
-@pytest.mark.parametrize("hour_count", [1, 300, 1025, 50_000])
-def test_sums_equal_those_of_pandas_for_any_division(hour_count):
+@pytest.mark.parametrize("hour_count", [0, 1, 300, 1025, 50_000])
+@pytest.mark.parametrize("has_weights", [False, True])
+def test_sums_equal_those_of_pandas_for_any_division(hour_count, has_weights):
     random = np.random.default_rng(hour_count)
     hours = hour_count * random.random(9000)
     labels, weights = random.integers(0, [[2], [9]], (2, len(hours))).astype(np.float32)
-    batch = RowBatch(labels, np.zeros((len(hours), 0)), weights=weights, times=3.6e9 * hours)
+    batch = RowBatch(
+        labels,
+        np.zeros((len(hours), 0)),
+        weights=weights if has_weights else None,
+        times=3.6e9 * hours,
+    )
+    weights = weights if has_weights else np.ones_like(weights)
     tasks = np.array_split(random.permutation(len(hours)), 5)
     total = PERIOD_LABELS.merge_values([count_parts(batch, np.array_split(t, 3)) for t in tasks])
     assert total == count_parts(batch, [slice(None)])

@@ -49,8 +49,16 @@ def test_cycle_keeps_the_mean_level(levels, times, are_labels_complete, seed):
     assert fit.offset + MODEL_ERROR == pytest.approx(np.log(np.exp(levels).mean()), abs=0.05)
 
 
-def test_one_undated_week_may_end_in_a_low_weekend():
-    assert fit_levels(0, -0.6 * (DAYS >= 10)).basis == "all rows"
+@pytest.mark.parametrize("holdout_level", [None, 0])
+def test_one_undated_week_may_end_in_a_low_weekend(holdout_level):
+    assert fit_levels(0, -0.6 * (DAYS >= 10), holdout_level).basis == "all rows"
+
+
+@pytest.mark.parametrize("hour", range(0, 24, 2))
+def test_single_day_with_a_daily_cycle_is_never_refused(hour):
+    phases = (DAYS / 14 + hour / 24) % 1
+    assert fit_levels(hour, 0.5 * np.sin(2 * np.pi * phases))
+    assert fit_levels(hour, -0.7 * (phases < 0.3), facts=LogFacts(times=list_times(1, 2)))
 
 
 @pytest.mark.parametrize("is_daily", [False, True])

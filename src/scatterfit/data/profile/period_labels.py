@@ -36,21 +36,31 @@ class _Counter:
     def add_rows(self, batch: RowBatch) -> None:
         if batch.times is None or not batch.row_count:
             return
+        hour_count = self._total.hour_count
+        if batch.weights is None and (batch.times == batch.times[0]).all():  # As in a dated file.
+            period = int(compute_periods(batch.times[:1], hour_count)[0])
+            positive_count = int(np.count_nonzero(batch.labels > 0))
+            sums = {period: (WEIGHT_SCALE * batch.row_count, WEIGHT_SCALE * positive_count)}
+        else:
+            sums = self._sum_periods(batch, compute_periods(batch.times, hour_count))
+        self._total = PERIOD_LABELS.merge_values([self._total, PeriodLabels(hour_count, sums)])
+
+    def _sum_periods(
+        self, batch: RowBatch, periods: NDArray[np.int64]
+    ) -> dict[int, tuple[int, int]]:
         weights = np.full(batch.row_count, float(WEIGHT_SCALE))
         if batch.weights is not None:
             ratios = np.minimum(batch.weights / np.float64(self._unit_weight), MAX_RELATIVE_WEIGHT)
             weights = np.rint(weights * ratios)
-        hour_count = self._total.hour_count
-        periods, indices = _index_periods(compute_periods(batch.times, hour_count))
+        periods, indices = _index_periods(periods)
         columns = (
             np.bincount(indices, values) for values in (weights, weights * (batch.labels > 0))
         )
-        sums = {
+        return {
             int(period): (int(weight), int(positive_weight))
             for period, weight, positive_weight in zip(periods, *columns, strict=True)
             if weight
         }
-        self._total = PERIOD_LABELS.merge_values([self._total, PeriodLabels(hour_count, sums)])
 
     def get_value(self) -> PeriodLabels | None:
         return self._total if self._total.sums else None

@@ -36,7 +36,7 @@ from scatterfit.models.evaluation.plateau import (
     MIN_WEEKEND_CELL_COUNT,
     Plateau,
     find_plateau,
-    may_end_in_first_weekend,
+    may_end_in_first_cycle,
 )
 
 MAX_OFFSET = 8.0
@@ -114,15 +114,15 @@ def fit_intercept(
 def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -> _Level:
     if facts.has_weekly_field and facts.times is not None:
         cells = average_weeks(cells, facts.times)
-    may_be_weekend = may_end_in_first_weekend(facts.times)
-    plateau = None if may_be_weekend else find_plateau(cells)
+    may_be_cycle = may_end_in_first_cycle(facts.times)
+    plateau = None if may_be_cycle else find_plateau(cells)
     if plateau and (level := _explain_plateau(plateau, holdout, facts)):
         return level
     if not facts.are_labels_complete and (count := count_mature_cells(cells)) < CELL_COUNT:
         return _Level("mature rows", cell_count=count)
     if facts.forecast_ratio is not None:
         return _Level("earlier weeks", facts.forecast_ratio - 1)
-    is_fall_real = facts.are_labels_complete and not may_be_weekend
+    is_fall_real = facts.are_labels_complete and not may_be_cycle
     change = estimate_lasting_change(cells, holdout, is_fall_real)
     weekly_change = estimate_weekly_change(cells, facts.times, facts.has_weekly_field)
     is_refuted = holdout and abs(weekly_change - holdout.change) > abs(change - holdout.change)
@@ -134,9 +134,9 @@ def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -
 def _explain_plateau(
     plateau: Plateau, holdout: HoldoutLevel | None, facts: LogFacts
 ) -> _Level | None:
-    """Return None if the plateau may be the weekend of a single, undated week."""
+    """Return None if the holdout lacks the plateau, or if it may be an undated week's weekend."""
     if holdout and 2 * (1 + holdout.change) > plateau.level + plateau.earlier_level:
-        return _Level("mature rows", cell_count=plateau.start)  # Whatever the cause, it has ended.
+        return None
     if facts.are_labels_complete:
         return _Level("last rows", plateau.level - 1)
     cell_count = CELL_COUNT - plateau.start

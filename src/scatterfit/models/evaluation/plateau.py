@@ -65,12 +65,14 @@ def find_plateau(cells: Cells) -> Plateau | None:
     return Plateau(start, float(level), earlier_level) if level < min(limits) else None
 
 
-def may_end_in_first_weekend(times: Reals | None) -> bool:
-    """Return whether the logs end on a weekend, and are too short to have shown its level."""
-    if times is None or times[-1] - times[1] > 8 * MICROSECONDS_PER_DAY:
+def may_end_in_first_cycle(times: Reals | None) -> bool:
+    """Return whether the logs are too short to show the level of their last night or weekend."""
+    if times is None:
         return False
+    day_count = (times[-1] - times[1]) / MICROSECONDS_PER_DAY
     day = times[-1] / MICROSECONDS_PER_DAY % 7
-    return bool(WEEKEND_DAYS[0] <= day <= WEEKEND_DAYS[1] and day != MONDAY)
+    is_weekend = WEEKEND_DAYS[0] <= day <= WEEKEND_DAYS[1] and day != MONDAY
+    return bool(day_count < (8 if is_weekend else 1.5))
 
 
 def _fit_ramp(cells: Cells) -> tuple[int, int]:
