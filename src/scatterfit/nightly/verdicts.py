@@ -86,6 +86,21 @@ async def write_open_verdict(run: Run, verdict: Promotion) -> None:
     await run.client.put(run.keys.open_verdict, encode_record(verdict))
 
 
+async def write_open_cause(run: Run, cause: str, now: float) -> Promotion:
+    """Store and return an open verdict for a gate that did not get as far as a comparison."""
+    earlier = await read_latest_verdict(run)  # Its incumbent tells since when it has been open.
+    number = earlier.incumbent_number if earlier else await open_registry(run).find_last_number()
+    verdict = Promotion(
+        is_promoted=False,
+        incumbent_number=number or None,
+        failures=(cause,),
+        is_final=False,
+        time=now,
+    )
+    await write_open_verdict(run, verdict)
+    return verdict
+
+
 def open_registry(run: Run) -> Registry:
     return Registry(run.client, run.spec.buckets, run.spec.job.name)
 

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
+from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost, sum_usage
 from scatterfit.core.grid import create_grid, split_evenly
 from scatterfit.core.schedule import (
     Interval,
@@ -29,6 +29,7 @@ from scatterfit.models.interface.family import load_family
 from scatterfit.models.interface.sizes import MB
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
+from scatterfit.planner.gate import predict_gate_usage
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.rows import (
     SKIPPED_UNIT_FRACTION,
@@ -334,9 +335,10 @@ class _RunModel:
             list=3 * bucket_count + 2,  # The final sweep.
             delete=round_count * min(bucket_count, self._grid.shard_count),
         )
-        return Usage(
+        usage = Usage(
             requests,
             stored_bytes=round(sum(count * step.stored_bytes for count, step in self._steps)),
             invocation_count=limits.worker_count * (1 + handover_count),
             gb_seconds=worker_seconds * limits.worker_count * limits.memory_mb / 1024,
         )
+        return sum_usage([usage, predict_gate_usage(self._job, bucket_count)])

@@ -133,9 +133,10 @@ async def request_promotion(connection: Connection, run_id: str, now: float) -> 
         return
     prefix = run.keys.promotion_attempt_prefix
     if await claim_attempt(run.client, prefix, now, MAX_PROMOTION_RETRY_SECONDS):
-        memory_mb = max(SUBMISSION_MEMORY_MB, run.spec.job.workers.memory_mb or 0)
-        memory_mb = max(connection.platform.function.memory_sizes_mb, default=memory_mb)
-        await invoke_action(connection, Promote(run_id), memory_mb)
+        from scatterfit.service.runs.gate_attempts import plan_gate_attempt
+
+        if memory_mb := await plan_gate_attempt(run, connection.platform.function, now):
+            await invoke_action(connection, Promote(run_id), memory_mb)
 
 
 async def invoke_action(connection: Connection, action: Promote | Submit, memory_mb: int) -> None:

@@ -2,10 +2,12 @@
 
 import asyncio
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 from scatterfit.config.job import Job
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Replica
 from scatterfit.core.profile import InputProfile
@@ -13,9 +15,13 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
 from scatterfit.models.interface.composite import apply_intercept
 from scatterfit.models.serving.export import export_model
+from scatterfit.protocol.manifest import Evaluation
+from scatterfit.protocol.model_copies import MAX_TRANSFERRED_BYTES
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import describe_layout_conflict
+from scatterfit.protocol.topology import PARAMETER_SECTION
+from scatterfit.protocol.versions import open_version
 from scatterfit.service.runs.reader import read_version
 from scatterfit.service.runs.replicas import create_replica, get_input_summary
 from scatterfit.storage.client import StoreClient
@@ -31,7 +37,7 @@ async def preload_final_version(run: Run, client: StoreClient) -> Replica | None
     while run.get_open_round_index() <= run.spec.round_count:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
     try:
-        slices = await _read_final_slices(Run(client, run.spec, run.spec_digest))
+        slices = await read_final_slices(Run(client, run.spec, run.spec_digest))
         return await asyncio.to_thread(create_replica, run, slices, None)
     except ScatterfitError:  # A repair may succeed before the export reads it again.
         return None
@@ -55,18 +61,44 @@ async def export_final_version(run: Run, directory: Path, preloaded: Replica | N
 
 async def load_final_replica(run: Run, preloaded: Replica | None = None) -> Replica:
     """Return the model of a run that has a result. It has the digest that the workers computed."""
-    replica = preloaded or create_replica(run, await _read_final_slices(run), None)
-    evaluation = await read_evaluation(run)
+    replica = preloaded or await _stream_final_slices(run)
+    return finish_replica(replica, await read_evaluation(run), run.spec.run_id)
+
+
+def finish_replica(replica: Replica, evaluation: Evaluation, run_id: str) -> Replica:
+    """Return the final model, given the last version."""
     replica = apply_intercept(replica, evaluation.intercept)
     if replica.compute_digest() != evaluation.model_digest:
-        raise CorruptObjectError(f"the slices of run {run.spec.run_id} do not match model_digest")
+        raise CorruptObjectError(f"the slices of run {run_id} do not match model_digest")
     return replica
 
 
-async def _read_final_slices(run: Run) -> Sequence[Buffer]:
+async def read_final_slices(run: Run) -> Sequence[Buffer]:
+    _check_layout(run)
+    return (await read_version(run, run.spec.round_count)).slices
+
+
+async def _stream_final_slices(run: Run) -> Replica:
+    """Load the last version without holding more than `MAX_TRANSFERRED_BYTES` beside it."""
+    _check_layout(run)
+    version = await open_version(run, run.spec.round_count)
+    replica = create_replica(run, [], None)
+
+    async def load_slices(indices: Sequence[int]) -> None:
+        read_parameters = partial(version.read_section, section_index=PARAMETER_SECTION)
+        slices = await map_concurrently(read_parameters, indices)
+        for index, parameters in zip(indices, slices, strict=True):
+            replica.load_slice(index, parameters)
+
+    count = max(1, MAX_TRANSFERRED_BYTES // max(1, version.manifest.payload_sizes.parameters))
+    for start in range(0, run.spec.shard_count, count):
+        await load_slices(run.topology.shards[start : start + count])
+    return replica
+
+
+def _check_layout(run: Run) -> None:
     if conflict := describe_layout_conflict(run.spec):
         raise ModelError(f"cannot read the model of run {run.spec.run_id}: {conflict}")
-    return (await read_version(run, run.spec.round_count)).slices
 
 
 def write_export(

@@ -8,10 +8,8 @@ from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.verdicts import (
     Promotion,
-    open_registry,
-    read_latest_verdict,
     read_stored_promotion,
-    write_open_verdict,
+    write_open_cause,
 )
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.run import Run
@@ -32,17 +30,7 @@ async def repair_and_promote(
     try:
         return await promote_run(run, compare_runs, time.time(), must_decide)
     except CorruptObjectError as error:
-        failures = (str(error),)
-    last_number = await open_registry(run).find_last_number()
-    earlier = await read_latest_verdict(run)  # Its incumbent tells since when it has been open.
-    verdict = Promotion(
-        is_promoted=False,
-        incumbent_number=earlier.incumbent_number if earlier else last_number or None,
-        failures=failures,
-        is_final=False,
-        time=time.time(),
-    )
-    await write_open_verdict(run, verdict)
+        verdict = await write_open_cause(run, str(error), time.time())
     if not must_decide and (await find_latest_control(run)).state == "cancelled":
         return verdict  # Only a user restarts a cancelled repair.
     await follow_replay(launcher, run, await resume_run(launcher, run))

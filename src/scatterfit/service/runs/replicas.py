@@ -1,6 +1,7 @@
 """Builds the model of a run in the client. Unlike the modules that read a run, it loads kernels."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import msgspec
 
@@ -18,16 +19,20 @@ def get_input_summary(run: Run) -> InputSummary:
     return msgspec.json.decode(run.spec.inputs, type=Inputs).train.summary
 
 
-def create_run_model(run: Run) -> Model:
+def get_model_factory(run: Run) -> Callable[[], Model]:
     """An export needs only the tensors of a user's module, so its code may have been edited."""
     job = run.spec.job
     pinned = msgspec.structs.replace(job.model.get_pinned(), source_digests={})
     model = msgspec.structs.replace(job.model, pinned=pinned)
-    return create_model(model, job.training, get_input_summary(run), run.topology.grid)
+    return partial(create_model, model, job.training, get_input_summary(run), run.topology.grid)
+
+
+def create_run_model(run: Run) -> Model:
+    return get_model_factory(run)()
 
 
 def create_replica(run: Run, slices: Sequence[Buffer], intercept: InterceptFit | None) -> Replica:
-    replica = create_run_model(run).create_replica()
+    replica = get_model_factory(run)().create_replica()
     for index, parameters in enumerate(slices):
         replica.load_slice(index, parameters)
     return apply_intercept(replica, intercept)

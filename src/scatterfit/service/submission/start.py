@@ -6,7 +6,7 @@ import time
 import msgspec
 
 from scatterfit.config.job import PlannedJob
-from scatterfit.core.billing import compute_cost
+from scatterfit.core.billing import compute_cost, sum_usage
 from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from scatterfit.core.set_aside import plan_set_aside
@@ -14,6 +14,7 @@ from scatterfit.core.versions import KERNEL_VERSION, LAYOUT_VERSION
 from scatterfit.errors import FunctionError, StoreError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import launch_fleet
+from scatterfit.planner.gate import predict_gate_usage
 from scatterfit.protocol.control import append_control, create_control, create_first_control
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
@@ -66,7 +67,9 @@ async def activate_run(launcher: WorkerLauncher, run: Run) -> None:
     keys = run.keys
     now = launcher.get_wall_time()
     control = create_first_control(run, launcher.launcher_id, now)
-    control = msgspec.structs.replace(control, spent_usd=compute_cost(client.usage).total)
+    # The gate cannot stop at the cost limit, so the workers leave its cost unspent.
+    usage = sum_usage([client.usage, predict_gate_usage(run.spec.job, len(run.spec.buckets))])
+    control = msgspec.structs.replace(control, spent_usd=compute_cost(usage).total)
     writes = [
         create_control(run, control),
         client.create(keys.index_marker, b""),

@@ -75,12 +75,12 @@ def translate_errors(activity: str) -> Iterator[None]:
 
 def compute_builder_digests(import_path: str, directory: str | None) -> dict[str, str]:
     """Return the `PinnedModule.source_digests` of the files that `import_builder` would import."""
-    return compute_source_digests(find_builder_sources(import_path, _get_search_path(directory)))
+    return compute_source_digests(find_builder_sources(import_path, get_search_path(directory)))
 
 
 def check_pinned_sources(model: ModelConfig) -> None:
     """Raise `WorkerImageError` if a source file differs from the one that was submitted."""
-    search_path = _get_search_path(model.import_directory)
+    search_path = get_search_path(model.import_directory)
     expected = model.get_pinned().source_digests
     sources = {name: file for name in expected if (file := find_source_file(name, search_path))}
     for name, digest in compute_source_digests(sources).items():
@@ -134,7 +134,8 @@ def has_imported_builder() -> bool:
     return bool(_imported_paths)
 
 
-def _get_search_path(directory: str | None) -> list[str]:
+def get_search_path(directory: str | None) -> list[str]:
+    """Return `sys.path` with `directory` in place of that of an earlier builder."""
     importlib.invalidate_caches()
     with _import_lock:
         entries = [entry for entry in sys.path if entry not in _added_directories]

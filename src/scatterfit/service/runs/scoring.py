@@ -1,0 +1,104 @@
+"""Scores one model on the gate's rows."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from functools import partial
+from pickle import PickleBuffer
+from typing import NamedTuple, cast
+
+import numpy as np
+
+from scatterfit.config.model import ModelConfig
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.model import Model, Replica
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.subprocesses import call_in_subprocess
+from scatterfit.data.batches import select_rows
+from scatterfit.errors import ModelError
+from scatterfit.models.evaluation.intercept import solve_holdout_offset
+from scatterfit.models.evaluation.logit_sums import sum_totals
+from scatterfit.models.evaluation.metrics import derive_metrics
+from scatterfit.models.families.pytorch.family import NetworkFamily
+from scatterfit.models.families.pytorch.user_code import get_search_path, has_imported_builder
+from scatterfit.models.interface.composite import get_intercept_learner
+from scatterfit.models.interface.family import load_family
+from scatterfit.protocol.manifest import Evaluation
+from scatterfit.protocol.outcome import read_evaluation
+from scatterfit.protocol.run import Run
+from scatterfit.service.runs.export import finish_replica, load_final_replica, read_final_slices
+from scatterfit.service.runs.replicas import get_model_factory
+
+GROUP_COUNT = 16
+"""The variation between this many groups of rows gives the standard error of a loss ratio."""
+
+
+class Scores(NamedTuple):
+    metrics: Metrics
+    refitted_loss: float | None
+    """The log loss at the best intercept, if the model has one."""
+    group_losses: list[float | None]
+
+
+async def score_run(run: Run, batches: list[RowBatch]) -> Scores:
+    """Return the scores of the final model, which no other model's code can change."""
+    evaluation = await read_evaluation(run)
+    create_model = get_model_factory(run)
+    if not _needs_own_process(run.spec.job.model):
+        return _score_replica(create_model, await load_final_replica(run), evaluation, batches)
+    slices = [cast(Buffer, PickleBuffer(data)) for data in await read_final_slices(run)]
+    score_slices = partial(
+        _score_slices, create_model, slices, evaluation, run.spec.run_id, batches
+    )
+    try:
+        return await asyncio.to_thread(call_in_subprocess, score_slices, get_search_path(None))
+    except ChildProcessError as error:
+        raise ModelError(f"cannot score the model of run {run.spec.run_id}: {error}") from None
+
+
+def _needs_own_process(model: ModelConfig) -> bool:
+    """A builder can patch PyTorch or register global hooks, which no process can undo."""
+    uses_pytorch = isinstance(load_family(model), NetworkFamily)
+    return uses_pytorch and (model.builder is not None or has_imported_builder())
+
+
+def _score_slices(
+    create_model: Callable[[], Model],
+    slices: Sequence[Buffer],
+    evaluation: Evaluation,
+    run_id: str,
+    batches: list[RowBatch],
+) -> Scores:
+    replica = create_model().create_replica()
+    for index, parameters in enumerate(slices):
+        replica.load_slice(index, parameters)
+    replica = finish_replica(replica, evaluation, run_id)
+    return _score_replica(create_model, replica, evaluation, batches)
+
+
+def _score_replica(
+    create_model: Callable[[], Model],
+    replica: Replica,
+    evaluation: Evaluation,
+    batches: list[RowBatch],
+) -> Scores:
+    sums = [
+        replica.evaluate_shard(
+            select_rows(batch, np.arange(batch.row_count) % GROUP_COUNT == index)
+            for batch in batches
+        )
+        for index in range(GROUP_COUNT)
+    ]
+    if get_intercept_learner(replica) is None:
+        model = create_model()
+        losses = [model.compute_metrics([part]).log_loss for part in sums]
+        return Scores(model.compute_metrics(sums), None, losses)
+    totals = sum_totals(sums)
+    intercept = evaluation.intercept
+    metrics = derive_metrics(totals.shift_logits(intercept.offset if intercept else 0))
+    offset = solve_holdout_offset(totals)
+    refitted_loss, *losses = (
+        derive_metrics(part.shift_logits(offset)).log_loss
+        for part in (totals, *(sum_totals([part]) for part in sums))
+    )
+    return Scores(metrics, refitted_loss, losses)
