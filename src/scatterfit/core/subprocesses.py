@@ -35,7 +35,7 @@ def call_in_subprocess(function: Callable[[], Result], search_path: Sequence[str
 
 
 def _serve_call() -> None:
-    with open(os.dup(1), "wb") as output:
+    with os.fdopen(os.dup(1), "wb") as output:
         os.dup2(2, 1)  # The function may print.
         try:
             result = pickle.load(sys.stdin.buffer)()

@@ -12,10 +12,10 @@ MIN_MEMORY_MB = 3008
 MAX_MEMORY_MB = 10_240
 WORKING_MEMORY_MB = 1800
 """Beside the table: the libraries, a sample of rows for each model, and the slices in transfer."""
-FIXED_SECONDS = 5.0
+FIXED_SECONDS = 9.0
 """The cold start, and the requests that follow each other."""
 SLOW_IMPORT_SECONDS = 4.0
-FIXED_REQUESTS = RequestCounts(put=30, get=800, list=110)
+FIXED_REQUESTS = RequestCounts(put=35, get=450, list=130)
 """With 8 buckets and a long registry."""
 
 
