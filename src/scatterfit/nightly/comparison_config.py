@@ -21,7 +21,9 @@ FEATURE_KEYS = (
 def get_feature_keys(config: DataConfig) -> dict[str, Any]:
     """Return the values of `FEATURE_KEYS`, without the profiles and segments of one night."""
     keys = {key: getattr(config, key) for key in FEATURE_KEYS}
-    keys["features"] = replace(get_features(config), profiles=(), segments=())
+    keys["features"] = replace(
+        get_features(config), profiles=(), segments=(), fractions={}, null_words={}
+    )
     return keys
 
 
@@ -55,7 +57,9 @@ def combine_configs(candidate: DataConfig, incumbent: DataConfig) -> DataConfig:
 
 
 def _list_row_steps(config: DataConfig) -> list[Step]:
-    return list_steps(config, filter(None, [config.label, config.weight]), has_filter=True)
+    return list_steps(
+        config, filter(None, [config.label, config.weight, config.time]), has_filter=True
+    )
 
 
 def _get_derived(config: DataConfig, steps: list[Step]) -> dict[str, str]:

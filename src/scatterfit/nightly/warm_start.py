@@ -1,6 +1,5 @@
 """Chooses the run that a job continues from, and adopts the settings that fix its layout."""
 
-import datetime
 import logging
 from collections.abc import Sequence
 from itertools import zip_longest
@@ -28,9 +27,6 @@ Settings = TypeVar("Settings", bound=msgspec.Struct)
 
 LAYOUT_KEYS = ("shard_count", "encoding")
 """The keys of `[training]` that decide the bytes of a slice, besides `[model]`."""
-MAX_REPEATED_SHARE = 0.25
-"""A range of two days repeats about half of its bytes. A small fixed file beside the logs does not
-justify the loss of all earlier nights."""
 
 _logger = logging.getLogger(__name__)
 
@@ -39,23 +35,40 @@ def may_warm_start(job: Job) -> bool:
     return job.warm_start_run is not None or (job.registry is not None and job.registry.warm_start)
 
 
-async def find_base_run(client: StoreClient, buckets: Sequence[str], job: Job) -> Run | None:
-    """Return the run that `job` continues from, if any.
+async def list_bases(client: StoreClient, buckets: Sequence[str], job: Job) -> list[Run]:
+    """Return the runs that `job` may continue from, in order of preference.
 
-    The registry's choice is its last model of an earlier date, so that a repeated night does not
-    train on its rows twice.
+    Those of a registry are its models of the job's date, and then the last one of an earlier date.
     """
-    run_id = job.warm_start_run
-    if run_id is None and job.warm_start_version is not None:
+    if job.warm_start_run is not None:
+        return [await _open_named_base(client, buckets, job, job.warm_start_run)]
+    if job.warm_start_version is not None:
         raise InvalidJobError("warm_start_version needs warm_start_run")
-    if run_id is None and may_warm_start(job) and job.date is not None:
-        run_id = await _find_earlier_model(Registry(client, buckets, job.name), job.date)
-    if run_id is None:
-        return None
+    if not may_warm_start(job) or job.date is None:
+        return []
+    bases: list[Run] = []
+    registry = Registry(client, buckets, job.name)
+    async for entry in registry.iterate_lineage(await registry.find_last_number()):
+        if isinstance(entry, DamagedEntry):
+            raise InvalidJobError(
+                f"cannot warm start from model {entry.number}: {entry.error}. "
+                "To train from the beginning, set registry.warm_start = false"
+            )
+        is_replaced = bases and bases[-1].spec.job.warm_start_run != entry.run_id
+        if entry.date < job.date or (entry.date == job.date and not is_replaced):
+            bases.append(await open_model(client, buckets, entry.run_id))
+        if entry.date < job.date:
+            break
+    return bases
+
+
+async def _open_named_base(
+    client: StoreClient, buckets: Sequence[str], job: Job, run_id: str
+) -> Run:
     base = await open_model(client, buckets, run_id)
     if job.warm_start_version is not None:
         await _check_unfinished_base(job, base)
-    elif job.warm_start_run is not None and not (base.is_copy or await read_success(base)):
+    elif not (base.is_copy or await read_success(base)):
         raise InvalidJobError(f"cannot warm start from run {run_id}: that run has not succeeded")
     return base
 
@@ -176,20 +189,6 @@ def _log_feature_changes(job: Job, base: Run) -> None:
             _logger.warning(
                 f"note: the warm start from run {base.spec.run_id} {change} {', '.join(names)}"
             )
-
-
-async def _find_earlier_model(registry: Registry, date: datetime.date) -> str | None:
-    """Return the run of the last model before `date`. A damaged entry may be that model."""
-    entry = await registry.find_latest(
-        await registry.find_last_number(),
-        lambda entry: isinstance(entry, DamagedEntry) or entry.date < date,
-    )
-    if isinstance(entry, DamagedEntry):
-        raise InvalidJobError(
-            f"cannot warm start from model {entry.number}: {entry.error}. "
-            "To train from the beginning, set registry.warm_start = false"
-        )
-    return entry.run_id if entry else None
 
 
 def _adopt_layout(job: Job, base: Run) -> Job:

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from itertools import starmap
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,7 @@ from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.entry_hashes import EntryCache
+from scatterfit.data.arrow.observations import observe_categories, observe_columns
 from scatterfit.data.arrow.parquet_projection import list_added_names
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
@@ -20,17 +22,18 @@ from scatterfit.data.arrow.row_hashing import (
     check_list_columns,
     split_rows,
 )
+from scatterfit.data.arrow.row_times import drop_excluded_rows
 from scatterfit.data.arrow.segment_names import name_segment_values
 from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.formats.frames.conversion import (
     TABLE_NAME,
-    check_object_paths,
     read_frame,
     translate_conversion_errors,
 )
 from scatterfit.data.formats.frames.lossy_types import check_lossy_types
+from scatterfit.data.formats.frames.readings import check_readings, has_readings
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import list_job_steps, list_source_names
 
@@ -102,8 +105,12 @@ class TableConverter:
         self, batch: pa.RecordBatch, max_skipped_count: int, hashes: Hashes | None = None
     ) -> Iterator[RowBatch]:
         """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
+        features = self._context.features
+        observed: list[object] = []
+        if self._context.has_label:
+            observed += observe_columns(batch, features, bool(self._evaluator), self._format)
         offset = 0
-        for arrays, source_rows in self._select_rows(batch):
+        for arrays, source_rows in starmap(self._apply_time_ranges, self._select_rows(batch)):
             row_count = len(source_rows) - 1
             check_list_columns(arrays, self._context)
             for rows in split_rows(arrays, row_count, self._context.features):
@@ -119,7 +126,10 @@ class TableConverter:
                     raise
                 max_skipped_count -= converted.skipped_row_count
                 end = int(source_rows[rows.stop])
-                yield replace(converted, excluded_row_count=end - offset - len(indices))
+                observed += observe_categories(part, features, converted.value_samples)
+                converted = replace(converted, excluded_row_count=end - offset - len(indices))
+                yield replace(converted, observations=tuple(observed)) if observed else converted
+                observed = []
                 offset = end
 
     def find_dropping_names(
@@ -135,8 +145,6 @@ class TableConverter:
 
     def _select_rows(self, batch: pa.RecordBatch) -> Iterator[tuple[Arrays, Indices]]:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one."""
-        if self._context.features.is_provisional:
-            check_object_paths(batch, self._context.features, bool(self._evaluator), self._format)
         arrays = self.selector.select_columns(batch)
         source_rows = np.arange(len(batch) + 1)
         if self._evaluator is None:
@@ -145,6 +153,11 @@ class TableConverter:
         evaluator = replace(self._evaluator, added_names=list_added_names(batch, arrays))
         for evaluated in evaluator.evaluate_rows(arrays, range(len(source_rows) - 1)):
             yield evaluated.arrays, source_rows[evaluated.row_indices]
+
+    def _apply_time_ranges(self, arrays: Arrays, source_rows: Indices) -> tuple[Arrays, Indices]:
+        if excluded := self._context.columns.excluded_intervals:
+            return drop_excluded_rows(arrays, source_rows, str(self._config.time), excluded)
+        return arrays, source_rows
 
     def _hash_rows(
         self, arrays: Arrays, row_count: int, hashes: Hashes | None, max_skipped_count: int
@@ -177,4 +190,23 @@ def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> I
         converter = TableConverter(batches.schema.names, TABLE_NAME, config, columns, False)
         if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
             batches = check_lossy_types(batches, config, type(table).__module__.partition(".")[0])
+        if has_readings(get_features(config)):
+            batches = _check_readings(batches, converter.selector, config, columns, table)
         yield from converter.convert_batches(batches, 0, 0)
+
+
+def _check_readings(
+    batches: Iterable[pa.RecordBatch],
+    selector: ColumnSelector,
+    config: DataConfig,
+    columns: Columns,
+    table: Any,
+) -> Iterator[pa.RecordBatch]:
+    def convert_rows(batch: pa.RecordBatch) -> RowBatch:
+        converter = TableConverter(batch.schema.names, TABLE_NAME, config, columns, False)
+        return concatenate_batches(list(converter.convert_batches([batch], 0, 0)))
+
+    library = type(table).__module__.partition(".")[0]
+    for batch in batches:
+        check_readings(selector.select_columns(batch), get_features(config), library, convert_rows)
+        yield batch
