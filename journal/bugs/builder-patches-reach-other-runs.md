@@ -16,13 +16,15 @@ Two other designs were rejected. Exiting after each such invocation counts as a 
 response would make every successor within one run import PyTorch again. The scoping of PyTorch's settings stays,
 because the caller's process needs it.
 
-**Status:** open in the caller's own process, where `train_reference`, `predict` and an attached client import a builder
-like any other module, and between the two models of one gate. Comparing PyTorch's attributes before and after a builder
+The gate [scores each such model](../gate-resources.md) in a new interpreter.
+
+**Status:** a documented limit in the caller's own process, where `train_reference`, `predict` and `export` import a builder
+like any other module. Comparing PyTorch's attributes before and after a builder
 cannot find its patches: creating one optimizer already replaces `torch.manual_seed` and `SGD.step` (measured).
 
 An attempt scoped the global forward hooks like the settings. A later `dcn` job then kept its digest. But a library
 registers its hook only at its first import, so the second builder that imported it lost the hook, and got another
 digest than in a new process (measured). It was not kept.
 
-**Test:** `tests/models/families/pytorch/test_worker_isolation.py`. For the open case,
+**Test:** `tests/models/families/pytorch/test_worker_isolation.py`. For the limit,
 `tests/models/families/pytorch/test_pinned_code.py::test_patch_of_pytorch_does_not_reach_another_run` is expected to fail.

@@ -7,7 +7,9 @@ at 1.09, and a script could not repeat the first.
 
 **Cause:** The gate is billed to the run, and has no check of the budget.
 
-**Status:** open. One fix was built and undone. The gate's duration is unknown when it is invoked, so `request_promotion`
+**Fix:** The run [reserves](../gate-resources.md) the gate's predicted cost. A frozen gate, like a frozen worker, cannot stop.
+
+Another fix was built and undone. The gate's duration is unknown when it is invoked, so `request_promotion`
 invoked it only if 1.2 times the limit paid for its whole lifetime, which costs $0.044. That passed both tests below, but
 left healthy detached runs unpromoted. On real processes, with one run per cell:
 
@@ -19,5 +21,4 @@ left healthy detached runs unpromoted. On real processes, with one run per cell:
 
 A meter inside the gate was not tried. It would stop neither a frozen gate nor the imports and scoring that block its event loop.
 
-**Test:** Two expected failures in `tests/service/test_gate_cost.py`, for a slow and for a frozen gate. They price the
-requested invocation instead of running it.
+**Test:** `tests/service/test_gate_cost.py`, which prices the requested invocations instead of running them.

@@ -159,7 +159,7 @@ def test_malformed_first_page_is_detected_without_boto3(monkeypatch):
             asyncio.run(client.list_objects(Location("bucket", "table/_delta_log/")))
 
 
-@pytest.mark.parametrize("list_items", [scatterfit.list_schedules])
+@pytest.mark.parametrize("list_items", [scatterfit.list_runs, scatterfit.list_schedules])
 @pytest.mark.parametrize("kind", ["error", "html", "no token"])
 def test_malformed_first_page_does_not_make_runs_or_schedules_absent(monkeypatch, list_items, kind):
     with connect_store([], [1000], lambda _, body: MALFORMED_PAGES[kind](body)) as store:

@@ -37,6 +37,7 @@ from scatterfit.service.runs.reader import (
     wait_for_version,
 )
 from scatterfit.service.status import RunResult, add_bill, describe_damaged_run, read_status
+from scatterfit.storage.interface import confirm_listings
 
 Result = TypeVar("Result")
 
@@ -82,7 +83,8 @@ async def map_runs(
 
 async def list_run_ids(connection: Connection, min_submit_time: float = 0.0) -> list[str]:
     """Return the runs that were submitted since the Unix time `min_submit_time`, oldest first."""
-    markers = await list_index_markers(connection.client, connection.buckets[0])
+    with confirm_listings():
+        markers = await list_index_markers(connection.client, connection.buckets[0])
     keys = (info.key for info in markers if info.modified_time >= min_submit_time)
     return [key.removeprefix(RUN_INDEX_PREFIX) for key in keys]
 

@@ -1,23 +1,15 @@
 """Scores a candidate and the incumbent on the same rows of the candidate's holdout."""
 
 import asyncio
-from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
 from scatterfit.config.job import Job
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.metrics import Metrics
-from scatterfit.core.rows import RowBatch
-from scatterfit.data.batches import select_rows
 from scatterfit.data.dataset import describe_files
 from scatterfit.errors import IncomparableModelsError, ObjectMissingError
-from scatterfit.models.evaluation.intercept import solve_holdout_offset
-from scatterfit.models.evaluation.logit_sums import sum_totals
-from scatterfit.models.evaluation.metrics import derive_metrics
 from scatterfit.models.families.pytorch.user_code import check_comparable_sources
-from scatterfit.models.interface.composite import get_intercept_learner
 from scatterfit.models.interface.family import get_row_options
 from scatterfit.nightly.chain_storage import read_chain
 from scatterfit.nightly.comparison_config import combine_configs, get_feature_keys
@@ -27,18 +19,7 @@ from scatterfit.nightly.incumbent_rows import IncumbentRows
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
-from scatterfit.service.runs.export import load_final_replica
-from scatterfit.service.runs.replicas import create_run_model
-
-GROUP_COUNT = 16
-"""The variation between this many groups of rows gives the standard error of a loss ratio."""
-
-
-class _Scores(NamedTuple):
-    metrics: Metrics
-    refitted_loss: float | None
-    """The log loss at the best intercept, if the model has one."""
-    group_losses: list[float | None]
+from scatterfit.service.runs.scoring import score_run
 
 
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
@@ -60,8 +41,8 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
         samples, has_trained_rows = await asyncio.to_thread(
             sample_same_rows, holdout, feature_sets, source, trained
         )
-    new = await _evaluate_run(candidate, samples[0])
-    old = await _evaluate_run(incumbent, samples[-1])
+    new = await score_run(candidate, samples[0])
+    old = await score_run(incumbent, samples[-1])
     ratio = None
     if new.refitted_loss and old.refitted_loss:
         ratio = new.refitted_loss / old.refitted_loss
@@ -89,27 +70,3 @@ def _extrapolate_calibration(incumbent: Metrics, sampled: Metrics, exact: Metric
 def _has_same_features(job: Job, other: Job) -> bool:
     has_same_options = get_row_options(job.model) == get_row_options(other.model)
     return has_same_options and get_feature_keys(job.data) == get_feature_keys(other.data)
-
-
-async def _evaluate_run(run: Run, batches: list[RowBatch]) -> _Scores:
-    replica = await load_final_replica(run)
-    sums = [
-        replica.evaluate_shard(
-            select_rows(batch, np.arange(batch.row_count) % GROUP_COUNT == index)
-            for batch in batches
-        )
-        for index in range(GROUP_COUNT)
-    ]
-    if get_intercept_learner(replica) is None:
-        model = create_run_model(run)
-        losses = [model.compute_metrics([part]).log_loss for part in sums]
-        return _Scores(model.compute_metrics(sums), None, losses)
-    totals = sum_totals(sums)
-    intercept = (await read_evaluation(run)).intercept
-    metrics = derive_metrics(totals.shift_logits(intercept.offset if intercept else 0))
-    offset = solve_holdout_offset(totals)
-    refitted_loss, *losses = (
-        derive_metrics(part.shift_logits(offset)).log_loss
-        for part in (totals, *(sum_totals([part]) for part in sums))
-    )
-    return _Scores(metrics, refitted_loss, losses)

@@ -27,10 +27,6 @@ def get_model_factory(run: Run) -> Callable[[], Model]:
     return partial(create_model, model, job.training, get_input_summary(run), run.topology.grid)
 
 
-def create_run_model(run: Run) -> Model:
-    return get_model_factory(run)()
-
-
 def create_replica(run: Run, slices: Sequence[Buffer], intercept: InterceptFit | None) -> Replica:
     replica = get_model_factory(run)().create_replica()
     for index, parameters in enumerate(slices):

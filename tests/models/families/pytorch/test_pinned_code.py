@@ -154,6 +154,24 @@ def test_base_without_tensor_names_is_not_loaded_in_another_order(tmp_path):
         load_base(pinned, "reordered").train_shard([BATCH], 0, ())
 
 
+def test_patch_of_pytorch_reaches_neither_the_incumbent_nor_the_gate(tmp_path, monkeypatch):
+    forward = torch.nn.Linear.forward
+    monkeypatch.setattr(torch.nn.Linear, "forward", forward)  # Restores it afterwards.
+    tables = {"name": "clicks", "registry": {"warm_start": False, "max_log_loss_ratio": 0.5}}
+    incumbent = scatterfit.train(create_job(tmp_path, dense_learning_rate=0.01) | tables)
+    assert incumbent.promotion.is_promoted, incumbent.promotion
+    job = create_job(tmp_path, dense_learning_rate=0.01) | tables
+    job["model"]["builder"] = "patching_model:build_model"
+    (tmp_path / "patching_model.py").write_text(
+        "from click_model import build_model, nn\n"
+        "nn.Linear.forward = lambda self, rows: self.bias - rows @ self.weight.T"
+    )
+    candidate = scatterfit.train(job)
+    ratio = candidate.metrics.log_loss / incumbent.metrics.log_loss
+    assert f"relative to the incumbent is {ratio:.4f}" in " ".join(candidate.promotion.failures)
+    assert torch.nn.Linear.forward is forward
+
+
 def test_gate_does_not_score_the_incumbent_with_edited_code(tmp_path):
     job = create_job(tmp_path) | {"name": "clicks", "registry": {"warm_start": False}}
     job["training"]["dense_learning_rate"] = 0.01
