@@ -91,14 +91,12 @@ def test_sampled_fit_sees_late_labels_whatever_the_rounds(monkeypatch, tmp_path,
     assert digests[0] == digests[1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the fit knows only the training order"
-)
 def test_shuffled_fit_sees_late_labels():
     rows = pa.concat_tables(generate_day(7 * index) for index in range(14)).to_pandas()
     rows["label"] *= rows.index + np.random.default_rng(0).exponential(1e4, len(rows)) < len(rows)
+    rows["time"] = pd.Timestamp(MONDAY) + pd.to_timedelta(rows.index / 1e4, "D")
     job = create_job(rows, [], tune=False)
-    job["data"]["shuffle"] = True
+    job["data"] |= {"shuffle": True, "time": "time"}
     assert scatterfit.train_reference(job).intercept.basis == "mature rows"
 
 
@@ -203,7 +201,7 @@ def test_timestamp_feature_does_not_give_later_rows_the_level_of_sunday(tmp_path
 
 @pytest.mark.parametrize("shuffle", [False, True])
 @pytest.mark.parametrize("case", ["trend", "old step", "recent fall", "last hours", "past sale"])
-def test_timestamp_keeps_a_lasting_level_without_a_holdout(case, shuffle):
+def test_timestamp_keeps_a_lasting_level_without_a_holdout(tmp_path, case, shuffle):
     days = np.linspace(0, 14, 50_000)
     rates = {
         "trend": 0.2 + 0.01 * days,
@@ -213,12 +211,15 @@ def test_timestamp_keeps_a_lasting_level_without_a_holdout(case, shuffle):
         "past sale": 0.2 + 0.2 * (abs(days - 9.5) < 1.5),
     }[case]
     labels = np.random.default_rng(0).random(len(days)) < rates
-    offsets = set()
-    for name in ("event_time", "signup_time"):
-        rows = pd.DataFrame({"label": labels, name: 1.77e9 + 86_400 * days})
-        data = {"train": rows, "numeric": [name], "shuffle": shuffle}
-        offsets.add(scatterfit.train_reference({"data": data}).intercept.offset)
-    assert len(offsets) == 1
+    rows = pd.DataFrame({"label": labels, "event_time": 1.77e9 + 86_400 * days})
+    data = {"train": rows, "numeric": ["event_time"], "shuffle": shuffle}
+    if case in ("recent fall", "last hours"):
+        with pytest.raises(scatterfit.errors.InvalidInputError, match="label_delay_seconds"):
+            scatterfit.train_reference({"data": data})
+        data["label_delay_seconds"] = 0
+    scatterfit.train_reference({"data": data}, tmp_path)
+    predictions = scatterfit.load_model(tmp_path).predict(rows[["event_time"]] + 14 * 86_400)
+    assert predictions.mean() == pytest.approx(rates[-1], rel=0.12)
 
 
 def test_timestamp_does_not_give_later_rows_the_peak_of_a_monthly_cycle(tmp_path):
@@ -227,23 +228,17 @@ def test_timestamp_does_not_give_later_rows_the_peak_of_a_monthly_cycle(tmp_path
     labels = np.random.default_rng(0).random(len(days)) < rates
     rows = pd.DataFrame({"label": labels, "time": 1.77e9 + 86_400 * days})
     scatterfit.train_reference({"data": {"train": rows, "numeric": ["time"]}}, tmp_path)
-    prediction = scatterfit.load_model(tmp_path).predict({"time": [1.77e9 + 86_400 * 95]})
+    prediction = scatterfit.load_model(tmp_path).predict(rows[["time"]] + 90 * 86_400).mean()
     assert prediction == pytest.approx(rates.mean(), rel=0.12)
-
-
-LATE_STEP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a second sale gives the same logs"
-)
 
 
 @pytest.mark.parametrize(
     ("day_count", "sale_day", "time_unit", "expected"),
     [
-        pytest.param(14, 3, 1, 0.3, marks=LATE_STEP),
-        pytest.param(14, 3, 1000, 0.3, marks=LATE_STEP),
-        pytest.param(28, 6, 1, 0.3, marks=LATE_STEP),
+        (14, 3, 1, 0.3),
+        (14, 3, 1000, 0.3),
+        (28, 6, 1, 0.3),
         (14, 6, 1000, 0.2 + 0.1 * 2 / 7),
-        pytest.param(14, 6, 1000, 0.3, marks=LATE_STEP),
     ],
 )
 def test_timestamp_keeps_a_rise_after_an_earlier_sale(
@@ -278,12 +273,7 @@ def test_weighted_downsampled_logs_with_a_timestamp_predict_later_rows(tmp_path,
     assert predictions.mean() == pytest.approx(rows.probability.mean(), rel=0.05)
 
 
-SHUFFLED = pytest.mark.xfail(strict=True, reason="the fit knows only the training order")
-
-
-@pytest.mark.parametrize(
-    "case", ["hour", pytest.param("trend", marks=SHUFFLED), pytest.param("step", marks=SHUFFLED)]
-)
+@pytest.mark.parametrize("case", ["hour", "trend", "step"])
 def test_real_effect_of_the_last_bin_is_kept(tmp_path, case):
     random = np.random.default_rng(0)
     days = np.linspace(0, 8, 200_000, endpoint=False)
@@ -336,8 +326,10 @@ def train_night(platform, tmp_path):
         job["registry"] = {"warm_start": day_count == 1}
         result = scatterfit.train(job, tmp_path / "model", platform=platform)
         reference = scatterfit.train_reference(job, platform=platform)
-        exported = scatterfit.load_model(tmp_path / "model").description
-        assert result.model_digest == reference.model_digest == exported.model_digest
+        assert result.model_digest == reference.model_digest
+        if result.promotion.is_promoted:
+            exported = scatterfit.load_model(tmp_path / "model").description
+            assert exported.model_digest == result.model_digest
         assert (result.intercept, result.metrics) == (reference.intercept, reference.metrics)
         return result
 
