@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from benchmarks.order.chain_levels import train_chain
 from benchmarks.order.level_rules import draw_shapes, simulate_chain
 
 
@@ -23,3 +24,12 @@ def test_other_shapes_get_no_worse(shape):
     squared_errors = np.square([simulate_errors(shape, seed) for seed in range(30)])
     last_day_error, error = np.sqrt(squared_errors.mean(axis=(0, 2)))
     assert error <= last_day_error + 0.001
+
+
+@pytest.mark.parametrize(("feature", "holdout"), [("none", "same day"), ("weekday", "fraction")])
+def test_chain_serves_the_level_of_the_next_day(tmp_path, feature, holdout):
+    levels = 1 + 0.25 * (np.arange(17) % 7 < 2)
+    results, calibrations = zip(*train_chain(tmp_path, levels, 0, feature, holdout), strict=True)
+    assert all(result.promotion.is_promoted for result in results)
+    assert calibrations[1] > 1.15
+    assert calibrations[-3:] == pytest.approx([1, 1, 1], abs=0.1)

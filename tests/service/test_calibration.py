@@ -344,14 +344,6 @@ def test_first_model_passes_a_weekend_holdout_but_not_lost_clicks(train_night):
     assert saturday.promotion.is_promoted
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a lasting rise on Saturday gives the same logs"
-)
-def test_chain_of_single_days_does_not_serve_the_level_of_sunday_on_monday(train_night):
-    *_, monday = (train_night(day_index, 1) for day_index in (12, 13, 14))
-    assert monday.metrics.calibration == pytest.approx(1, abs=0.3)
-
-
 def test_warm_chain_passes_a_weekend_but_not_lost_clicks(train_night):
     sunday, monday = train_night(13, 1), train_night(14, 1)
     assert monday.warm_start_run == sunday.run_id

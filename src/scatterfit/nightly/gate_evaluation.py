@@ -23,6 +23,7 @@ from scatterfit.nightly.input_checks import (
     describe_training_input,
     list_input_failures,
 )
+from scatterfit.nightly.levels import compare_levels, remove_forecast
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
 from scatterfit.protocol.inputs import Inputs
@@ -64,9 +65,10 @@ async def evaluate_gate(
     failures = await _list_date_failures(run, registry, last_number)
     failures += await _list_base_failures(run, registry, last_number)
     comparison = None
+    level_change = None
     comparison_error = None
     is_final = True
-    evaluation = await read_evaluation(run)
+    evaluation = remove_forecast(await read_evaluation(run))
     # If all held-out labels are immature, the progressive loss decides.
     has_holdout = (
         evaluation.metrics.log_loss is not None or run.spec.job.data.label_delay_seconds is None
@@ -76,6 +78,7 @@ async def evaluate_gate(
             entry = await registry.get_intact_entry(last_number)
             incumbent = await open_promoted_model(run.client, run.spec.buckets, entry.run_id)
             comparison = await read_model(incumbent, partial(compare_runs, run))
+            comparison, level_change = await compare_levels(run, incumbent, comparison)
         except COMPARISON_ERRORS as error:
             comparison_error = str(error)
             is_final = _follows_from_rows_or_specs(error) or (
@@ -105,6 +108,7 @@ async def evaluate_gate(
         is_compared=comparison is not None,
         comparison_error=comparison_error,
         is_final=is_final,
+        level_change=level_change,
         time=now,
     )
 

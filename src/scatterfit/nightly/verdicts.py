@@ -30,6 +30,8 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
     """Why the incumbent could not be scored."""
     is_final: bool = True
     """False if `failures` names what kept the gate from deciding. It then runs again."""
+    level_change: float | None = None
+    """The level of the model over that of the previous date, from which the chain forecasts."""
     time: float
 
     def format_outcome(self) -> str:

@@ -52,7 +52,7 @@ def find_plateau(cells: Cells) -> Plateau | None:
         return float((observed[last] - observed[first]) / (expected[last] - expected[first]))
 
     middle = CELL_COUNT // 2
-    earlier_level = min(compute_level(0, middle), compute_level(middle, start))
+    earlier_level = min(compute_level(0, middle), compute_level(middle - 1, start))
     lowest_level = min(compute_level(index - count, index) for index in range(count, start + 1))
     total = expected[-1] - expected[end]
     level = compute_level(end, CELL_COUNT) + 0.5 / total

@@ -11,6 +11,7 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource
 from scatterfit.nightly.chain import Chain, measure_new_duration
 from scatterfit.nightly.chain_storage import read_chain
+from scatterfit.nightly.levels import add_level_forecast
 from scatterfit.nightly.warm_start import (
     adopt_base,
     inherit_tuned_settings,
@@ -96,6 +97,7 @@ async def _continue_chain(
     continuation = await asyncio.to_thread(Continuation, job, selection, chain, source)
     selection = await asyncio.to_thread(continuation.select_unseen_rows)
     job, inputs = adopt_base(*await _inspect_job(job, base.client, selection, base), base)
+    inputs = await add_level_forecast(inputs, job.date, base)
     train = await asyncio.to_thread(continuation.limit_held_out_rows, inputs.train)
     chain = await asyncio.to_thread(continuation.update_record)
     return FrozenJob(await pin_unnamed_base(job, base), replace(inputs, train=train), chain)
