@@ -8,6 +8,7 @@ Prints the range from the third week on. The workers run in this process.
 import argparse
 import datetime
 import logging
+import os
 import tempfile
 from itertools import product
 from pathlib import Path
@@ -70,6 +71,7 @@ def main():
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3])
     parser.add_argument("--day-count", type=int, default=24)
     arguments = parser.parse_args()
+    os.environ.update(AWS_ACCESS_KEY_ID="unused", AWS_SECRET_ACCESS_KEY="unused")
     logging.disable(logging.WARNING)
     for case in product(arguments.shapes, arguments.seeds, arguments.features, arguments.holdouts):
         shape, seed = case[:2]

@@ -5,6 +5,7 @@ the same rows differ only by what the features do not explain.
 """
 
 import datetime
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -16,7 +17,10 @@ from scatterfit.data.dataset import Dataset
 from scatterfit.data.labels.maturity import get_open_start
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.level_forecast import WEEK_COUNT, forecast_level_ratio
-from scatterfit.nightly.verdicts import read_stored_promotion
+from scatterfit.nightly.verdicts import Promotion
+from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.backups import read_either_copy
+from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.model_copies import read_model
@@ -33,8 +37,8 @@ async def add_level_forecast(inputs: Inputs, date: datetime.date | None, base: R
     if date is None or base_date is None:
         return inputs
     changes = msgspec.json.decode(base.spec.inputs, type=Inputs).level_changes
-    if (promotion := await read_stored_promotion(base)) and promotion.level_change:
-        changes[base_date] = promotion.level_change
+    if change := await _read_level_change(base):
+        changes[base_date] = change
     first_date = date - datetime.timedelta(weeks=WEEK_COUNT)
     changes = {day: change for day, change in changes.items() if day >= first_date}
     ratio = forecast_level_ratio(changes, date, _count_lag_days(inputs.train, date))
@@ -62,6 +66,15 @@ async def compare_levels(
 def remove_forecast(evaluation: Evaluation) -> Evaluation:
     """Return what the gate judges, because the holdout need not be of the forecast day."""
     return replace(evaluation, metrics=_remove_forecast(evaluation.metrics, evaluation.intercept))
+
+
+async def _read_level_change(model: Run) -> float | None:
+    """The outcome is in the run, and not in the copy of its model. A lost one costs one day."""
+    copies = KeyLayout(model.spec.run_id, model.spec.buckets).promotion_copies
+    with suppress(CorruptObjectError):
+        if stored := await read_either_copy(model.client, copies, Promotion):
+            return stored.record.level_change
+    return None
 
 
 def _remove_forecast(metrics: Metrics, fit: InterceptFit | None) -> Metrics:
