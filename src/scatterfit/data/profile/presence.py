@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from scatterfit.config.features import FeatureSpec, Field
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.features.profiles import hash_flag, list_missing_hashes
+from scatterfit.data.features.profiles import Hashes, hash_flag, list_missing_hashes
 from scatterfit.data.profile.interface import ProfiledTask, ProfileMember
 from scatterfit.kernels.decorators import kernel
 
@@ -32,11 +32,9 @@ class PresenceCounter:
 
     def __init__(self, features: FeatureSpec) -> None:
         self._features = features
-        pairs = [
-            (index, missing_hash)
-            for index, field in enumerate(features.scalar_fields)
-            for missing_hash in _list_field_missing_hashes(features, field)
-        ]
+        lists = [_list_field_missing_hashes(features, field) for field in features.scalar_fields]
+        self._first_hashes = np.array([hashes[0] if hashes else 0 for hashes in lists], np.uint32)
+        pairs = [(index, value) for index, hashes in enumerate(lists) for value in hashes[1:]]
         self._pairs = np.array(pairs, np.uint32).reshape(-1, 2)
         self._counts = np.zeros(len(features.fields), np.int64)
         self._member_counts = np.zeros(len(features.cross_only_names), np.int64)
@@ -46,7 +44,7 @@ class PresenceCounter:
         scalar_count = batch.hashes.shape[1]
         self._counts[:scalar_count] += batch.row_count
         hashes = np.require(batch.hashes, requirements=("C", "W"))
-        _subtract_missing(hashes, self._pairs, self._counts)
+        _subtract_missing(hashes, self._first_hashes, self._pairs, self._counts)
         if batch.list_lengths is not None:
             self._counts[scalar_count:] += np.count_nonzero(batch.list_lengths, axis=0)
         if batch.has_members is not None:
@@ -67,9 +65,15 @@ def _list_field_missing_hashes(features: FeatureSpec, field: Field) -> list[int]
 
 @kernel
 def _subtract_missing(
-    hashes: NDArray[np.uint32], pairs: NDArray[np.uint32], counts: NDArray[np.int64]
+    hashes: Hashes, first_hashes: Hashes, pairs: Hashes, counts: NDArray[np.int64]
 ) -> None:
-    """Each of `pairs` is the index of a field and a hash that is no value in it."""
+    """Each field has one missing hash in `first_hashes`, whose loop vectorizes. Each of `pairs` is
+    the index of a field and a further one."""
+    missing_counts = np.zeros(len(first_hashes), np.int32)
     for row in range(len(hashes)):
+        for index in range(len(first_hashes)):
+            missing_counts[index] += np.int32(hashes[row, index] == first_hashes[index])
         for pair in range(len(pairs)):
             counts[pairs[pair, 0]] -= hashes[row, pairs[pair, 0]] == pairs[pair, 1]
+    for index in range(len(first_hashes)):
+        counts[index] -= missing_counts[index]
