@@ -18,6 +18,17 @@ A profile must not depend on how rows are divided into batches, since any attemp
 keeps its shortest members, and too many JSON keys become one marker. Recording the entries of a Parquet dictionary
 when they are hashed would be cheaper, but a task that continues a cached cursor would then report less than a fresh one.
 
+### Cost
+
+All figures of this page are measured on four cores of a loaded machine.
+
+| Quantity | Before | Now |
+| --- | --- | --- |
+| All counters on the main job's rows, of about 1,800 ns of worker CPU per row | 32 to 37 ns | 14 ns, with a vectorized count of missing values |
+| Workers' seconds for 4.8 million rows of Parquet, without and with the counters, alternating | 16.4, 16.8, 16.2 | 16.5, 16.4, 16.2 |
+| Decoding a row of JSON lines that is almost only nested objects | 923 to 1,089 ns | 1,120 to 1,440 ns |
+| Decoding a CSV row of 8 fields, one of them a version | 121 to 151 ns | 130 to 178 ns |
+
 ## Spellings
 
 | Option | Verdict |
@@ -46,6 +57,11 @@ break healthy chains, and exact value ranges from the workers would not tell the
 counter continues its previous range, and whatever leaves a gap gets bins at once. Once two ranges have touched, a missed
 night does not count as a gap.
 
+| Lowest price of the night | 100 | 140 | 80 | 120 | 160 |
+| --- | --- | --- | --- | --- | --- |
+| AUC before, in one chain with 20,000 rows a night | 0.717 | 0.714 | 0.498 | 0.503 | 0.721 |
+| AUC now | 0.717 | 0.714 | 0.713 | 0.709 | 0.721 |
+
 ## Memory
 
 A task compares its resident size with the function's memory before it decodes a large footer or page, and while a large
@@ -56,9 +72,31 @@ A first version only stalled the run. That regressed unattended jobs whose unusu
 whose memory the planner chose now replaces its own fleet. The excess of very large jobs over their
 [predicted memory](bugs/full-size-workers-exceed-planned-memory.md) has another, unknown cause, and remains.
 
+The window was first checked after each step of the decompressor. Workers of 384 MB were still killed by a file of
+repeated bytes, of which one step gives up to 128 MiB. The check now precedes the step and allows for the largest earlier
+one. A frame's first step can still exceed so small a worker. With one window of 1.8 GB among 1,001 files, the planned
+1,769 MB became 2,560, and the run succeeded with all rows.
+
 ## A filter without sampled rows
 
 Workers could count its rows, but without one kept row there are no bins, types or click rate to start with, and a
 misspelled filter would cost a whole job. So the search is bounded by `data.max_search_mb`. A wide Parquet table has only
 96 draws, which miss most single days of a year. Before refusing it, the client therefore draws up to 1,024 heads without
 the feature columns, and reads the files around the hits.
+A filter without rows is refused after 50 s for 121 GB of Parquet, and after 23 s for 383 GB of text (local files, once).
+
+## The time of inspection
+
+`plan` on 4,190 Parquet files of 30 MB in the emulator's store, in three alternating runs:
+
+| Version | Seconds |
+| --- | --- |
+| 64e03f7, which sampled a few whole row groups | 7.2, 3.4, 3.6 |
+| a154f47 | 56.9, 34.3, 37.7 |
+| **Now, with the same sample as a154f47** | 10.3, 9.9, 10.5 |
+
+400 and 16,000 such files took 15 and 13 s (once each). Without the footers of unsampled files, and with one decoding
+thread instead of eight that contended for the GIL, it still took 24 s, because a head made its 60 requests one after
+the other. Requesting them together gave 13 s under the same load. The rest is 750 MB of downloads and Python's overhead
+for 266 small batches of 40 columns. Two further changes were undone: compacting the dictionaries of small batches gained
+about 10%, within the noise, and fewer probed files made the click rate of the tuning sample wrong for label directories.

@@ -111,18 +111,23 @@ class _WindowCheck:
     def __init__(self, name: str) -> None:
         self._subject = f"{name}: the zstd window"
         self._header = b""
-        self._window_size = self._filled_size = self._checked_size = 0
+        self._window_size = self._filled_size = self._checked_size = self._max_step_size = 0
 
-    def add_step(self, stored: Buffer, content_size: int) -> None:
-        """Record that `stored` gave `content_size` bytes, and check the next ones."""
+    def check_step(self, stored: Buffer) -> None:
+        """Raise `MemoryLimitError` unless the frame's next bytes can be decompressed."""
         if missing_size := _MAX_FRAME_HEADER_SIZE - len(self._header):
             self._header += stored[:missing_size]
             self._window_size = get_large_window_size(self._header)
-        self._filled_size += content_size
         if self._checked_size <= self._filled_size < self._window_size:
-            size = min(_WINDOW_MARGIN_SIZE, self._window_size - self._filled_size)
-            check_free_memory(size, self._subject, self._window_size - self._filled_size - size)
+            unfilled_size = self._window_size - self._filled_size
+            # A step's content is in the window, in its piece, in a block and in the parser's text.
+            size = min(_WINDOW_MARGIN_SIZE + 4 * self._max_step_size, unfilled_size)
+            check_free_memory(size, self._subject, unfilled_size - size)
             self._checked_size = self._filled_size + _WINDOW_STEP_SIZE
+
+    def add_content(self, size: int) -> None:
+        self._filled_size += size
+        self._max_step_size = max(self._max_step_size, size)
 
 
 def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -> Iterator[Piece]:
@@ -141,11 +146,12 @@ def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -
                     break
                 decompressor = create_decompressor()
                 window_check = _WindowCheck(name)
+            window_check.check_step(data)
             try:
                 content = decompressor.decompress(data)
             except error_type as error:
                 raise InvalidInputError(f"{name}: {_describe_error(error, compression)}") from error
-            window_check.add_step(data, len(content))
+            window_check.add_content(len(content))
             data = decompressor.unused_data
             yield Piece(content, end - len(data))
     if header or not decompressor.eof:
