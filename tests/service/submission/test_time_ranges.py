@@ -17,6 +17,7 @@ from pyiceberg.transforms import DayTransform
 
 import scatterfit
 from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant
+from scatterfit.data.inspection import order_choice
 from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError
@@ -236,6 +237,16 @@ def test_stray_times_do_not_move_a_file():
     assert [row_id // 120 for row_id in row_ids] == list(range(5))
 
 
+@pytest.mark.parametrize("max_resident_size", [0, 10**8])
+def test_compacted_days_of_a_large_input_are_trained_in_time_order(max_resident_size, monkeypatch):
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr(order_choice, "MAX_RESIDENT_SIZE", max_resident_size)
+    rows = pa.concat_tables(map(create_day, [3, 0, 4, 2, 1]))
+    pq.write_table(rows, "logs", row_group_size=None if max_resident_size else 60)
+    dataset = inspect_job("logs", **FEATURES, time="event_time").train
+    assert read_rows(dataset, part_count=7).numeric_values[:, 0].tolist() == list(range(600))
+
+
 def test_holdout_range_of_a_frame_trains_like_separate_frames_and_serves_without_time():
     days = [create_day(day, 1000) for day in range(4)]
 
@@ -258,6 +269,7 @@ def test_holdout_range_of_a_frame_trains_like_separate_frames_and_serves_without
 @pytest.mark.parametrize(
     ("template", "keys", "message"),
     [
+        ("logs/load=2026-01-%d/dt=%F/a", {}, r"different dates; set data\.time"),
         ("logs/day_%d", {}, r"no full date; set data\.time"),
         ("logs/%d", {"time": "seconds"}, "is a plain number.*to_timestamp"),
         ("logs/%d", {"time": "clock"}, "no column is named 'clock'"),

@@ -87,6 +87,8 @@ class RowRequest(NamedTuple):
     """Whether the rows need no label and pass no filter."""
     reads_heads: bool = False
     """Whether only the first rows of a unit will be read. It affects only the downloads."""
+    unit_time: str | None = None
+    """`data.time`, if it selects and orders this file's row groups. `open_cursor` sets it."""
 
 
 class Cursor(Protocol):
@@ -127,7 +129,9 @@ def _open_timed_cursor(
     columns = request.columns
     lower, upper = file.time_range or (math.nan, math.nan)
     needs_column = file.excluded_intervals or (columns.has_times and lower != upper)
-    if config.time is not None and file.time_kind and needs_column and not request.is_prediction:
+    if file.time_kind and not request.is_prediction:
+        request = request._replace(unit_time=config.time)
+    if request.unit_time is not None and needs_column:
         columns = columns._replace(
             time_kind=file.time_kind, excluded_intervals=file.excluded_intervals
         )

@@ -18,6 +18,7 @@ from scatterfit.core.input_files import FileSource
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
+from scatterfit.data.inspection.partition_drift import check_integer_partitions
 from scatterfit.data.inspection.repeats import is_aggregated
 from scatterfit.data.inspection.sortedness import are_labels_sorted
 from scatterfit.data.order.label_ranges import hash_times
@@ -37,6 +38,8 @@ MAX_GROUP_COUNT = 16
 """More partitions than this in one period are shuffled, because a task would open each."""
 MAX_RESIDENT_SIZE = 256 << 20
 """Up to this stored and parsed size, grouped rows are mixed one by one in each worker's memory."""
+MAX_MEAN_DISPLACEMENT = 1 / 32
+"""Rows that are this share of the input from their position in time count as ordered."""
 MIN_GAP_FRACTION = 1 / 8
 MIN_EXCLUDED_FRACTION = 1 / 2
 
@@ -51,7 +54,8 @@ def choose_order(
     if dataset.config.shuffle is False:
         return replace(dataset, order=RowOrder(reason="data.shuffle = false"))
     order, grouping = _mix_groups(dataset, samples, seed)
-    if (order.shuffles_blocks or order.interleaves_labels) and _fits_in_memory(dataset):
+    is_reordered = order.shuffles_blocks or order.interleaves_labels
+    if (is_reordered or _has_unordered_times(dataset, samples)) and _fits_in_memory(dataset):
         dataset = replace(dataset, is_resident=True)
     if dataset.is_resident and is_binary:
         order = _mix_resident_labels(dataset, samples, order, grouping)
@@ -95,6 +99,8 @@ def _mix_groups(
     is_label_sorted = bool(label_keys) or (is_binary and _has_sorted_labels(samples))
     ranks = None if config.shuffle else rank_periods(dataset.files)
     periods = np.array(ranks) if ranks else None
+    if periods is None and config.time is None and not config.shuffle:
+        check_integer_partitions(dataset, samples, partitions)
     groups = number_partitions(partitions)
     cells = np.unique([groups, 0 * groups if periods is None else periods], axis=1)
     is_shuffled = bool(config.shuffle or np.bincount(cells[1]).max() > MAX_GROUP_COUNT)
@@ -127,6 +133,17 @@ def _has_sorted_labels(samples: Sequence[RowSample]) -> bool:
     if np.count_nonzero(labels) in (0, len(labels)):
         labels = np.concatenate([sample.rows.labels for sample in samples])
     return are_labels_sorted(labels)
+
+
+def _has_unordered_times(dataset: Dataset, samples: Sequence[RowSample]) -> bool:
+    """Return whether sorting by `data.time` would move the sampled rows far."""
+    arrays = [sample.rows.times for sample in samples if sample.rows.times is not None]
+    if dataset.config.time is None or dataset.is_resident or not arrays:
+        return False
+    times = np.concatenate(arrays)
+    indices = np.argsort(times[~np.isnan(times)], kind="stable")
+    distance = np.abs(indices - np.arange(len(indices))).sum()
+    return bool(distance > MAX_MEAN_DISPLACEMENT * len(indices) ** 2)
 
 
 def _mix_resident_labels(
@@ -210,7 +227,7 @@ def _spread_excluded_rows(dataset: Dataset, samples: Sequence[RowSample]) -> Row
     stream = Stream(list_whole_ranges(dataset.files), {})
     parts = (stream.list_ranges(*pair) for pair in pairwise(map(Fraction, [*bounds, 1])))
     ranges = tuple((r, index % 2, r.size) for index, part in enumerate(parts) for r in part)
-    return RowOrder(ranges=ranges, reason="data.filter excludes most of the input")
+    return RowOrder(ranges=ranges, reason="the filter or range excludes most of the input")
 
 
 def _fits_in_memory(dataset: Dataset) -> bool:

@@ -1,13 +1,15 @@
 """Refuses input without `data.time` whose paths or commits allow two orders."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import groupby, pairwise
 
-from scatterfit.config.times import MICROSECONDS_PER_HOUR
+from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import describe_files
-from scatterfit.data.date_notations import parse_unit_numbers
+from scatterfit.data.date_notations import parse_partition_time, parse_unit_numbers
 from scatterfit.data.order.path_times import get_directory
+from scatterfit.data.schema import format_names, parse_partitions
 from scatterfit.data.sources.partition_order import has_day_partition, split_partition_time
 from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.errors import InvalidInputError
@@ -33,6 +35,22 @@ def check_default_order(files: Sequence[InputFile], live_files: Mapping[str, Liv
                 names = " or ".join(map(repr, table_files[0].time_names))
                 example = f", such as {names}" if names else ""
                 raise create_order_error(files, cause, f"the column with each row's time{example}")
+
+
+def check_single_date(files: Sequence[InputFile]) -> None:
+    """Raise `InvalidInputError` if a range could mean either of two partitions of `files`."""
+    days: dict[str, list[float]] = defaultdict(list)
+    for directory in dict.fromkeys(map(get_directory, files)):
+        for key, value in parse_partitions(directory).items():
+            if interval := parse_partition_time(value):
+                days[key].append(interval[0] // MICROSECONDS_PER_DAY)
+    count = max(map(len, days.values()), default=0)
+    keys = {tuple(v): key for key, v in days.items() if len(v) == count and len(set(v)) > 1}
+    if len(keys) > 1:
+        raise InvalidInputError(
+            f"{describe_files(files)}: the partitions {format_names(list(keys.values()))} have "
+            "different dates; set data.time to the one that the range means"
+        )
 
 
 def create_order_error(files: Sequence[InputFile], cause: str, value: str) -> InvalidInputError:

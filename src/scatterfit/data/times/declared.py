@@ -5,7 +5,7 @@ Only imported for a job with that key. See journal/declared-time.md.
 
 from collections.abc import Mapping, Sequence
 from functools import partial
-from itertools import islice
+from itertools import islice, starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -32,6 +32,7 @@ HEAD_SIZE = 32 << 10
 MAX_HEAD_COUNT = 512
 """Of more files with dated paths, only the first of each date is read."""
 CONCURRENCY = 16
+FOOTER_CONCURRENCY = 128
 
 
 class TimedFile(NamedTuple):
@@ -126,16 +127,19 @@ def _read_footers(
 ) -> list[list[TimeBounds | None]]:
     """Return the bounds of each file's non-empty row groups. Other formats have one without any."""
 
-    def read_bounds(file: InputFile) -> list[ColumnBounds | None]:
-        reader, footer_size = read_trailer(FileReader(file, source))
+    def read_bounds(reader: FileReader, footer_size: int) -> list[ColumnBounds | None]:
         if not footer_size:
             return [None]
-        with translate_parquet_errors(file.name):
+        with translate_parquet_errors(reader.file.name):
             footer = read_footer(reader)
             groups = [] if footer.is_empty else list_group_bounds(reader, footer, config)
         return [item for i, item in enumerate(groups) if footer.metadata.row_group(i).num_rows]
 
-    statistics = list(map_ahead(read_bounds, files, CONCURRENCY))
+    # Only one footer is decoded at a time, because it takes twenty times its stored size.
+    tails = map_ahead(
+        lambda file: read_trailer(FileReader(file, source)), files, FOOTER_CONCURRENCY
+    )
+    statistics = list(starmap(read_bounds, tails))
     bounds = iter(convert_bounds([item for groups in statistics for item in groups], config))
     return [list(islice(bounds, len(groups))) for groups in statistics]
 

@@ -14,7 +14,7 @@ from scatterfit.data.date_notations import parse_partition_time
 from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.data.order.times import MAX_TIME, exclude_times, get_time_kind
 from scatterfit.data.sources.snapshots import LiveFile
-from scatterfit.data.times.ambiguity import check_default_order
+from scatterfit.data.times.ambiguity import check_default_order, check_single_date
 from scatterfit.errors import InvalidInputError
 
 Files = list[InputFile]
@@ -74,6 +74,7 @@ def _sort_by_path(files: Files) -> Files:
 
 def _select_whole_files(config: DataConfig, key: str, files: Files) -> Files:
     _check_instants(config, files)
+    check_single_date(files)
     excluded = _list_excluded_intervals(config, key)
     selected: Files = []
     for file in filter(lambda file: file.time_range, files):

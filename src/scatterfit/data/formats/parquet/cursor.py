@@ -32,7 +32,7 @@ from scatterfit.data.formats.parquet.footer import (
     translate_parquet_errors,
 )
 from scatterfit.data.formats.parquet.pages import PlainField, get_byte_range
-from scatterfit.data.formats.parquet.time_statistics import find_excluded_groups
+from scatterfit.data.formats.parquet.time_statistics import select_row_groups
 from scatterfit.data.formats.tables import TableConverter
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.sources.content import (
@@ -82,7 +82,7 @@ class _EmptyCursor:
 
 
 class ParquetCursor:
-    """A `Cursor` whose positions are row indices, without the row groups outside a time range."""
+    """A `Cursor` whose positions are row indices in the row groups that `data.time` selects."""
 
     def __init__(
         self,
@@ -111,10 +111,12 @@ class ParquetCursor:
             paths = self._projection.map_paths(converter.selector.list_field_paths(schema))
             self._leaves = locate_leaves(self._reader, self._footer, paths)
             self._row_counts = count_row_group_rows(self._footer, self._leaves)
-            has_exclusions = request.columns.excluded_intervals
-            skipped = find_excluded_groups(reader, footer, config) if has_exclusions else ()
-        counts = (0 if index in skipped else count for index, count in enumerate(self._row_counts))
-        self._offsets = [0, *accumulate(counts)]
+            indices: Sequence[int] = range(len(self._row_counts))
+            if request.unit_time is not None:
+                indices = select_row_groups(reader, footer, replace(config, time=request.unit_time))
+        self._group_indices = [index for index in indices if self._row_counts[index]]
+        self._offsets = [0, *accumulate(self._row_counts[i] for i in self._group_indices)]
+        self._group_rows = dict(zip(self._group_indices, pairwise(self._offsets), strict=True))
         fields = _find_plain_fields(request, converter.selector, names, self._projection)
         self._create_decoder = partial(
             SpanDecoder,
@@ -142,11 +144,10 @@ class ParquetCursor:
         group_count = bisect_left(self._offsets, self._locate_row(end))
         indices: list[int] = []
         size = 0
-        for index in range(self._scheduled_count, group_count):
-            if self._offsets[index] < self._offsets[index + 1]:
-                indices.append(index)
-                size += sum(map(len, self._list_byte_ranges([index])))
-            if indices and (size >= READ_SIZE or index + 1 == group_count):
+        for index in self._group_indices[self._scheduled_count : group_count]:
+            indices.append(index)
+            size += sum(map(len, self._list_byte_ranges([index])))
+            if size >= READ_SIZE or index == self._group_indices[group_count - 1]:
                 self._spans.add_call(size, partial(self._download_span, indices, size))
                 indices = []
                 size = 0
@@ -177,7 +178,7 @@ class ParquetCursor:
 
     def describe_layout(self) -> Layout:
         """See `Cursor`."""
-        indices = [i for i, (start, end) in enumerate(pairwise(self._offsets)) if start < end]
+        indices = self._group_indices
         group_count = len(indices)
         ranges = _coalesce_ranges(self._list_byte_ranges(indices[:1]))
         read_size = sum(map(len, ranges))
@@ -202,8 +203,8 @@ class ParquetCursor:
         return -(-offset * self._offsets[-1] // self._size)
 
     def _get_stored_index(self, row: int) -> int:
-        group_index = bisect_right(self._offsets, row) - 1
-        return sum(self._row_counts[:group_index]) + row - self._offsets[group_index]
+        rank = bisect_right(self._offsets, row) - 1
+        return sum(self._row_counts[: self._group_indices[rank]]) + row - self._offsets[rank]
 
     def _decode_rows(self, first: int, last: int) -> DecodedRows:
         """Return some rows from `first` on."""
@@ -212,8 +213,8 @@ class ParquetCursor:
             if not self._parts:
                 self._parts += split_span(self._spans.take_result(), self._footer, self._leaves)
             part = self._parts.popleft()
-            indices = part.group_indices
-            self._decoder_rows = range(self._offsets[indices[0]], self._offsets[indices[-1] + 1])
+            groups = [self._group_rows[index] for index in part.group_indices]
+            self._decoder_rows = range(groups[0][0], groups[-1][1])
             self._decoder = self._create_decoder(part) if first in self._decoder_rows else None
         assert self._decoder is not None
         start = self._decoder_rows.start

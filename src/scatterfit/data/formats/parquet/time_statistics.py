@@ -1,10 +1,14 @@
 """What the statistics of a Parquet file say about `data.time`."""
 
+from collections.abc import Sequence
+from itertools import accumulate
+
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.input_files import clip_bounds
+from scatterfit.core.input_files import TimeInterval, clip_bounds
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.parquet_projection import create_projection
 from scatterfit.data.formats.parquet.footer import Footer, locate_leaves
@@ -29,17 +33,30 @@ def list_group_bounds(
     return [_get_bounds(group.column(leaves[0].leaf_index), leaves[0].kind) for group in groups]
 
 
-def find_excluded_groups(reader: FileReader, footer: Footer, config: DataConfig) -> set[int]:
-    """Return the row groups of which `InputFile.excluded_intervals` leaves no row."""
-    file = reader.file
-    groups = convert_bounds(list_group_bounds(reader, footer, config), config)
-    return {
-        index
-        for index, bounds in enumerate(groups)
-        if bounds
-        and bounds.kind == file.time_kind
-        and not clip_bounds(bounds.interval, file.excluded_intervals)
-    }
+def select_row_groups(reader: FileReader, footer: Footer, config: DataConfig) -> list[int]:
+    """Return the row groups that `InputFile.excluded_intervals` leaves, in training order."""
+    excluded = reader.file.excluded_intervals
+    indices = list(range(footer.metadata.num_row_groups))
+    if len(indices) < 2 and not excluded:
+        return indices
+    statistics = list_group_bounds(reader, footer, config)
+    if excluded:
+        groups = enumerate(convert_bounds(statistics, config))
+        indices = [
+            i for i, bounds in groups if not bounds or clip_bounds(bounds.interval, excluded)
+        ]
+    # The stored column has the order of a derived time, and needs no SQL.
+    stored = convert_bounds([statistics[i] for i in indices], replace(config, derived={}))
+    intervals = [bounds.interval for bounds in stored if bounds]
+    if config.shuffle is False or len(intervals) < len(indices) or _is_ordered(intervals):
+        return indices
+    return [index for _, index in sorted(zip(map(sum, intervals), indices, strict=True))]
+
+
+def _is_ordered(intervals: Sequence[TimeInterval]) -> bool:
+    """Late or stray rows only widen an interval. A compaction can put it before an earlier one."""
+    max_lowers = accumulate((lower for lower, _ in intervals), max)
+    return all(upper >= lower for (_, upper), lower in zip(intervals, max_lowers, strict=True))
 
 
 def _get_bounds(chunk: pq.ColumnChunkMetaData, kind: pa.DataType) -> ColumnBounds | None:
