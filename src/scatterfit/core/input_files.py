@@ -1,6 +1,6 @@
 """Input files, and access to their bytes."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Literal, NamedTuple, Protocol
 
 import msgspec
@@ -33,12 +33,9 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     max_holdout_fraction: float = 1.0
     """A warm start's chain has trained on the rows with higher split hashes. None is held out."""
     commit_range: tuple[int, ...] = ()
-    """For a table without day partitions, the commit that added the file. If the file is a copy,
-    the oldest commit of its sources precedes that."""
     row_count: int = 0
-    """According to a table's log, or 0 if it is unknown."""
     deletions: tuple[tuple[int, int], ...] = ()
-    """For a copy, each commit that has deleted rows of the table, and their count. Not stored."""
+    """These three are unused. They keep the positions of the fields in stored specs."""
     time_range: TimeInterval | None = None
     """Bounds of the times of all its rows, both inclusive, in the unit of `RowBatch.times`."""
     time_kind: TimeKind | None = None
@@ -75,6 +72,13 @@ class FileSource(Protocol):
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         """Return exactly the bytes `start` to `end`, where `start < end <= file.size`."""
+
+
+class TailSource(FileSource, Protocol):
+    """A `FileSource` that can send many requests without a thread for each."""
+
+    def read_tails(self, files: Sequence[InputFile], size: int) -> list[Buffer]:
+        """Return the last `size` bytes, or all, of each of the non-empty `files`."""
 
 
 def clip_bounds(bounds: TimeInterval, excluded: Iterable[TimeInterval]) -> TimeInterval | None:

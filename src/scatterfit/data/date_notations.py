@@ -1,4 +1,4 @@
-"""The notations of dates and hours in paths and partitions."""
+"""The notations of dates and hours in paths, partitions and column names."""
 
 import datetime
 import re
@@ -30,6 +30,22 @@ DATE_DIGITS = rf"{_MONTH_DIGITS}[-_/.]?([0-3][0-9])"
 DATE_VALUE = re.compile(rf"{DATE_DIGITS}(?:[-T_/ +]?([0-2][0-9])(?::00:00[.0Z+:]*)?)?")
 _MONTH_VALUE = re.compile(_MONTH_DIGITS)
 _DIRECTORY_BEFORE_PARTITION = re.compile(r"/((?:19|20)[0-9]{2})(?:[-_/.]?([01][0-9]))?/[^/=]+=")
+_TIME_NAME = re.compile(
+    r"(event|click|impression|request|log|partition|local|utc|is)?[ _]?"
+    r"(time|timestamp|ts|date|datetime|dt|ds|year|month|week|weekday|weekend|day|dow|hour|hr|minute)"
+    r"([ _]?of[ _]?(day|week|month|year)|[ _]?(id|index|utc|year|month|day|hour))?",
+    re.IGNORECASE,
+)
+
+
+def is_time_name(name: str) -> bool:
+    """Return whether a column or a partition key is named like a time."""
+    return bool(_TIME_NAME.fullmatch(name.split(".")[-1].strip(" _")))
+
+
+def is_date_value(value: str) -> bool:
+    """Return whether a partition value is a month, a date or an instant."""
+    return bool(re.fullmatch(rf"{_MONTH_DIGITS}|{DATE_DIGITS}[-T _]?[0-9:.+Z-]*", value))
 
 
 @lru_cache(maxsize=1024)

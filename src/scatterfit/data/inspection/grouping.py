@@ -12,8 +12,8 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import Field
 from scatterfit.data.batches import compute_field_hashes, concatenate_batches, select_rows
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.date_notations import is_time_name
 from scatterfit.data.inspection.sortedness import BLOCK_ROW_COUNT, MIN_PAIR_COUNT, Agreements, Mask
-from scatterfit.data.order.paths import is_time_name
 from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.sampling.sampler import select_evenly
 
