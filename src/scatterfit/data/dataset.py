@@ -67,9 +67,16 @@ def describe_files(files: Sequence[InputFile]) -> str:
     return files[0].name + (f" and {len(files) - 1} more" if len(files) > 1 else "")
 
 
+def name_row_selection(files: Sequence[InputFile], config: DataConfig) -> str:
+    """Return what an error message calls the settings that drop rows of `files`, or ""."""
+    names = ["data.filter"] * (config.filter is not None)
+    names += ["the range of data.time"] * any(file.excluded_intervals for file in files)
+    return " with ".join(names)
+
+
 def create_empty_input_error(files: Sequence[InputFile], config: DataConfig) -> InvalidInputError:
     """Return the error for files of which `config` selects no row."""
     cause = "the input is empty (no rows)"
-    if config.filter is not None:
-        cause = "data.filter keeps no row"
+    if selection := name_row_selection(files, config):
+        cause = f"{selection} keeps no row"
     return InvalidInputError(f"{describe_files(files)}: {cause}")

@@ -66,7 +66,7 @@ def test_hour_partition_keeps_its_order_under_any_name(key):
 
 
 @pytest.mark.parametrize("correlation", [0, 1])
-@pytest.mark.parametrize("partition_count", [7, 9, 16])
+@pytest.mark.parametrize("partition_count", [8, 16])
 def test_unrelated_or_equal_partitions_are_interleaved(correlation, partition_count):
     write_partitions("region", correlation, partition_count, partition_count)
     assert inspect_job("logs", categorical=NAMES[1:3]).train.order.file_groups

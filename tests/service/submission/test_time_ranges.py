@@ -22,6 +22,7 @@ from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError
 from scatterfit.service.submission.inputs import select_inputs
+from tests.jobs import INSTANT_EMULATOR
 from tests.service.submission.test_table_selection import create_iceberg_table
 from tests.service.submission.time_helpers import inspect_job, read_rows, select_files
 
@@ -292,3 +293,27 @@ def test_only_an_invalid_time_is_malformed_outside_the_range():
     Path("logs.csv").write_text("\n".join([*lines, "1,e,1772323200"]))
     with pytest.raises(InvalidInputError, match="line 6: invalid time '1772323200' in column 't'"):
         inspect_job("logs.csv", **keys)
+
+
+def test_nights_of_a_table_train_on_workers_and_pass_the_gate():
+    for days in ([0, 1, 2], [3, 4]):
+        write_deltalake("logs", pa.concat_tables(create_day(d, 3000) for d in days), mode="append")
+    ranges = {"train_range": ["{date-2}", "{date-1}"], "holdout_range": ["{date-1}", "{date}"]}
+    job = {
+        "data": {
+            "train": "logs",
+            "categorical": ["ad"],
+            **declare_time(TIMES["seconds"]),
+            **ranges,
+        },
+        "model": {"parameter_count": 4000},
+        "training": {"shard_count": 2, "round_count": 3},
+        "emulator": INSTANT_EMULATOR,
+        "registry": {},
+    }
+    for date in ("2025-12-29", "2025-12-30"):
+        night = job | {"date": date}
+        expected = scatterfit.train_reference(night)
+        result = scatterfit.train(night)
+        assert (result.row_count, result.model_digest) == (3000, expected.model_digest)
+        assert result.promotion.is_promoted

@@ -16,10 +16,10 @@ from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.schema import fold_name, list_source_names
 from scatterfit.data.times.ambiguity import create_order_error
 
-MIN_PARTITION_COUNT = 7
+MIN_PARTITION_COUNT = 8
 """Fewer partitions are often in such an order by chance."""
 MAX_BIN_COUNT = 12
-MIN_CORRELATION = 0.6
+MIN_CORRELATION = 0.7
 MIN_Z_SCORE = 4
 
 _HASH_BIT_COUNT = 16

@@ -16,7 +16,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import FileSource, InputFile
-from scatterfit.data.dataset import describe_files
+from scatterfit.data.dataset import describe_files, name_row_selection
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
 from scatterfit.data.order.plan import split_range
@@ -210,8 +210,9 @@ class Sampler:
         if not is_affordable:
             wholes = [wholes[index] for index in self._locate_kept_files(request)]
         if not wholes:
+            selection = name_row_selection(self.files, request.config)
             raise InvalidInputError(
-                f"{describe_files(self.files)}: data.filter keeps no row among {excluded_count:,} "
+                f"{describe_files(self.files)}: {selection} keeps no row among {excluded_count:,} "
                 "sampled ones. If it is right, select fewer files with data.train or "
                 f"data.train_range, or set data.max_search_mb = {read_mb} to search all rows"
             )

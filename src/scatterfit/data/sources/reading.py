@@ -71,10 +71,13 @@ def map_ahead(
 class FileReader:
     """Ranged reads of one file, served from memory where a range was prefetched."""
 
-    def __init__(self, file: InputFile, storage: FileSource, head: Buffer = b"") -> None:
+    def __init__(
+        self, file: InputFile, storage: FileSource, head: Buffer = b"", offset: int = 0
+    ) -> None:
+        """`head` has the bytes from `offset` that are already in memory."""
         self.file = file
         self._storage = storage
-        self._starts = [0]
+        self._starts = [offset]
         self._buffers = [head]
 
     def prefetch_ranges(self, ranges: Sequence[range]) -> "FileReader":

@@ -5,14 +5,15 @@ Only imported for a job with that key. See journal/declared-time.md.
 
 from collections.abc import Mapping, Sequence
 from functools import partial
-from itertools import islice, starmap
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.input_files import FileSource, InputFile, TimeKind
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.input_files import FileSource, InputFile, TailSource, TimeKind
 from scatterfit.data.dataset import describe_files
 from scatterfit.data.formats.parquet.footer import (
     read_footer,
@@ -32,7 +33,11 @@ HEAD_SIZE = 32 << 10
 MAX_HEAD_COUNT = 512
 """Of more files with dated paths, only the first of each date is read."""
 CONCURRENCY = 16
-FOOTER_CONCURRENCY = 128
+TAIL_SIZE = 64 << 10
+"""What pyarrow reads of a file before it knows the size of the footer."""
+TAIL_BATCH_SIZE = 1024
+
+_TEXT_SUFFIXES = (".csv", ".tsv", ".json", ".jsonl", ".gz", ".zst")
 
 
 class TimedFile(NamedTuple):
@@ -48,7 +53,7 @@ def measure_times(
     files: Sequence[InputFile],
     config: DataConfig,
     live_files: Mapping[str, LiveFile],
-    source: FileSource,
+    source: TailSource,
 ) -> list[TimedFile]:
     """Return `files`, which have their path times, with those of `data.time` instead.
 
@@ -60,7 +65,9 @@ def measure_times(
         logged = [file for file in files if not bounds[file] and file.name in live_files]
         statistics = [live_files[file.name].find_bounds(name) for file in logged]
         bounds.update(zip(logged, convert_bounds(statistics, config), strict=True))
-        unbounded = [file for file in files if not bounds[file]]
+        unbounded = [
+            file for file in files if not (bounds[file] or file.name.endswith(_TEXT_SUFFIXES))
+        ]
         for file, groups in zip(unbounded, _read_footers(unbounded, config, source), strict=True):
             if groups:
                 bounds[file] = _unite_bounds(groups)
@@ -123,11 +130,12 @@ def _unite_bounds(groups: Sequence[TimeBounds | None]) -> TimeBounds | None:
 
 
 def _read_footers(
-    files: Sequence[InputFile], config: DataConfig, source: FileSource
+    files: Sequence[InputFile], config: DataConfig, source: TailSource
 ) -> list[list[TimeBounds | None]]:
     """Return the bounds of each file's non-empty row groups. Other formats have one without any."""
 
-    def read_bounds(reader: FileReader, footer_size: int) -> list[ColumnBounds | None]:
+    def read_bounds(file: InputFile, tail: Buffer) -> list[ColumnBounds | None]:
+        reader, footer_size = read_trailer(FileReader(file, source, tail, file.size - len(tail)))
         if not footer_size:
             return [None]
         with translate_parquet_errors(reader.file.name):
@@ -135,11 +143,10 @@ def _read_footers(
             groups = [] if footer.is_empty else list_group_bounds(reader, footer, config)
         return [item for i, item in enumerate(groups) if footer.metadata.row_group(i).num_rows]
 
-    # Only one footer is decoded at a time, because it takes twenty times its stored size.
-    tails = map_ahead(
-        lambda file: read_trailer(FileReader(file, source)), files, FOOTER_CONCURRENCY
-    )
-    statistics = list(starmap(read_bounds, tails))
+    statistics: list[list[ColumnBounds | None]] = []
+    for start in range(0, len(files), TAIL_BATCH_SIZE):
+        batch = files[start : start + TAIL_BATCH_SIZE]
+        statistics += map(read_bounds, batch, source.read_tails(batch, TAIL_SIZE))
     bounds = iter(convert_bounds([item for groups in statistics for item in groups], config))
     return [list(islice(bounds, len(groups))) for groups in statistics]
 

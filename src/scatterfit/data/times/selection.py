@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import list_patterns
 from scatterfit.config.times import format_time, parse_time_range
-from scatterfit.core.input_files import FileSource, InputFile, TimeInterval
+from scatterfit.core.input_files import InputFile, TailSource, TimeInterval
 from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.date_notations import parse_partition_time
 from scatterfit.data.order.path_times import assign_path_times
@@ -21,7 +21,7 @@ Files = list[InputFile]
 
 
 def select_by_time(
-    config: DataConfig, groups: list[Files], live_files: Mapping[str, LiveFile], source: FileSource
+    config: DataConfig, groups: list[Files], live_files: Mapping[str, LiveFile], source: TailSource
 ) -> tuple[Files, Files]:
     """Return the training files, oldest first, and the holdout files.
 
@@ -93,7 +93,7 @@ def _select_by_declared_time(
     train: Files,
     holdout: Files,
     live_files: Mapping[str, LiveFile],
-    source: FileSource,
+    source: TailSource,
 ) -> tuple[Files, Files]:
     from scatterfit.data.times.declared import TimedFile, measure_times, sort_by_time
 

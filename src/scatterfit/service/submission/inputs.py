@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+from collections.abc import Sequence
 from functools import cache
 from itertools import chain
 from typing import NamedTuple
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.label_counts import check_label_counts
 from scatterfit.data.features.columns import get_features
@@ -22,9 +23,13 @@ from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.data.times.selection import select_by_time
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import get_row_options
-from scatterfit.protocol.inputs import Inputs, StoreFileSource
+from scatterfit.protocol.inputs import Inputs, StoreFileSource, read_input_range
 from scatterfit.service.submission.compilation import wait_for_imports
-from scatterfit.service.submission.listing import URL_PREFIX, list_pattern_files
+from scatterfit.service.submission.listing import (
+    LISTING_CONCURRENCY,
+    URL_PREFIX,
+    list_pattern_files,
+)
 from scatterfit.storage.client import StoreClient
 
 HOLDOUT_EFFORT = 0.25
@@ -38,11 +43,22 @@ class ClientStorage(LocalStorage):
 
     def __init__(self, client: StoreClient | None, bridge: ThreadBridge) -> None:
         self._store_source = StoreFileSource(client, bridge) if client else None
+        self._client = client
+        self._bridge = bridge
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         if self._store_source is None or not file.bucket:
             return super().read_file(file, start, end)
         return self._store_source.read_file(file, start, end)
+
+    def read_tails(self, files: Sequence[InputFile], size: int) -> list[Buffer]:
+        async def read_tail(file: InputFile) -> Buffer:
+            start = max(0, file.size - size)
+            if self._client is None or not file.bucket:
+                return await asyncio.to_thread(self.read_file, file, start, file.size)
+            return await read_input_range(self._client, file, start, file.size)
+
+        return self._bridge.run(map_concurrently(read_tail, files, LISTING_CONCURRENCY))
 
 
 def has_store_input(job: Job) -> bool:
