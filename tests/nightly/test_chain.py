@@ -125,6 +125,19 @@ def test_train_range_skips_the_trained_times_of_a_converted_log(run_night):
     assert list_days(run_night(5, train="table", **RANGE)) == [4]
 
 
+@pytest.mark.parametrize("cutoff", ["{date}", None])
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_rows_with_open_labels_are_trained_in_a_later_night(run_night, cutoff, is_compacted):
+    data = RANGE | {"label_delay_seconds": 129_600, "label_cutoff": cutoff}
+    times = []
+    for day in (4, 5, 6):
+        write_rows("table", set().union(*map(draw_times, range(day))))
+        night = run_night(day, train="table" if is_compacted else "logs", **data)
+        times += night.trained | night.evaluated
+        assert get_day(max(times)) == day - 2
+    assert sorted(times) == sorted(set().union(*map(draw_times, range(6))))[: len(times)]
+
+
 def test_train_range_without_new_logs_is_refused(run_night):
     run_night(12, **RANGE)
     with pytest.raises(InvalidJobError, match="has trained on all times"):

@@ -40,8 +40,8 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     """With this table, a model that passes the gate enters the registry of the job's name."""
 
     warm_start: bool = True
-    """Whether to continue from the last promoted model of an earlier date. A run that repeats that
-    model's training files, as with a date range, starts from scratch regardless."""
+    """Whether to continue from the last promoted model. A run that repeats its rows, as with a date
+    range in a path, starts from scratch regardless. `data.train_range` skips those rows instead."""
     require_comparison: bool = True
     """Whether to refuse a model if the incumbent cannot be scored on the new holdout. With false,
     such a model only has to meet the other bounds. A comparison that is possible always counts."""
