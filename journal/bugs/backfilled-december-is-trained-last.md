@@ -6,8 +6,9 @@
 
 **Cause:** The commits decide the new year, even if the days meet there.
 
-**Status:** open. No fix was tried. January and December of one year can have the same partitions and commits, but the
+**Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
+
+**Until then,** it was open. No fix was tried. January and December of one year can have the same partitions and commits, but the
 statistics of a time column could tell the two apart.
 
-**Test:** `test_backfilled_december_precedes_the_next_january` in `tests/service/submission/test_incomplete_dates.py`,
-expected to fail.
+**Test:** `tests/service/submission/test_incomplete_dates.py`.

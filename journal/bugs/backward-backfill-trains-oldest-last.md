@@ -6,6 +6,8 @@
 
 **Cause:** A time column counted only if it advanced with two thirds of the commits.
 
-**Fix:** It counts if it orders the files [without a gap or a repeat](table-order-regressions.md).
+**Earlier fix:** It counts if it orders the files [without a gap or a repeat](table-order-regressions.md).
 
-**Test:** `test_backfill_that_leaves_no_gap_is_read_by_time` in `tests/service/submission/test_corrected_days.py`.
+**Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
+
+**Test:** `tests/service/submission/test_corrected_days.py`.

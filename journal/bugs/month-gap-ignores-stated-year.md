@@ -6,10 +6,11 @@
 
 **Cause:** The [rule for the new year](months-without-year-start-in-january.md) saw only a year partition.
 
-**Fix:** Whole months keep their order if all paths have the same year. So do months that a table has committed in it.
+**Earlier fix:** Whole months keep their order if all paths have the same year. So do months that a table has committed in it.
 
-**Status:** open for whole months of December 2026 and January 2027 under `clicks_2026/`. January and December of 2026
+**Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
+
+**Until then,** it was open for whole months of December 2026 and January 2027 under `clicks_2026/`. January and December of 2026
 have the same paths.
 
-**Test:** `test_stated_year_or_order_precedes_the_distance_of_the_months`.
-`test_whole_months_under_a_name_with_a_year_may_continue_in_the_next_year` is expected to fail.
+**Test:** `tests/service/submission/test_incomplete_dates.py`.

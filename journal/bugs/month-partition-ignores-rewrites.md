@@ -6,8 +6,9 @@
 
 **Cause:** Any date partition, however long, disabled the replay of the log.
 
-**Fix:** Only a partition that states the day does. A year, a month or a week is ordered like an unpartitioned table,
+**Earlier fix:** Only a partition that states the day does. A year, a month or a week is ordered like an unpartitioned table,
 at the [same cost](several-rewritten-files-are-trained-last.md). Files of one day are still read by commit.
 
-**Test:** `test_rewritten_file_keeps_its_position_in_a_partition_of_several_days` in
-`tests/service/submission/test_table_order.py`.
+**Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
+
+**Test:** `tests/service/submission/test_table_order.py`.

@@ -6,18 +6,17 @@
 
 **Cause:** The partitions have no year, and were ordered by their numbers.
 
-**Fix:** Within one directory or glob, up to six consecutive months are read across the new year if the last day of
+**Earlier fix:** Within one directory or glob, up to six consecutive months are read across the new year if the last day of
 December is at most a week before the first of January. In a table the commits decide, unless they interleave. A list of
 paths keeps its order, and so does `predict`.
 
 The first fix rotated the months after any gap of six, and so misordered February and October, or sampled days of two
 quarters. Taking the year from the time of writing was rejected, because a copy or a bulk load changes it.
 
-**Status:** open where two inputs have the same paths. December 1 to January 31 equals January and December of one year,
+**Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
+
+**Until then,** it was open where two inputs have the same paths. December 1 to January 31 equals January and December of one year,
 and is read from December, though 64e03f7 read it from January: every rolling window crosses the new year. Over six
 months across a new year equal one year with a gap, and are read from January.
 
-**Test:** `tests/service/submission/test_incomplete_dates.py`, where `test_months_without_a_year_may_span_the_new_year`
-and `test_one_year_with_a_long_gap_keeps_its_order` each have an expected failure.
-`test_days_without_the_week_around_the_new_year_start_in_december` is expected to fail too. Its paths equal those of a
-passing case of the second test, which needs the opposite order.
+**Test:** `tests/service/submission/test_incomplete_dates.py`.

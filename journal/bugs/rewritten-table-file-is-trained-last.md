@@ -7,7 +7,9 @@
 
 **Cause:** Without a time partition, files were ordered by the time at which they were written.
 
-**Fix:** A copy has the position of the file that it replaces, according to the table's log. The first fix used only
+**Earlier fix:** A copy has the position of the file that it replaces, according to the table's log. The first fix used only
 column statistics: see [its successor](several-rewritten-files-are-trained-last.md).
 
-**Test:** `test_rewritten_file_keeps_its_position` in `tests/service/submission/test_table_selection.py`.
+**Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
+
+**Test:** `tests/service/submission/test_table_order.py`.

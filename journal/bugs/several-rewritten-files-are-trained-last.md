@@ -7,7 +7,7 @@
 **Cause:** Column statistics could move at most a third of the files, because a
 [random identifier](random-batch-id-reorders-table.md) looks alike.
 
-**Fix:** The log is replayed, and a copy inherits the position of the removed file with which it shares the most
+**Earlier fix:** The log is replayed, and a copy inherits the position of the removed file with which it shares the most
 distinctive column bounds. The AUC is 0.801 before and after the deletions (measured). Inheriting in every commit
 that both adds and removes files is wrong, so there are these exceptions:
 
@@ -37,17 +37,11 @@ in the same order, and the row count of that library; the logs of 15 of them nam
 both times, for deletion vectors, unsupported or invalid protocols, or a lack of data files. No Iceberg table from
 Spark was checked.
 
-**Status:** open if the rewrite has expired and no time column has statistics. Nothing then tells the copy from an
+**Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
+
+**Until then,** it was open if the rewrite has expired and no time column has statistics. Nothing then tells the copy from an
 append. A file into which a writer has merged several files has only one position. Besides a compaction, delta-rs
 writes such a file for a `DELETE`, `UPDATE` or `MERGE` that affects several files. No order of whole files is then right.
 Sorting a file's rows by a time column was not tried.
 
 **Test:** `tests/service/submission/test_table_order.py`.
-
-For the open cases, `test_copy_whose_commit_has_expired_keeps_its_position` and
-`test_rows_of_a_compacted_file_keep_the_order_of_their_commits` have expected failures.
-The second is not strict, because the writer's order varies. Its strict counterparts are
-`test_rows_of_a_clustered_file_keep_the_order_of_their_commits` and
-`test_delta_rewrite_of_the_first_and_last_file_keeps_the_order_of_the_commits`.
-Late rows that extend an old day keep the position of their commit, so
-`test_late_rows_that_extend_an_old_day_precede_the_next_day` is expected to fail.

@@ -22,9 +22,10 @@ a backfill, a late batch and an expiry. These were read in time order (measured)
 In one of those two, the wrong clock has exactly the times of a deleted day. In the other, the event time has a wrong
 clock while a random date attribute has neither a gap nor a repeat. They equal a correction and a backfill.
 
-**Status:** open for a late batch of an existing day, and for a backfill that leaves a gap or sets `updated_at`. They are
+**Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
+
+**Until then,** it was open for a late batch of an existing day, and for a backfill that leaves a gap or sets `updated_at`. They are
 read by commit, as in 64e03f7, though the removed rule placed the first two. They have the commits and statistics of a
 wrong clock, or of new rows about old orders.
 
-**Test:** `tests/service/submission/test_corrected_days.py`. `test_second_append_is_a_year_ahead` builds both meanings
-of one table, and its backfill is expected to fail.
+**Test:** `tests/service/submission/test_corrected_days.py`.

@@ -7,11 +7,8 @@
 
 **Cause:** Neither the name nor the value counted as a date, so `hour` was the only time key.
 
-**Fix:** Dates without dashes and names in camel case are recognized, and time keys are compared from the
+**Earlier fix:** Dates without dashes and names in camel case are recognized, and time keys are compared from the
 longest unit to the shortest, whatever their order in the table.
-
-**Test:** `test_days_precede_hours_in_the_order_of_a_table` in
-`tests/service/submission/test_table_selection.py`.
 
 A table with only an `hour` is read by commit if a time column advances with the commits and none with the hours,
 and either most hours return or that column has the partitions' hours. Reading every such
@@ -19,4 +16,6 @@ table by commit misplaced a backfilled hour of a single day. Without a time colu
 hours 23 and 0 may be either. See
 `test_hour_of_the_day_orders_only_the_files_of_one_commit` in `tests/service/submission/test_table_order.py`.
 
-For the open case, `test_table_whose_hours_wrap_around_is_read_in_time_order` has an expected failure.
+**Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
+
+**Test:** `tests/service/submission/test_table_order.py`.

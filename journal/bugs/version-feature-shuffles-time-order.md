@@ -6,7 +6,7 @@
 
 **Cause:** Every clustered feature without the name of a time counted as a sort key.
 
-**Fix:** Partial. A feature that is named like a server's release, and whose values do not return, counts as a time.
+**Earlier fix:** Partial. A feature that is named like a server's release, and whose values do not return, counts as a time.
 The rows cannot decide this: five successive releases under drift need file order, five sorted campaigns with their
 own ad effects need a shuffle, and the two inputs can differ in nothing but the column's name. Under another name,
 such as `ranker`, the logs are still shuffled, with a note.
@@ -15,5 +15,6 @@ such as `ranker`, the logs are still shuffled, with a note.
 that gave drifting logs 1.4 to 2.0 times the gain of the shuffle. Sorted campaigns with their own ad effects kept 98% to
 99% of their gain with `fm`, but only 40%, 89% and 96% with `linear`.
 
-**Test:** `tests/data/sampling/test_sample_coverage.py::test_successive_releases_keep_file_order`.
-`tests/data/inspection/test_ambiguous_order.py` has the open case, and is expected to fail.
+**Status:** fixed by [`data.time`](../declared-time.md). Without that key, the rows cannot tell it from a sort key.
+
+**Test:** `tests/data/inspection/test_ambiguous_order.py`.

@@ -6,7 +6,9 @@
 
 **Cause:** The words `day` and `week` made the key a date.
 
-**Fix:** A weekday is cyclic, like the [hour of the day](table-ordered-by-hour-of-day.md), and has the same open case
+**Earlier fix:** A weekday is cyclic, like the [hour of the day](table-ordered-by-hour-of-day.md), and has the same open case
 without a time column.
 
-**Test:** `test_weekday_does_not_precede_the_date` in `tests/service/submission/test_table_order.py`.
+**Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
+
+**Test:** `tests/service/submission/test_table_order.py`.
