@@ -7,6 +7,8 @@ The job is refused.
 
 **Cause:** The check for lost keys does not recognize these null tests.
 
-**Status:** open. A fix was drafted, but not verified.
+**Earlier status:** open. A fix was drafted, but not verified.
 
-**Test:** An expected failure in `tests/data/formats/jsonl/test_json_gap_attribution.py`.
+**Status:** fixed. No form of expression [exempts a key](../json-keys.md) any more. `data.optional_columns` does.
+
+**Test:** `tests/data/formats/jsonl/test_key_presence.py`.

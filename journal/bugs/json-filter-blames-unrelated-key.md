@@ -8,4 +8,4 @@
 
 **Fix:** Only the operands that decide `AND` or `OR` count, and a condition only if its branches differ.
 
-**Test:** `tests/data/formats/jsonl/test_json_gap_attribution.py`.
+**Test:** `tests/data/formats/jsonl/test_key_presence.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** That of [the renamed weight](json-key-renamed-after-first-mib.md).
 
-**Test:** `tests/data/formats/jsonl/test_json_key_gaps.py`.
+**Test:** `tests/data/formats/jsonl/test_key_presence.py`.

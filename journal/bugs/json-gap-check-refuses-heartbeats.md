@@ -9,4 +9,4 @@
 **Fix:** A gap counts only if the filter is null for one of its rows, or false only by conditions on the absent
 keys. An explicit `IS NOT NULL` is accepted too.
 
-**Test:** `tests/data/formats/jsonl/test_json_key_gaps.py`.
+**Test:** `tests/data/formats/jsonl/test_key_presence.py`.

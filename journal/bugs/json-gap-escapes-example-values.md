@@ -12,4 +12,4 @@ drops too. And a null test exempted all inputs of its operand.
 batch fixed only the first filter.
 
 **Test:** `test_lost_key_is_refused_although_the_filter_drops_its_first_values` and
-`test_lost_key_is_refused_despite_a_null_test_of_a_case` in `tests/data/formats/jsonl/test_json_key_gaps.py`.
+`test_lost_key_is_refused_despite_a_null_test_of_a_case` in `tests/data/formats/jsonl/test_key_presence.py`.

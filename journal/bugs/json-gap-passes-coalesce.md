@@ -9,4 +9,4 @@
 
 **Fix:** An operand is exempt only if a later one reads a column.
 
-**Test:** `tests/data/formats/jsonl/test_json_key_gaps.py::test_lost_key_is_refused`.
+**Test:** `tests/data/formats/jsonl/test_key_presence.py::test_lost_key_is_refused`.

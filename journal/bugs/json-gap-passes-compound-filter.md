@@ -21,4 +21,4 @@ the others if it reads a key that the row has and most of the first rows lack.
 **Cost:** A filter whose result only seems to depend on the key, such as `greatest(a, b) < 5` with `b = 9`, is refused
 until the key is optional.
 
-**Test:** `tests/data/formats/jsonl/test_json_key_gaps.py`, which also compares random filters with DuckDB.
+**Test:** `tests/data/formats/jsonl/test_key_presence.py`, which also compares random filters with DuckDB.

@@ -11,4 +11,4 @@
 explicit `null` and `data.optional_columns` are accepted. Features are not checked, because a file that is
 sorted by platform lacks some for long stretches.
 
-**Test:** `tests/data/formats/jsonl/test_json_key_gaps.py`.
+**Test:** `tests/data/formats/jsonl/test_key_presence.py`.

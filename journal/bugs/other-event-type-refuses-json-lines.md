@@ -9,4 +9,4 @@ position. DuckDB keeps 4,000 rows.
 
 **Fix:** The [same as for heartbeats](json-gap-check-refuses-heartbeats.md).
 
-**Test:** `tests/data/formats/jsonl/test_json_key_gaps.py::test_harmless_or_declared_absence_is_accepted`.
+**Test:** `tests/data/formats/jsonl/test_key_presence.py::test_harmless_or_declared_absence_is_accepted`.

@@ -20,10 +20,9 @@ A first rule needed 30 distinct objects with an unseen key, so single requests w
 present one is that after a key was added, a call without the member must pass it as `None`. A file of the same rows is
 refused too, and 64e03f7 refused both.
 
-**Status:** open if only some rows have the new key or letter case. A batch from a producer that has added a key has
+**Earlier status:** open if only some rows have the new key or letter case. A batch from a producer that has added a key has
 the same rows, and 64e03f7 scores both alike, as dicts and as a file (measured).
 
-**Test:** `test_member_is_found_by_its_json_key_or_in_another_letter_case`, `test_exact_key_precedes_another_letter_case`,
-`test_renamed_sparse_member_is_refused` and `test_only_a_new_key_that_can_replace_the_member_is_refused` in
-`tests/data/expressions/test_expression_sources.py`. `test_sparse_member_that_only_some_records_have_renamed_is_refused` is
-expected to fail.
+**Status:** fixed. A new key that [never occurs beside the member](../json-keys.md) is refused.
+
+**Test:** `tests/data/expressions/test_expression_sources.py`.

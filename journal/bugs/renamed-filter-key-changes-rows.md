@@ -7,6 +7,8 @@ The later rows are kept or dropped by that default.
 
 **Cause:** Only dropped rows are checked, and any rare key of the filter can count as the new name.
 
-**Status:** open. No fix was tried.
+**Earlier status:** open. No fix was tried.
 
-**Test:** An expected failure in `tests/data/formats/jsonl/test_json_gap_attribution.py`.
+**Status:** fixed. A default [no longer hides](../json-keys.md) a key that disappears.
+
+**Test:** `tests/data/formats/jsonl/test_key_presence.py`.

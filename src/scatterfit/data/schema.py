@@ -52,9 +52,7 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     """The optional columns that a job with a filter reads in expressions, and that no row at the
     start of these JSON lines has."""
     usual_keys: tuple[str, ...] = ()
-    """The required keys of the weight and the filter that most of the first JSON records have."""
-    rare_keys: tuple[str, ...] = ()
-    """The keys of the weight and the filter that at most half of those records have."""
+    """The keys of the filter, weight and time that are neither optional nor rare at the start."""
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:

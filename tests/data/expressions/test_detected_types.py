@@ -10,8 +10,11 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+import scatterfit
 from scatterfit.config.data import DataConfig
+from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.data.inspection.files import inspect_files
+from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidInputError
 from tests.data.expressions.test_expression_sources import read_hashes
 from tests.data.expressions.test_expression_types import (
@@ -21,6 +24,7 @@ from tests.data.expressions.test_expression_types import (
 )
 from tests.data.formats.text.test_damaged_text import read_text
 from tests.data.helpers import MemoryStorage
+from tests.jobs import INSTANT_EMULATOR
 
 
 def inspect_text(text, **data):
@@ -58,6 +62,25 @@ def test_two_orders_outside_the_sample_are_refused_in_training_only(data):
     with pytest.raises(InvalidInputError, match=r"x = '100'.*data\.column_types\.x"):
         read_text(encode_values([10, 100]), config)
     assert len(read_hashes({"x": ["100"], "id": [1]}, config)) == 1
+
+
+def test_two_orders_that_only_a_worker_finds_fail_the_run(tmp_path, monkeypatch):
+    for name, value in {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 1, "MAX_EFFORT": 1}.items():
+        monkeypatch.setattr(f"scatterfit.data.sampling.sampler.{name}", value)
+    values = random.Random(0).choices(range(10, 99), k=600_000)
+    values[170_000] = 100
+    (tmp_path / "logs.csv").write_bytes(encode_values(values))
+    data = {"train": tmp_path / "logs.csv", "categorical": ["id"], "derived": {"id": "x >= '20'"}}
+    job = {
+        "data": data | {"shuffle": False},
+        "model": {"type": "linear", "parameter_count": 1000},
+        "training": {"tune": False, "shard_count": 1, "round_count": 1},
+        "emulator": INSTANT_EMULATOR,
+    }
+    with open_local_emulator(tmp_path / "emulator", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
+        run_id = scatterfit.submit(job, platform=platform).run_id
+        with pytest.raises(InvalidInputError, match=r"x = '100'.*data\.column_types\.x"):
+            scatterfit.resume(run_id, platform=platform)
 
 
 def test_string_after_a_space_is_not_silently_unequal():

@@ -129,13 +129,21 @@ def test_only_a_new_key_that_can_replace_the_member_is_refused(tmp_path):
         assert read_hashes({"x": [value]}, config) == read_hashes({"x": [None]}, config)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an added key gives the same records"
-)
-def test_sparse_member_that_only_some_records_have_renamed_is_refused(tmp_path):
+@pytest.mark.parametrize("is_file", [False, True])
+@pytest.mark.parametrize("key", ["renamed", "A"])
+def test_member_that_only_some_records_have_renamed_is_refused(is_file, key, tmp_path):
     config = inspect_path(write_values(tmp_path, "jsonl", [{"a": "b"}, {}]), ["x.a"])
-    with pytest.raises(InvalidInputError):
-        read_hashes({"x": [{"a": "b"}, {"renamed": "b"}]}, config)
+
+    def score_values(values):
+        source = write_values(tmp_path, "jsonl", values) if is_file else {"x": values}
+        return read_hashes(source, config)
+
+    with pytest.raises(InvalidInputError, match=rf"'x\.a'.*'{key}'.*data\.optional_columns"):
+        score_values([{"a": "b"}, {key: "b"}])
+    expected = score_values([{"a": "b"}, {}])
+    assert score_values([{"a": "b", key: 1}, {key: 1}]) == expected
+    config = replace(config, optional_columns=("x.a",))
+    assert score_values([{"a": "b"}, {key: "b"}]) == expected
 
 
 def inspect_added_key(path, indices, encode=bytes):

@@ -24,8 +24,6 @@ _EXTRACTING_FUNCTIONS = (
     *("->>", "array_extract", "element_at", "json_extract", "json_extract_string"),
     *("map_contains", "map_extract", "map_extract_value", "struct_extract"),
 )
-_EXTRACTING_TYPES = ("ARRAY_EXTRACT", "LAMBDA", "STRUCT_EXTRACT")
-"""The JSON operator `->` is parsed as a lambda."""
 _PREFIX_FUNCTIONS = ("left", "ltrim", "rtrim", "trim")
 _STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
 _JSON_PATH_KEYS = re.compile(r'\$((?:\.(?:[^.\["*\\]+(?=[.\[]|$)|"[^"*\\]+"))*)(.*)', re.DOTALL)
@@ -80,15 +78,24 @@ def _format_condition(node: Node, is_negated: bool) -> str:
     return operator.join(f"({_format_condition(c, is_negated)})" for c in list_children(node))
 
 
-def count_null_propagating_operands(node: Node) -> int:
-    """Return of how many first operands a null test of `node` tests only the presence."""
-    name = get_function_name(node)
-    if name in _EXTRACTING_FUNCTIONS or node["type"] in _EXTRACTING_TYPES:
-        return 1
-    if node["class"] == "CAST":
-        return int(not node["try_cast"])
-    count = len(list_children(node))
-    return count if node.get("is_operator") or (name and count == 1) else 0
+@lru_cache(maxsize=64)
+def mask_conditions(sql: str, column_count: int) -> str:
+    """Return a condition that is null if its value depends on an unknown column, or if it fails.
+
+    Column `column_count + i` says whether column i is unknown, and with it each operand of AND, OR
+    and NOT that reads it.
+    """
+
+    def format_node(node: Node) -> str:
+        operands = (f"({format_node(child)})" for child in list_children(node))
+        if node["type"] == "OPERATOR_NOT":
+            return f"NOT {next(operands)}"
+        if node["class"] == "CONJUNCTION":
+            return (" AND " if node["type"] == "CONJUNCTION_AND" else " OR ").join(operands)
+        masks = [f"c{column_count + index}" for index in sorted(_find_columns(node))]
+        return f"if({' OR '.join(masks) or 'false'}, NULL, TRY(({format_tree(node)})::BOOLEAN))"
+
+    return format_node(parse_tree(sql))
 
 
 def list_column_groups(sql: str) -> list[list[int]]:

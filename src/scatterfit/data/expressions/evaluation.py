@@ -2,7 +2,6 @@
 
 import dataclasses
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from itertools import compress
 from typing import NamedTuple
 
 import duckdb
@@ -14,14 +13,13 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import Format
 from scatterfit.config.features import FeatureSpec, InputType
-from scatterfit.config.sql.analysis import distribute_negations, list_conjuncts
+from scatterfit.config.sql.analysis import distribute_negations, list_conjuncts, mask_conditions
 from scatterfit.config.sql.program import Step, list_input_names
 from scatterfit.config.sql.syntax import MIN_VALUE_SIZE, rewrite_for_version_2
 from scatterfit.data.arrow.column_selection import filter_rows
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.lists import get_list_lengths, is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext, RowFailure
-from scatterfit.data.expressions.absences import AbsenceTracer, BoundStep, Mask
 from scatterfit.data.expressions.comparisons import check_date_comparisons
 from scatterfit.data.expressions.conversion import (
     InvalidValuesError,
@@ -37,6 +35,8 @@ from scatterfit.errors import InvalidInputError
 
 MAX_SLICE_SIZE = 128 << 20
 """Rows are evaluated in slices whose size bound is below this. A single row must fit."""
+
+Mask = NDArray[np.bool_]
 
 _OBJECT_TYPES = ("MAP", "STRUCT")
 _ORIGINS: dict[Format, Origin] = {"parquet": "declared", "jsonl": "json"}
@@ -80,31 +80,35 @@ class Evaluator:
         for state, inputs in self._split_rows(arrays, rows):
             yield self._run_steps(state, inputs)
 
-    def find_dropping_names(
-        self, arrays: Arrays, absences: Mapping[str, Mask], substitutes: Mapping[str, Mask]
-    ) -> set[str]:
-        """Return the columns for lack of which the filter drops a row.
+    def list_filter_outcomes(
+        self, arrays: Arrays, row_count: int, absences: Mapping[str, Mask]
+    ) -> set[bool | None]:
+        """Return the results of the filter, with None if one depends on an absent value.
 
-        `AbsenceTracer` describes the masks. `evaluate_rows` must have succeeded on all rows.
+        `absences` has for some columns which rows lack them. `evaluate_rows` must have succeeded.
         """
-        names: set[str] = set()
-        for state, _ in self._split_rows(arrays, range(len(next(iter(absences.values()))))):
-            bound_steps = []
+        if all(step.name for step in self.steps):
+            return {True}
+        outcomes: set[bool | None] = set()
+        for state, _ in self._split_rows(arrays, range(row_count)):
+            unknowns: dict[str, Mask] = {}
             for step in self.steps:
                 types = self.features.get_input_types(step.key, step.input_names)
                 sql, arguments = state.bind_step(step, types)
-                bound_steps.append(BoundStep(step, sql, arguments))
+                masks = np.zeros((len(arguments), row_count), np.bool_)
+                for index, name in enumerate(step.expression.column_names):
+                    derived = step.derived_names[index]
+                    masks[index] = unknowns[derived] if derived else absences.get(name, False)
+                rows = state.row_indices[:-1]
                 if step.name is None:
+                    outcomes.update(_evaluate_masked(sql, arguments, masks[:, rows]).to_pylist())
                     break
-                state.derived[step.name] = run_query(sql, arguments, state.row_count)
-            is_kept = _evaluate_condition(sql, arguments, state.row_count)
-            rows = state.row_indices[:-1]
-            masks = {name: mask[rows] for name, mask in absences.items()}
-            presences = {name: mask[rows] for name, mask in substitutes.items()}
-            trace = AbsenceTracer(bound_steps, masks, presences).trace_step(None, "is_true")
-            dropped_trace = trace[:, ~is_kept.to_numpy(zero_copy_only=False)]
-            names.update(compress(masks, map(np.any, dropped_trace)))
-        return names
+                state.derived[step.name] = result = run_query(sql, arguments, len(rows))
+                unknowns[step.name] = np.logical_or.reduce(masks)
+                if result.type_name == "BOOLEAN":
+                    is_null = _evaluate_masked(sql, arguments, masks[:, rows]).is_null()
+                    unknowns[step.name][rows] &= is_null.to_numpy(zero_copy_only=False)
+        return outcomes
 
     def _split_rows(self, arrays: Arrays, rows: range) -> Iterator[tuple["_Slice", Arrays]]:
         """Yield each slice with its input columns."""
@@ -317,6 +321,13 @@ def _evaluate_condition(sql: str, arguments: Sequence[TypedArray], row_count: in
     """As in a WHERE clause, an operand of AND only sees the rows that passed the earlier ones."""
     sql = distribute_negations(sql)
     return run_query(f"CASE WHEN {sql} THEN true ELSE false END", arguments, row_count).array
+
+
+def _evaluate_masked(sql: str, arguments: Sequence[TypedArray], is_unknown: Mask) -> pa.Array:
+    """`is_unknown` is indexed by argument and row. A result that depends on one is null."""
+    masks = [TypedArray(pa.array(mask)) for mask in is_unknown]
+    sql = mask_conditions(sql, len(arguments))
+    return run_query(sql, [*arguments, *masks], is_unknown.shape[1]).array
 
 
 def _describe_error(error: Exception, types: Mapping[str, InputType]) -> str:

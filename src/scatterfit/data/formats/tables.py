@@ -137,16 +137,14 @@ class TableConverter:
                 observed = []
                 offset = end
 
-    def find_dropping_names(
-        self,
-        batch: pa.RecordBatch,
-        absences: Mapping[str, NDArray[np.bool_]],
-        substitutes: Mapping[str, NDArray[np.bool_]],
-    ) -> set[str]:
-        """See `Evaluator.find_dropping_names`."""
-        assert self._evaluator is not None
+    def list_filter_outcomes(
+        self, batch: pa.RecordBatch, absences: Mapping[str, NDArray[np.bool_]]
+    ) -> set[bool | None]:
+        """See `Evaluator.list_filter_outcomes`."""
+        if self._evaluator is None:
+            return {True}
         arrays = self.selector.select_columns(batch)
-        return self._evaluator.find_dropping_names(arrays, absences, substitutes)
+        return self._evaluator.list_filter_outcomes(arrays, len(batch), absences)
 
     def _select_rows(
         self, batch: pa.RecordBatch, failures: list[RowFailure]

@@ -23,10 +23,10 @@ from scatterfit.data.formats.frames.json_objects import (
     list_object_keys,
     select_members,
 )
+from scatterfit.data.json_paths import check_renamed_key, split_sibling_keys
 from scatterfit.data.schema import (
     ColumnFinder,
     fold_name,
-    format_names,
     is_optional,
     list_source_names,
 )
@@ -112,19 +112,21 @@ def _convert_members(
                 batch = pa.record_batch({key: _convert_column(values, [])})
                 ColumnSelector([key], TABLE_NAME, config, [name]).select_columns(batch)
             field = path.field_name or ""
-            if field in known_keys and not (has_value(members) or is_optional(name, config)):
-                _check_renamed_key(name, find_replacing_keys(get_object_keys(), field, known_keys))
+            if field in known_keys and not is_optional(name, config):
+                if not has_value(members):
+                    new_keys = find_replacing_keys(get_object_keys(), field, known_keys)
+                    check_renamed_key(TABLE_NAME, name, new_keys)
+                elif features.version >= 5 and any(member is None for member in members):
+                    _check_partial_rename(values, name, field, known_keys)
             arrays[name] = _convert_objects(members, [])
     return arrays
 
 
-def _check_renamed_key(name: str, new_keys: list[str]) -> None:
-    if new_keys:
-        raise InvalidInputError(
-            f"{TABLE_NAME}: no column is named {name!r}, and its parent has the keys "
-            f"{format_names(new_keys)}, which the training rows lack. If it was not "
-            "renamed, pass it as None in some row, or train with it in data.optional_columns"
-        )
+def _check_partial_rename(values: Any, name: str, field: str, known_keys: Sequence[str]) -> None:
+    """A new key that occurs beside `field` was added. Any other one may be its new name."""
+    new_keys, added_keys = split_sibling_keys(values, field)
+    if field in added_keys:
+        check_renamed_key(TABLE_NAME, name, new_keys.difference(known_keys, added_keys))
 
 
 def _is_json_text(value: Any) -> bool:

@@ -15,10 +15,12 @@ from scatterfit.data.schema import (
     is_optional,
     list_job_steps,
     list_source_names,
+    list_time_sources,
 )
 from scatterfit.errors import InvalidInputError
 
 FIRST_ROW_COUNT = 256
+MAX_RARE_SHARE = 0.1
 
 _DECODER = json.JSONDecoder(parse_int=str)
 _NEXT_RECORD = re.compile(r"\n|\}(?=(?:\s|\\n)*\{)")
@@ -55,37 +57,28 @@ def find_absent_keys(
     return tuple(absent_names)
 
 
-def classify_keys(
-    head: bytes, name: str, config: DataConfig
-) -> tuple[tuple[str, ...], tuple[str, ...]]:
-    """Return `Schema.usual_keys` and `Schema.rare_keys` of the file that starts with `head`."""
-    names = list_filter_keys(config) + list_weight_keys(config)
+def find_usual_keys(head: bytes, name: str, config: DataConfig) -> tuple[str, ...]:
+    """Return `Schema.usual_keys` of the file that starts with `head`."""
+    names = list_input_names(list_steps(config, (), has_filter=True))
+    names += list_weight_keys(config) + list_time_sources(config)
     keys = set(names)
     keys.difference_update(find_partition_values(name, names))
     if not keys:
-        return (), ()
+        return ()
     rows = list(islice(iterate_records(head.decode(errors="replace")), FIRST_ROW_COUNT))
     prefixes = {key.rsplit(".", count)[0] for key in keys for count in range(key.count(".") + 1)}
     counts: Counter[str] = Counter()
     for row in rows:
         counts.update(keys.intersection(list_paths({k: row[k] for k in prefixes & row.keys()})))
-    rare_keys = sorted(key for key in keys if 2 * counts[key] <= len(rows))
-    usual_keys = sorted(key for key in keys.difference(rare_keys) if not is_optional(key, config))
-    return tuple(usual_keys), tuple(rare_keys)
-
-
-def list_filter_keys(config: DataConfig) -> list[str]:
-    """Return the columns of the input on which `data.filter` depends."""
-    return list_input_names(list_steps(config, (), has_filter=True))
+    usual_keys = (key for key in sorted(keys) if counts[key] > MAX_RARE_SHARE * len(rows))
+    return tuple(key for key in usual_keys if not is_optional(key, config))
 
 
 def list_weight_keys(config: DataConfig) -> list[str]:
     """Return the columns of the input on which `data.weight` depends."""
-    if config.weight is None:
-        return []
-    if config.weight not in config.derived:
-        return [config.weight]
-    return list_input_names(list_steps(config, [config.weight], has_filter=False))
+    if config.weight in config.derived:
+        return list_input_names(list_steps(config, [config.weight], has_filter=False))
+    return [] if config.weight is None else [config.weight]
 
 
 def iterate_records(text: str) -> Iterator[dict[str, object]]:

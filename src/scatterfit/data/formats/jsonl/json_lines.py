@@ -16,6 +16,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.data.formats.delimited.parser import DecodedRows, TextParser, view_bytes
 from scatterfit.data.formats.jsonl import json_kernels
 from scatterfit.data.formats.jsonl.json_kernels import PADDING, Bytes, Integers
+from scatterfit.data.formats.jsonl.key_presence import RenameDetector
 from scatterfit.data.formats.jsonl.nested_keys import observe_keys
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError, OverlongRowError
 from scatterfit.data.schema import MAX_JSON_ROW_SIZE, MAX_ROW_SIZE, find_partition_values
@@ -66,6 +67,7 @@ class JsonDecoder:
         watched_names: Collection[str] = (),
         number_names: Collection[str] = (),
         lists_keys: bool = False,
+        rename_detector: RenameDetector | None = None,
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
 
@@ -73,6 +75,7 @@ class JsonDecoder:
         """
         self._number_names = number_names
         self._lists_keys = lists_keys
+        self._rename_detector = rename_detector
         self._parser = parser
         self._file_name = file_name
         self._tree = _KeyTree({name: name for name in names}, hashed_keys)
@@ -127,6 +130,8 @@ class JsonDecoder:
     def _decode_columns(self, text: Bytes, members: Mapping[str, Integers]) -> dict[str, pa.Array]:
         self._unquoted_names = set(self._defaults)
         columns = self._decode_members(text, members, self._tree, self._list_names)
+        if self._rename_detector:
+            self._rename_detector.check_batch(text, members, columns)
         for name in self._watched_names:
             is_null = columns[name].is_null().to_numpy(zero_copy_only=False)
             self._absences[name] = is_null & _find_absences(text, members, self._tree, name)

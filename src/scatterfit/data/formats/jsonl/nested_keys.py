@@ -1,6 +1,7 @@
 """Lists the keys of nested JSON objects, with which serving tells a renamed key from a rare one."""
 
 import json
+from collections.abc import Iterator
 
 import numpy as np
 from numpy import uint64
@@ -33,17 +34,22 @@ def observe_keys(name: str, text: Bytes, spans: Integers) -> ObservedValues:
 
     The search ends once they are those of a map.
     """
-    known_hashes = np.zeros(_SLOT_COUNT, uint64)
     keys: set[str] = set()
-    row = -1
-    while (row := _find_new_path(text, spans, row + 1, known_hashes)) < len(spans):
-        start, end = divmod(int(spans[row]), 1 << 32)
-        value = json.loads(str(text.data[start:end], "utf-8", "replace"), parse_int=str)
+    for value in iterate_new_values(text, spans):
         paths = list_paths(value)
         keys.update(path for path in paths if len(path) <= MAX_PATH_LENGTH and path.isprintable())
         if is_map(keys):
             break
     return ObservedValues("json_keys", name, keys)
+
+
+def iterate_new_values(text: Bytes, spans: Integers) -> Iterator[object]:
+    """Parse each of the valid values `spans` that has a path of keys which no earlier one has."""
+    known_hashes = np.zeros(_SLOT_COUNT, uint64)
+    row = -1
+    while (row := _find_new_path(text, spans, row + 1, known_hashes)) < len(spans):
+        start, end = divmod(int(spans[row]), 1 << 32)
+        yield json.loads(str(text.data[start:end], "utf-8", "replace"), parse_int=str)
 
 
 @inline_kernel_without_refcounts

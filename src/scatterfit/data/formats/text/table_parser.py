@@ -8,6 +8,7 @@ from functools import cache, partial
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names
@@ -22,8 +23,15 @@ from scatterfit.data.formats.delimited.parser import (
     TextParser,
     create_tokenizer,
 )
-from scatterfit.data.formats.jsonl.json_key_gaps import KeyGapDetector
+from scatterfit.data.formats.jsonl.json_keys import list_weight_keys
 from scatterfit.data.formats.jsonl.json_lines import JsonDecoder, find_lines_end
+from scatterfit.data.formats.jsonl.key_presence import (
+    MAX_GAP_ROW_COUNT,
+    Gap,
+    RenameDetector,
+    count_last_gap,
+    create_gap_error,
+)
 from scatterfit.data.formats.tables import TableConverter
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError
 from scatterfit.data.schema import (
@@ -32,6 +40,7 @@ from scatterfit.data.schema import (
     find_partition_values,
     list_job_steps,
     list_source_names,
+    list_time_sources,
     resolve_columns,
 )
 
@@ -40,7 +49,9 @@ BATCH_TEXT_SIZE = 2 << 20
 
 _FIRST_LOOKAHEAD_SIZE = 1024
 
-DecodedColumns = tuple[DecodedRows, dict[str, pa.Array]]
+Absences = Mapping[str, NDArray[np.bool_]]
+"""For each of `Schema.usual_keys`, which rows lack it."""
+DecodedColumns = tuple[DecodedRows, dict[str, pa.Array], Absences]
 """Every value is a string, or null if it is empty or absent."""
 Decoder = Callable[[Buffer, int, bool, int], DecodedColumns]
 """Has the arguments of `Parser.parse_text`. Raises `InvalidValueError` for a plain column."""
@@ -61,8 +72,15 @@ class TableParser(Parser):
             plain_names = [key for key in plain_names if "." not in key and key not in defaults]
         self.columns = columns
         self._has_json_lines = is_json and not schema.is_sequential
-        self._detector = KeyGapDetector(name, config)
-        create_stages = partial(_create_stages, name, schema, config, columns, self._detector)
+        self._name = name
+        time_keys = list_time_sources(config) if columns.excluded_intervals else []
+        self._row_keys = list_weight_keys(config) + time_keys
+        """The keys that every row needs which the filter keeps."""
+        self._gaps = dict.fromkeys(schema.usual_keys, Gap())
+        """By JSON key, the gap in which the parsed rows end."""
+        self._decoded_count = 0
+        """The rows of the last batch, before the filter."""
+        create_stages = partial(_create_stages, name, schema, config, columns)
         self._stages = create_stages(plain_names)
         self._get_arrow_stages = cache(partial(create_stages, []))
         factor = 1 + len(plain_names) // (1 + len(self._stages[1].column_names))
@@ -79,35 +97,34 @@ class TableParser(Parser):
         return super().parse_text(text, stop, is_final, max_skipped_count)
 
     def check_following_text(self, text: Buffer, is_final: bool) -> bool:
-        """See `Parser`. A range can be far shorter than the gap of a JSON key in which it ends."""
-        gaps = self._detector.gaps
-        sizes = {key: gap.row_count for key, gap in gaps.items() if gap.affected_count}
-        self._detector.gaps = later_gaps = dict(gaps)
-        offset = 0
-        while sizes:
-            decode, _ = self._get_arrow_stages()
-            stop = min(offset + _FIRST_LOOKAHEAD_SIZE, BATCH_TEXT_SIZE)
-            rows, _ = decode(memoryview(text)[offset:], stop, is_final, sys.maxsize)
-            if not rows.size:
+        """See `Parser`. The next range cannot count the part of a gap that precedes it."""
+        gaps = dict(self._gaps)
+        keys = [key for key, gap in gaps.items() if gap.row_count]
+        offset = row_count = 0
+        while keys and row_count < MAX_GAP_ROW_COUNT:
+            stop = offset + _FIRST_LOOKAHEAD_SIZE
+            _, size = self._parse_batch(memoryview(text)[offset:], stop, is_final, sys.maxsize)
+            if not size:
                 break
-            offset += rows.size
-            sizes = {
-                key: gap.row_count
-                for key, gap in later_gaps.items()
-                if gap.affected_count and sizes.get(key) == gap.row_count - len(rows.row_offsets)
-            }
-        self._detector.gaps = gaps
-        return is_final or not sizes
+            offset += size
+            row_count += self._decoded_count
+            keys = [key for key in keys if self._gaps[key].row_count > row_count]
+        self._gaps = gaps
+        return is_final or not keys or row_count >= MAX_GAP_ROW_COUNT
 
     def _parse_batch(
         self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
     ) -> tuple[RowBatch, int]:
         try:
             decode, converter = self._stages
-            rows, arrays = decode(text, min(stop, self._batch_size), is_final, max_skipped_count)
+            rows, arrays, absences = decode(
+                text, min(stop, self._batch_size), is_final, max_skipped_count
+            )
         except InvalidValueError:
             decode, converter = self._get_arrow_stages()
-            rows, arrays = decode(text, min(stop, BATCH_TEXT_SIZE), is_final, max_skipped_count)
+            rows, arrays, absences = decode(
+                text, min(stop, BATCH_TEXT_SIZE), is_final, max_skipped_count
+            )
         if not rows.size and not rows.error:
             return create_empty_batch(self.columns), 0
         # A job that reads only partition directories still needs the row count.
@@ -119,9 +136,25 @@ class TableParser(Parser):
             raise MalformedRowError(int(rows.row_offsets[error.offset]), str(error)) from None
         if rows.error:  # Only now, because the error names the first malformed row.
             raise rows.error
+        self._count_gaps(converter, table, absences)
         skipped_count = batch.skipped_row_count + rows.skipped_count
         batch = dataclasses.replace(batch, observations=batch.observations + rows.observations)
         return dataclasses.replace(batch, skipped_row_count=skipped_count), rows.size
+
+    def _count_gaps(
+        self, converter: TableConverter, table: pa.RecordBatch, absences: Absences
+    ) -> None:
+        def is_needed(key: str, rows: slice) -> bool:
+            masks = {name: mask[rows] for name, mask in absences.items()}
+            outcomes = converter.list_filter_outcomes(table[rows], masks)
+            return None in outcomes or (True in outcomes and key in self._row_keys)
+
+        self._decoded_count = len(table)
+        for key, is_absent in absences.items() if len(table) else ():
+            gap = count_last_gap(self._gaps[key], is_absent, partial(is_needed, key))
+            if gap is None:
+                raise create_gap_error(self._name, key)
+            self._gaps[key] = gap
 
 
 def _create_stages(
@@ -129,7 +162,6 @@ def _create_stages(
     schema: Schema,
     config: DataConfig,
     columns: Columns,
-    detector: KeyGapDetector,
     plain_names: list[str],
 ) -> tuple[Decoder, TableConverter]:
     has_label = schema.label is not None
@@ -155,38 +187,18 @@ def _create_stages(
             columns,
             {key: 2 * index for index, key in enumerate(keys)},
         ),
-        schema.usual_keys and schema.usual_keys + schema.rare_keys,
+        schema.usual_keys,
         {config.label, config.weight or config.label, *config.numeric}.difference(config.derived),
         lists_keys=has_label,
+        rename_detector=None if has_label else RenameDetector(name, config),
     )
-    return partial(_decode_json, schema, decoder, converter, detector), converter
+    return partial(_decode_json, decoder), converter
 
 
 def _decode_json(
-    schema: Schema,
-    decoder: JsonDecoder,
-    converter: TableConverter,
-    detector: KeyGapDetector,
-    text: Buffer,
-    stop: int,
-    is_final: bool,
-    max_skipped_count: int,
+    decoder: JsonDecoder, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
 ) -> DecodedColumns:
-    rows, arrays = decoder.decode_text(text, stop, is_final, max_skipped_count)
-
-    def convert_rows(part: slice) -> RowBatch:
-        hashes = rows.hashes[part].copy() if rows.hashes.shape[1] else None
-        return converter.convert_batch(pa.record_batch(arrays)[part], sys.maxsize, hashes)
-
-    def find_dropping_keys(part: slice) -> set[str]:
-        masks = {key: mask[part] for key, mask in usual_absences.items()}
-        substitutes = {key: ~mask[part] for key, mask in absences.items() if key not in masks}
-        return converter.find_dropping_names(pa.record_batch(arrays)[part], masks, substitutes)
-
-    absences = decoder.get_absences()
-    usual_absences = {key: mask for key, mask in absences.items() if key in schema.usual_keys}
-    detector.check_batch(usual_absences, convert_rows, find_dropping_keys)
-    return rows, arrays
+    return *decoder.decode_text(text, stop, is_final, max_skipped_count), decoder.get_absences()
 
 
 def _create_plain_parser(
@@ -215,4 +227,4 @@ def _decode_delimited(
         bitmap = np.packbits(offsets[1:] != offsets[:-1], bitorder="little")
         buffers = list(map(pa.py_buffer, (bitmap, offsets, data)))
         arrays[name] = pa.Array.from_buffers(pa.large_string(), len(offsets) - 1, buffers)
-    return rows, arrays
+    return rows, arrays, {}

@@ -9,7 +9,7 @@ import pytest
 
 import scatterfit
 from scatterfit.config.data import DataConfig
-from scatterfit.data.formats.jsonl import json_key_gaps
+from scatterfit.data.formats.jsonl import key_presence
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import MemoryStorage, read_file_range
@@ -65,17 +65,20 @@ def test_lost_key_is_refused(tmp_path, monkeypatch, batch_size, first, later, da
         ({"weight": 10}, {}, {"weight": "weight", "later_count": 1000}, 3010),
         ({"weight": 10}, {}, {"weight": "weight", "optional_columns": ["weight"]}, 3510),
         ({"weight": 10, "kind": 1}, {"kind": 2}, {"weight": "weight", "filter": "kind = 1"}, 2010),
-        ({"is_bot": False}, {}, {"filter": "NOT coalesce(is_bot, false)"}, 3510),
         ({"is_bot": False}, {}, {"filter": "NOT is_bot", "optional_columns": ["is_bot"]}, 2010),
         ({"kind": 1, "bot": False}, {"kind": 2}, {"filter": "NOT bot AND kind = 1"}, 2010),
-        ({"kind": 1, "bot": False}, {"kind": 2}, SEGMENT_FILTER, 2010),
+        (
+            {"kind": 1, "bot": False},
+            {"kind": 2},
+            SEGMENT_FILTER | {"optional_columns": ["bot"]},
+            2010,
+        ),
         (
             {"kind": 1, "bot": False},
             {"kind": 2},
             {"filter": "kind = 1 AND NOT bot OR kind = 3"},
             2010,
         ),
-        ({"bot": False}, {}, {"filter": "bot IS NOT NULL AND NOT bot"}, 2010),
         (
             {"kind": 1, "bot": False},
             {"kind": 2},
@@ -103,10 +106,11 @@ def test_lost_key_is_refused_despite_a_null_test_of_another_key(tmp_path):
         "NOT is_unknown OR kind = 2",
     ],
 )
-def test_absence_of_a_key_with_a_null_test_is_accepted(tmp_path, condition):
+def test_optional_key_with_a_null_test_may_disappear(tmp_path, condition):
     first = {"kind": 1, "bot": False, "ad": {"id": 1}}
     derived = {"next_id": "ad.id + 1", "is_unknown": "ad.id IS NULL"}
-    assert train_records(tmp_path, first, {"kind": 1}, filter=condition, derived=derived) == 2010
+    data = {"filter": condition, "derived": derived, "optional_columns": ["ad", "bot"]}
+    assert train_records(tmp_path, first, {"kind": 1}, **data) == 2010
 
 
 def test_lost_key_is_refused_in_a_range_that_starts_inside_the_gap():
@@ -144,12 +148,6 @@ def test_lost_key_is_refused_despite_a_null_test_of_a_case(tmp_path):
         train_records(tmp_path, {"bot": False}, {}, **data)
 
 
-@pytest.mark.parametrize("function", ["coalesce", "ifnull"])
-def test_absence_of_a_key_with_a_fallback_is_accepted(tmp_path, function):
-    first, later = {"geo": "de", "country": "us"}, {"country": "us"}
-    assert train_records(tmp_path, first, later, filter=f"{function}(geo, country) = 'de'") == 2010
-
-
 def encode_records(members):
     records = ({"label": index % 2, "user": 1} | extra for index, extra in enumerate(members))
     return "".join(json.dumps(record) + "\n" for record in records).encode()
@@ -179,12 +177,7 @@ def test_gap_is_measured_across_short_ranges(data):
         count_rows(first, [{}] * 1001 + first, 5000, **data)
 
 
-NO_LOOKBEHIND = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a cursor does not read backwards"
-)
-
-
-@pytest.mark.parametrize("range_size", [1 << 20, pytest.param(5000, marks=NO_LOOKBEHIND)])
+@pytest.mark.parametrize("range_size", [1 << 20, 5000])
 def test_lost_key_is_refused_if_only_the_end_of_its_gap_is_dropped(range_size):
     first, later = [{"kind": 1, "bot": False}] * 300, [{"kind": 2}] * 1500 + [{"kind": 1}] * 500
     with pytest.raises(InvalidInputError, match="key 'bot'"):
@@ -197,10 +190,13 @@ def test_lost_key_is_refused_although_the_filter_keeps_some_rows_of_the_gap():
         count_rows(first, later, filter="bot IS FALSE OR kind = 2")
 
 
-def test_row_that_lacks_another_key_does_not_count_for_the_gap():
+def test_gap_with_rows_that_lack_another_key_needs_an_optional_key():
     first = [{"kind": 1, "bot": False, "price": 1}] * 300
     later = [{"kind": 2, "price": 1}, {"kind": 2}] * 600
-    assert count_rows(first, later, filter="kind = 1 AND NOT bot OR kind = 2 AND price > 0") == 900
+    condition = "kind = 1 AND NOT bot OR kind = 2 AND price > 0"
+    with pytest.raises(InvalidInputError, match=r"data\.optional_columns"):
+        count_rows(first, later, filter=condition)
+    assert count_rows(first, later, filter=condition, optional_columns=("bot",)) == 900
 
 
 @pytest.mark.parametrize(
@@ -238,30 +234,57 @@ def draw_condition(generator, depth):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_no_row_is_dropped_that_a_value_of_the_lost_keys_would_keep(monkeypatch, seed):
-    monkeypatch.setattr(json_key_gaps, "MAX_GAP_ROW_COUNT", 2)
+def test_lost_keys_are_refused_if_their_values_can_change_the_result_of_duckdb(monkeypatch, seed):
+    monkeypatch.setattr(key_presence, "MAX_GAP_ROW_COUNT", 2)
     condition = f"kind = 0 OR ({draw_condition(random.Random(seed), 3)})"
     query = f"SELECT 1 FROM (VALUES (?, ?::BOOL, ?::INT)) t(kind, bot, price) WHERE {condition}"
     first = [{"kind": 0, "bot": False, "price": 1}] * 10
     for kind in (1, 2):
         values = product([kind], [None, False, True], [None, 0, 2, 3])
         is_kept = [bool(duckdb.execute(query, row).fetchall()) for row in values]
-        if is_kept[0]:
-            assert count_rows(first, [{"kind": kind}] * 3, filter=condition) == 13
-        elif any(is_kept):
+        data = {"filter": condition, "optional_columns": ("bot", "price")}
+        assert count_rows(first, [{"kind": kind}] * 3, **data) == 10 + 3 * is_kept[0]
+        if len(set(is_kept)) > 1:
             with pytest.raises(InvalidInputError, match="consecutive rows lack it"):
                 count_rows(first, [{"kind": kind}] * 3, filter=condition)
 
 
 @pytest.mark.parametrize("range_size", [5000, 1 << 20])
-def test_key_that_replaces_a_usual_one_in_a_disjunction_is_accepted(range_size):
-    first, later = [{"old": 9}] * 299 + [{"new": 9}], [{"new": 9}, {"new": 1}, {"new": None}] * 500
-    assert count_rows(first, later, range_size, filter="old > 5 OR new > 5") == 800
-    with pytest.raises(InvalidInputError, match="key 'old'"):
-        count_rows(first, [{"new": 1}, {}] * 600, range_size, filter="old > 5 OR new > 5")
+@pytest.mark.parametrize(
+    ("first", "later", "condition", "expected_count"),
+    [
+        ({"old": False}, {"new": True}, "NOT coalesce(old, false)", 1500),
+        ({"old": "7"}, {}, "nullif(old, '') IS NOT NULL", 300),
+        ({"old": "7"}, {}, "try_cast(old AS INTEGER) IS NOT NULL", 300),
+        ({"old": False}, {}, "NOT (old IS NULL OR old)", 300),
+        ({"old": "de", "new": "us"}, {"new": "de"}, "coalesce(old, new) = 'de'", 1500),
+        ({"old": 9, "new": 1}, {"new": 9}, "old > 5 OR new > 50", 300),
+    ],
+)
+def test_key_that_the_filter_handles_may_disappear_only_if_it_is_optional(
+    range_size, first, later, condition, expected_count
+):
+    arguments = [first] * 300, [later] * 1200, range_size
+    with pytest.raises(InvalidInputError, match=r"key 'old'.*data\.optional_columns"):
+        count_rows(*arguments, filter=condition)
+    assert count_rows(*arguments, filter=condition, optional_columns=("old",)) == expected_count
+
+
+def test_key_of_a_minority_of_the_rows_must_not_disappear():
+    first = [{"kind": 1, "bot": False}, {"kind": 2}, {"kind": 2}] * 100
+    later = [{"kind": 1}, {"kind": 2}, {"kind": 2}] * 400
+    assert count_rows(first, first * 4, 5000, filter="kind = 1 AND NOT bot") == 500
+    with pytest.raises(InvalidInputError, match="key 'bot'"):
+        count_rows(first, later, filter="kind = 1 AND NOT bot")
 
 
 def test_optional_key_that_the_first_rows_have_replaces_no_other():
     first, later = [{"bot": False, "vip": False}] * 300, [{"vip": False}] * 1001
     with pytest.raises(InvalidInputError, match="key 'bot'"):
         count_rows(first, later, filter="NOT bot OR vip", optional_columns=("vip",))
+
+
+def test_lost_key_of_a_time_range_is_refused(tmp_path):
+    data = {"time": "day", "train_range": ["2026-03-01", "2026-03-02"]}
+    with pytest.raises(InvalidInputError, match="key 'day'"):
+        train_records(tmp_path, {"day": "2026-03-01"}, {"date": "2026-03-01"}, **data)

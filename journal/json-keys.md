@@ -1,0 +1,31 @@
+# JSON keys that disappear
+
+## Problem
+
+A JSON record may lack any key, so a renamed key of the filter or weight silently changed the rows. 194 lines traced each
+absence through the expression, to guess whether its author had expected it. `coalesce(bot, false)` hid a rename,
+`nullif(code, '') IS NOT NULL` was refused, and a gap that spanned two tasks could escape.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Trace more functions | The expression cannot tell a rename from an omitted null |
+| Merge counts per block in the run's profile | Fails only after the first epoch, and sees no holdout |
+| Refuse every long gap | Refuses `kind = 'impression' AND NOT bot` on a burst of heartbeats, which has one result |
+| Refuse a long gap with a row whose result may depend on the key | Chosen |
+
+Each condition that reads an absent key is replaced by null, and DuckDB's three-valued logic tells whether `AND`, `OR` and
+`NOT` still have a result. That one query runs only for long gaps, and for the gap at the end of a batch.
+
+A range that ends in a gap reads up to 1,000 further rows. So for any row of a long gap, some range sees that row together
+with 1,000 others of the gap, and the refusal does not depend on the division into tasks.
+
+A key counts if over a tenth of a file's first 256 records have it. A rarer one has long gaps by chance. The cost: a
+filter that tests a key for null, or gives it a default, now needs `data.optional_columns` if the key has a long gap.
+
+## Rows to score
+
+A nested key was refused as renamed only if no dict of the call had it. Now a key that training has not seen is refused if
+it occurs in objects without the job's key, and never beside it. Files get the same check, which parses only the
+objects that have a new path of keys. Exports of earlier releases keep the old rule.
