@@ -79,8 +79,9 @@ def test_two_orders_that_only_a_worker_finds_fail_the_run(tmp_path, monkeypatch)
     }
     with open_local_emulator(tmp_path / "emulator", EmulatorConfig(**INSTANT_EMULATOR)) as platform:
         run_id = scatterfit.submit(job, platform=platform).run_id
-        with pytest.raises(InvalidInputError, match=r"x = '100'.*data\.column_types\.x"):
-            scatterfit.resume(run_id, platform=platform)
+        result = scatterfit.resume(run_id, platform=platform)
+    assert (result.state, result.exit_status) == ("failed", 2)
+    assert re.search(r"x = '100'.*data\.column_types\.x", result.reason)
 
 
 def test_string_after_a_space_is_not_silently_unequal():
