@@ -33,11 +33,15 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     skew: Skew | None = None
     label_counting: LabelCounting | None = None
     """None if `summary` and `order` are final."""
+    has_times: bool = False
+    time_field_index: int | None = None
+    """Like `has_times`, see `Columns`."""
 
     @property
     def columns(self) -> Columns:
         """The feature columns of every row."""
-        return get_columns(self.config, self.options)
+        columns = get_columns(self.config, self.options)
+        return columns._replace(has_times=self.has_times, time_field_index=self.time_field_index)
 
     @property
     def request(self) -> RowRequest:
@@ -67,9 +71,16 @@ def describe_files(files: Sequence[InputFile]) -> str:
     return files[0].name + (f" and {len(files) - 1} more" if len(files) > 1 else "")
 
 
+def name_row_selection(files: Sequence[InputFile], config: DataConfig) -> str:
+    """Return what an error message calls the settings that drop rows of `files`, or ""."""
+    names = ["data.filter"] * (config.filter is not None)
+    names += ["the range of data.time"] * any(file.excluded_intervals for file in files)
+    return " with ".join(names)
+
+
 def create_empty_input_error(files: Sequence[InputFile], config: DataConfig) -> InvalidInputError:
     """Return the error for files of which `config` selects no row."""
     cause = "the input is empty (no rows)"
-    if config.filter is not None:
-        cause = "data.filter keeps no row"
+    if selection := name_row_selection(files, config):
+        cause = f"{selection} keeps no row"
     return InvalidInputError(f"{describe_files(files)}: {cause}")

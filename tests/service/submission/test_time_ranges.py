@@ -17,10 +17,12 @@ from pyiceberg.transforms import DayTransform
 
 import scatterfit
 from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant
+from scatterfit.data.inspection import order_choice
 from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError
 from scatterfit.service.submission.inputs import select_inputs
+from tests.jobs import INSTANT_EMULATOR
 from tests.service.submission.test_table_selection import create_iceberg_table
 from tests.service.submission.time_helpers import inspect_job, read_rows, select_files
 
@@ -236,6 +238,16 @@ def test_stray_times_do_not_move_a_file():
     assert [row_id // 120 for row_id in row_ids] == list(range(5))
 
 
+@pytest.mark.parametrize("max_resident_size", [0, 10**8])
+def test_compacted_days_of_a_large_input_are_trained_in_time_order(max_resident_size, monkeypatch):
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr(order_choice, "MAX_RESIDENT_SIZE", max_resident_size)
+    rows = pa.concat_tables(map(create_day, [3, 0, 4, 2, 1]))
+    pq.write_table(rows, "logs", row_group_size=None if max_resident_size else 60)
+    dataset = inspect_job("logs", **FEATURES, time="event_time").train
+    assert read_rows(dataset, part_count=7).numeric_values[:, 0].tolist() == list(range(600))
+
+
 def test_holdout_range_of_a_frame_trains_like_separate_frames_and_serves_without_time():
     days = [create_day(day, 1000) for day in range(4)]
 
@@ -258,6 +270,7 @@ def test_holdout_range_of_a_frame_trains_like_separate_frames_and_serves_without
 @pytest.mark.parametrize(
     ("template", "keys", "message"),
     [
+        ("logs/load=2026-01-%d/dt=%F/a", {}, r"different dates; set data\.time"),
         ("logs/day_%d", {}, r"no full date; set data\.time"),
         ("logs/%d", {"time": "seconds"}, "is a plain number.*to_timestamp"),
         ("logs/%d", {"time": "clock"}, "no column is named 'clock'"),
@@ -280,3 +293,27 @@ def test_only_an_invalid_time_is_malformed_outside_the_range():
     Path("logs.csv").write_text("\n".join([*lines, "1,e,1772323200"]))
     with pytest.raises(InvalidInputError, match="line 6: invalid time '1772323200' in column 't'"):
         inspect_job("logs.csv", **keys)
+
+
+def test_nights_of_a_table_train_on_workers_and_pass_the_gate():
+    for days in ([0, 1, 2], [3, 4]):
+        write_deltalake("logs", pa.concat_tables(create_day(d, 3000) for d in days), mode="append")
+    ranges = {"train_range": ["{date-2}", "{date-1}"], "holdout_range": ["{date-1}", "{date}"]}
+    job = {
+        "data": {
+            "train": "logs",
+            "categorical": ["ad"],
+            **declare_time(TIMES["seconds"]),
+            **ranges,
+        },
+        "model": {"parameter_count": 4000},
+        "training": {"shard_count": 2, "round_count": 3},
+        "emulator": INSTANT_EMULATOR,
+        "registry": {},
+    }
+    for date in ("2025-12-29", "2025-12-30"):
+        night = job | {"date": date}
+        expected = scatterfit.train_reference(night)
+        result = scatterfit.train(night)
+        assert (result.row_count, result.model_digest) == (3000, expected.model_digest)
+        assert result.promotion.is_promoted
