@@ -30,6 +30,8 @@ BLOCKED_WRITE_PROBABILITY = 0.12
 ORPHANED_OUTPUT_PROBABILITY = 0.1
 RECORD_PARTITION_PROBABILITY = 0.03
 RESTART_PROBABILITY = 0.15
+EXCHANGE_PROBABILITY = 0.25
+EXCHANGE_KEYS = ("keys-*", "relayed-keys-*", "replies-*", "relayed-replies-*", "answer-*")
 WRITTEN_KEYS = (
     "contribution-*",
     "partial-sum-*",
@@ -108,7 +110,10 @@ def create_chaos_scenario(seed: int) -> Scenario:
 def _add_stages(scenario: Scenario, random: Random) -> Scenario:
     if scenario.real_job is not None:
         return scenario
-    return replace(scenario, restarts_training=random.random() < RESTART_PROBABILITY)
+    scenario = replace(scenario, restarts_training=random.random() < RESTART_PROBABILITY)
+    if random.random() >= EXCHANGE_PROBABILITY:
+        return scenario
+    return replace(scenario, exchange_shard_count=scenario.shard_count + random.choice([0, 1, 5]))
 
 
 def _add_record_partition(scenario: Scenario, random: Random) -> Scenario:
@@ -144,7 +149,7 @@ def _add_blocked_writes(scenario: Scenario, random: Random) -> Scenario:
     end_seconds = scenario.fault_end_seconds + timeout_seconds + 120
     blocked = Fault(
         random.choice(["internal_error", "drop"]),
-        random.choice(WRITTEN_KEYS),
+        random.choice(WRITTEN_KEYS + (EXCHANGE_KEYS if scenario.exchange_shard_count else ())),
         WRITES,
         max_count=math.inf,
         active_seconds=(random.uniform(1, ACTIVE_SECONDS / 3), end_seconds),

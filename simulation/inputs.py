@@ -6,7 +6,7 @@ import asyncio
 import math
 import zlib
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from random import Random
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -14,7 +14,9 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
 from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.versions import read_answer
 from scatterfit.storage.interface import Location
+from simulation.duplicates import compute_expected_answers
 
 if TYPE_CHECKING:
     from simulation.runtime import SimulatedRuntime
@@ -48,6 +50,10 @@ class InputFiles:
         self._size = math.ceil(self._workload.chunk_bytes / self._workload.byte_scale)
         self._content = b"\0" + Random(0).randbytes(self._size - 1)
         self.files = self._write_files()
+        sources = range(self._scenario.exchange_shard_count)
+        self.expected_answers, self._key_count = compute_expected_answers(
+            self._list_batches(0, index, b"") for index in sources
+        )
 
     def _write_files(self) -> list[InputFile]:
         files = []
@@ -60,8 +66,8 @@ class InputFiles:
 
     def list_chunks(self, round_index: int, shard_index: int) -> list[Chunk]:
         workload = self._workload
-        is_training = round_index % (self._scenario.round_count + 1) > 0
-        size = workload.input_bytes if is_training else workload.holdout_bytes
+        reads_input = round_index == 0 or self._is_training(round_index)
+        size = workload.input_bytes if reads_input else workload.holdout_bytes
         count = math.ceil(size / workload.chunk_bytes)
         labels = ((round_index, shard_index, index) for index in range(count))
         return [Chunk(int(size / count), label) for label in labels]
@@ -69,14 +75,35 @@ class InputFiles:
     def get_stored_size(self, chunk: Chunk) -> int:
         return max(1, chunk.size // self._workload.byte_scale)
 
-    def create_batch(self, chunk: Chunk, data: Buffer) -> Batch:
-        checksum = zlib.crc32(data[:1024], zlib.crc32(repr(chunk.label).encode()))
+    def create_batch(self, chunk: Chunk, data: Buffer, answers: bytes) -> Batch:
+        checksum = zlib.crc32(data[:1024], zlib.crc32(repr(chunk.label).encode() + answers))
         return Batch(checksum, chunk.size / self._workload.input_bytes, chunk.size)
 
     def list_reference_batches(self, round_index: int, shard_index: int) -> list[Batch]:
         """Return the rows that a single machine reads from the unchanged input."""
-        chunks = self.list_chunks(self._scenario.base_round_index + round_index, shard_index)
-        return [self.create_batch(c, self._content[: self.get_stored_size(c)]) for c in chunks]
+        round_index += self._scenario.base_round_index
+        sources = self.list_answer_sources(round_index, shard_index)
+        answers = join_answers([self.expected_answers[index] for index in sources], self._key_count)
+        return self._list_batches(round_index, shard_index, answers)
+
+    def list_answer_sources(self, round_index: int, shard_index: int) -> range:
+        """Return the shards of the keyed exchange on whose answers the rows of a task depend."""
+        count = self._scenario.exchange_shard_count if self._is_training(round_index) else 0
+        return range(shard_index, count, self._scenario.shard_count)
+
+    def _is_training(self, round_index: int) -> bool:
+        return round_index % (self._scenario.round_count + 1) > 0
+
+    def _list_batches(self, round_index: int, shard_index: int, answers: bytes) -> list[Batch]:
+        return [
+            self.create_batch(chunk, self._content[: self.get_stored_size(chunk)], answers)
+            for chunk in self.list_chunks(round_index, shard_index)
+        ]
+
+
+def join_answers(answers: Sequence[Buffer], key_count: int) -> bytes:
+    """Return bytes that depend on both results of the keyed exchange, or none without `answers`."""
+    return b"".join(b"%d:%b" % (key_count, answer) for answer in answers)
 
 
 class SimulatedRowSource:
@@ -90,19 +117,26 @@ class SimulatedRowSource:
     async def iterate_batches(self, round_index: int, shard_index: int) -> AsyncIterator[Batch]:
         """Read ahead, as the data layer does. After an interruption, those reads run out."""
         chunks = self._inputs.list_chunks(round_index, shard_index)
+        run = self._run
+        sources = self._inputs.list_answer_sources(round_index, shard_index)
+        summary = run.get_inputs(run.topology.get_stage(round_index)).train.summary
+        answers = join_answers(
+            [await read_answer(run, index) for index in sources], summary.row_count
+        )
         reads: deque[asyncio.Task[Batch]] = deque()
         for index, chunk in enumerate(chunks):
             while len(reads) * chunk.size < READ_AHEAD_BYTES and index + len(reads) < len(chunks):
-                reads.append(asyncio.create_task(self._read_chunk(chunks[index + len(reads)])))
+                next_chunk = chunks[index + len(reads)]
+                reads.append(asyncio.create_task(self._read_chunk(next_chunk, answers)))
                 reads[-1].add_done_callback(lambda read: read.cancelled() or read.exception())
             yield await reads.popleft()
 
-    async def _read_chunk(self, chunk: Chunk) -> Batch:
+    async def _read_chunk(self, chunk: Chunk, answers: bytes) -> Batch:
         inputs = self._inputs
         file = inputs.files[sum(chunk.label) % len(inputs.files)]
         data = await read_input_range(self._run.client, file, 0, inputs.get_stored_size(chunk))
         self.downloaded_bytes += chunk.size
         await self._runtime.has_kernels.wait()
-        batch = inputs.create_batch(chunk, data)
+        batch = inputs.create_batch(chunk, data, answers)
         await self._runtime.processor.consume(self._workload.parse_seconds * batch.round_fraction)
         return batch

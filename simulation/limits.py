@@ -35,7 +35,7 @@ class LimitMonitor:
         self._world = world
         self._attempt_agents: dict[tuple[Task, bool], list[str]] = defaultdict(list)
         self._uploaded_tasks: set[tuple[Task, bool]] = set()
-        self._latest_version = 0
+        self._latest_version = -1
         self._generation = 0
         self._replayed_rounds = range(0)
         self._start_epoch = 0

@@ -42,13 +42,13 @@ _ROW_TASK: ContextVar[Task] = ContextVar("row_task", default=_UNKNOWN_TASK)
 
 def track_row_tasks() -> AbstractContextManager[object]:
     """Tell `run_on_rows` its task, which the `Runtime` interface does not pass."""
-    consume_rows = TaskOperations.consume_rows
+    scan_rows = TaskOperations.scan_rows
 
-    async def consume_tracked_rows(operations: TaskOperations, task: Task, *arguments: Any) -> Any:
+    async def scan_tracked_rows(operations: TaskOperations, task: Task, *arguments: Any) -> Any:
         _ROW_TASK.set(task)
-        return await consume_rows(operations, task, *arguments)
+        return await scan_rows(operations, task, *arguments)
 
-    return patch.object(TaskOperations, "consume_rows", consume_tracked_rows)
+    return patch.object(TaskOperations, "scan_rows", scan_tracked_rows)
 
 
 class SimulatedRuntime(Process):

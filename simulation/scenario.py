@@ -62,6 +62,8 @@ class Scenario:
     shard_count: int = 4
     worker_count: int | None = None
     round_count: int = 4
+    exchange_shard_count: int = 0
+    """If set, a toy model's rows depend on a keyed exchange, which is the first stage."""
     restarts_training: bool = False
     """Whether the first evaluation of a toy model revises the input. A real job counts labels."""
     max_one_level_shard_count: int = MAX_ONE_LEVEL_SHARD_COUNT

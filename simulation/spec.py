@@ -16,7 +16,7 @@ from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.data.dataset import Dataset
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.protocol.stages import list_training_stages
+from scatterfit.protocol.stages import StageKind, StageSpec, list_training_stages
 from scatterfit.service.submission import start as submission
 
 if TYPE_CHECKING:
@@ -53,6 +53,9 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
     )
     summary = InputSummary(row_count=1, positive_rate=0.5, field_count=1, numeric_count=0)
     train = Dataset(files=(), config=job.data, options=RowOptions(), summary=summary, is_exact=True)
+    stages = list_training_stages(scenario.round_count)
+    if shard_count := scenario.exchange_shard_count:
+        stages = (StageSpec(StageKind.KEYED_EXCHANGE, shard_count=shard_count), *stages[1:])
     return RunSpec(
         run_id=world.history.run_id,
         submit_time=submit_time,
@@ -62,6 +65,6 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
         shard_count=scenario.shard_count,
         round_count=scenario.round_count,
         max_one_level_shard_count=scenario.max_one_level_shard_count,
-        stages=list_training_stages(scenario.round_count),
+        stages=stages,
         inputs=msgspec.Raw(msgspec.json.encode(Inputs(train, None))),
     )

@@ -1,13 +1,17 @@
 """What the stages around a toy model's training compute."""
 
 from contextlib import ExitStack
+from typing import cast
 from unittest.mock import patch
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.data.order.revision import InputRevision
+from scatterfit.exchange.keyed import KeyedExchange
 from scatterfit.protocol.stages import StageKind
 from scatterfit.worker.rounds.evaluation import EvaluationRound
+from scatterfit.worker.rounds.keyed_exchange import KeyedExchangeRound
 from scatterfit.worker.rounds.loop import ROUND_CLASSES
+from simulation.duplicates import DuplicateSearch
 from simulation.scenario import Scenario
 
 
@@ -18,10 +22,19 @@ class RestartingEvaluationRound(EvaluationRound):
         return InputRevision(train.summary, train.order) if is_first else None
 
 
+class DuplicateSearchRound(KeyedExchangeRound):
+    def create_exchange(self) -> KeyedExchange:
+        train = self._worker.run.get_inputs(self._stage).train
+        # The protocol passes batches through unread, so the toy takes `Batch` for `RowBatch`.
+        return cast(KeyedExchange, DuplicateSearch(len(self._stage.graph.shards), train))
+
+
 def install_stages(scenario: Scenario) -> ExitStack:
     """Let workers serve the toy stages of `scenario` until the result is closed."""
     stack = ExitStack()
     stack.enter_context(patch.dict(ROUND_CLASSES))
+    if scenario.exchange_shard_count:
+        ROUND_CLASSES[StageKind.KEYED_EXCHANGE] = DuplicateSearchRound
     if scenario.restarts_training:
         ROUND_CLASSES[StageKind.EVALUATION] = RestartingEvaluationRound
     return stack

@@ -70,6 +70,7 @@ class World:
             )
             self.record_request(write)
         self.inputs: InputFiles = InputFiles(self)
+        self.history.expected_answers = self.inputs.expected_answers
         self.functions: FunctionPlatform = FunctionPlatform(self)
         self.faults: FaultInjector = FaultInjector(self)
         self.damage: ObjectDamage = ObjectDamage(self)

@@ -26,6 +26,8 @@ def check_commit(ledger: Ledger, round_index: int, body: bytes, time: float) -> 
             _check_result(ledger, round_index, manifest.fields, parent)
         elif parent:
             parameters = _check_version(ledger, round_index, manifest.fields, parent)
+        elif ledger.history.expected_answers:
+            parameters = _check_answers(ledger, manifest.fields)
     ledger.commits[round_index] = Commit(time, manifest, parameters)
 
 
@@ -43,6 +45,21 @@ def _read_outputs(
         is_child = output.parent_digest == parent.manifest.digest
         ledger.require(is_child, 1, f"{key} was committed with a foreign parent")
     return outputs
+
+
+def _check_answers(ledger: Ledger, fields: dict[str, Any]) -> list[bytes]:
+    """Version 0 must name a stored answer for each source, equal to that of a single process."""
+    expected = ledger.history.expected_answers
+    generation = fields.get("generation", 0)
+    keys = [get_output_key(0, generation, "answer", index) for index in range(len(expected))]
+    if not ledger.require(ledger.objects.keys() >= set(keys), 2, "version 0 lacks an answer"):
+        return []
+    outputs = [decode_output(ledger.objects[key]) for key in keys]
+    is_named = [output.digest for output in outputs] == fields.get("answer_digests")
+    ledger.require(is_named, 2, "version 0 names other answers than stored")
+    answers = [output.payloads[1] for output in outputs]
+    ledger.require(answers == expected, 1, "the answers do not reflect each source once")
+    return answers
 
 
 def _check_version(

@@ -87,7 +87,7 @@ def decode_trace(parameters: bytes) -> list[TraceEntry]:
 
 
 def get_output_key(round_index: int, generation: int, step: str, shard_index: int) -> str:
-    directory = "versions" if step == "slice" else "rounds"
+    directory = "versions" if step in ("slice", "answer") else "rounds"
     return f"{directory}/{round_index:04}/{generation}/{step}-{shard_index:04}"
 
 

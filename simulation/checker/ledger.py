@@ -20,7 +20,7 @@ class Commit(NamedTuple):
     time: float
     manifest: Record
     parameters: list[bytes]
-    """Of each slice, at the time of the commit. Empty for version 0 and for the result."""
+    """Of each slice, at the time of the commit. For version 0, the answers of any exchange."""
 
     def compute_fingerprint(self) -> int:
         """Return the digest that a replica of the trace model has at this version."""

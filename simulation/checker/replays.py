@@ -41,6 +41,10 @@ def _lacks_manifest(ledger: Ledger, round_index: int, time: float) -> bool:
     return all(ledger.is_damaged(key, time) for key in copies)
 
 
+def _get_step(version: int) -> str:
+    return "slice" if version else "answer"
+
+
 def _lacks_slice(ledger: Ledger, version: int, time: float, read_time: float) -> bool:
     """Return whether a slice is damaged in its committed generation and in each replayed one."""
     if version not in ledger.commits:
@@ -55,9 +59,10 @@ def _lacks_slice(ledger: Ledger, version: int, time: float, read_time: float) ->
         }
     return any(
         all(
-            ledger.is_damaged(get_output_key(version, g, "slice", index), time) for g in generations
+            ledger.is_damaged(get_output_key(version, g, _get_step(version), index), time)
+            for g in generations
         )
-        for index in ledger.shards
+        for index in range(len(ledger.commits[version].parameters))
     )
 
 
@@ -70,6 +75,6 @@ def check_replay_commit(ledger: Ledger, fields: dict[str, Any], time: float) -> 
     generation = fields.get("generation", 0)
     ledger.replayed_versions[version, generation] = time
     for index, parameters in enumerate(ledger.commits[version].parameters):
-        data = ledger.objects.get(get_output_key(version, generation, "slice", index))
+        data = ledger.objects.get(get_output_key(version, generation, _get_step(version), index))
         is_same = data is not None and decode_output(data).payloads[1] == parameters
         ledger.require(is_same, 4, f"{name} has another slice {index} than was committed")

@@ -105,7 +105,7 @@ def _check_deletion(ledger: Ledger, key: str) -> None:
             4,
             f"{key} was deleted before its round was committed",
         )
-    elif step == "slice" and (
+    elif step in ("slice", "answer") and (
         generation == commit.manifest.fields.get("generation", 0)
         or (round_index, generation) in ledger.replayed_versions
     ):

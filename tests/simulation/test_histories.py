@@ -42,7 +42,7 @@ def check_seed(seed):
     assert check_history(simulate(create_chaos_scenario(seed)).history) == []
 
 
-STAGE_DRAWS = ["RESTART"]
+STAGE_DRAWS = ["RESTART", "EXCHANGE"]
 
 
 @pytest.fixture(autouse=True)

@@ -129,7 +129,7 @@ async def prune_versions(run: Run, control: Control, kept_count: int) -> list[in
         if int(version) in kept_generations:
             # A later generation may be a replay's, and then the only intact copy.
             return int(generation) < kept_generations[int(version)]
-        return int(version) < first_kept_version and int(generation) <= control.generation
+        return 0 < int(version) < first_kept_version and int(generation) <= control.generation
 
     await run.client.delete(filter(is_garbage, await list_directory(run, "versions")))
     return pruned_versions

@@ -140,7 +140,7 @@ class KeyLayout:
 
     def get_output(self, task: Task, generation: int) -> Location:
         """Return the key of any task's output except a manifest."""
-        directory = "versions" if task.step is Step.SLICE else "rounds"
+        directory = "versions" if task.step in (Step.SLICE, Step.ANSWER) else "rounds"
         key = f"{directory}/{task.round_index:04}/{generation}/{task.step}-{task.shard_index:04}"
         if task.step is Step.BUNDLE:
             # Many workers read each bundle, so they spread evenly, away from the records.

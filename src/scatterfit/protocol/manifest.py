@@ -42,6 +42,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     slice_digests: tuple[str, ...] = ()
     update_digests: tuple[str, ...] = ()
     """The digests of the bundles. With one level, the slices take their role."""
+    answer_digests: tuple[str, ...] = ()
+    """Of each source in a keyed exchange."""
     contribution_hash: int = 0
     history: tuple[Statistics, ...] = ()
     """The totals of each round of the last training stage so far."""

@@ -84,7 +84,8 @@ async def copy_model(run: Run, slice_indices: Sequence[int] | None = None) -> No
     `CorruptObjectError`. `slice_indices` limits the slices that are checked. If it is empty, they
     are those that the listing of a copy lacks.
     """
-    await _complete_spec(run)
+    if not run.is_copy:
+        await _complete_spec(run)
     targets = list_model_copies(run)
     runs = targets if run.is_copy else [run, *targets]
     version_number = run.spec.round_count
@@ -227,8 +228,8 @@ async def open_model(client: StoreClient, buckets: Sequence[str], run_id: str) -
 
 
 async def _complete_spec(model: Run) -> None:
-    """Learn from the result whether the training has restarted. The spec of a copy says so."""
-    if model.spec.stages and not model.is_copy:
+    """Learn from the result how stages have revised the spec. A copy's spec has any restart."""
+    if model.topology.has_first_round_tasks or (model.spec.stages and not model.is_copy):
         await model.get_result()
 
 

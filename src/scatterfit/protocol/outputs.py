@@ -77,7 +77,12 @@ class RoundOutputs:
             return [_add_margin(self._sizes.delta), 0, 0]
         if task.step is Step.BUNDLE:
             return [DIGEST_SIZE * (section_count - 1)] + [0] * (section_count - 1)
-        return [0]
+        if task.step is Step.ANSWER:
+            return [MIN_SLOT_SIZE, 0]
+        if section_count == 1:
+            return [0]
+        output_size = self.stage.spec.output_sizes.get(task.step, 0)
+        return [_add_margin(output_size // section_count)] * section_count
 
     async def has_output(self, task: Task) -> bool:
         """Return whether the output of `task` exists, without reading or verifying it."""

@@ -139,7 +139,7 @@ async def is_replay_open(run: Run, replay: Replay | None) -> bool:
 
 async def plan_replay(run: Run, replay: Replay) -> Replay:
     """Return `replay`, extended backwards until the version that it starts from is not pruned."""
-    first_index = max(replay.first_round_index, 1)
+    first_index = replay.first_round_index
     pruned_keys = {info.key for info in await run.client.list_objects(run.keys.prune_prefix)}
     while run.keys.get_prune_marker(first_index - 1).key in pruned_keys:
         first_index -= 1
@@ -153,9 +153,9 @@ async def plan_next_replay(
     replay = Replay(
         first_round_index=damaged_version, last_round_index=damaged_version, generation=generation
     )
-    if previous is not None and damaged_version <= previous.last_round_index:
+    if previous is not None and await _is_repeated_repair(run, previous, damaged_version):
         # Doubling the distance passes many damaged versions in few launches.
-        first_index = damaged_version + 1 - 2**previous.attempt_count
+        first_index = max(damaged_version + 1 - 2**previous.attempt_count, min(damaged_version, 1))
         replay = replace(
             previous,
             first_round_index=min(first_index, previous.first_round_index),
@@ -165,3 +165,10 @@ async def plan_next_replay(
     elif previous is not None:
         replay = replace(replay, follows_success=previous.follows_success)
     return await plan_replay(run, replay)
+
+
+async def _is_repeated_repair(run: Run, previous: Replay, damaged_version: int) -> bool:
+    """Version 0 is read in every round, so its damage may be found long after `previous`."""
+    if damaged_version == 0 < previous.last_round_index:
+        return await is_replay_open(run, previous)
+    return damaged_version <= previous.last_round_index

@@ -302,7 +302,9 @@ async def create_run(client: StoreClient, spec: RunSpec) -> Run:
 
 
 async def commit_initial_version(run: Run, time: float) -> None:
-    """Commit version 0. It follows from the spec, so anybody may, and it has no slices."""
+    """Commit version 0 if it follows from the spec. Anybody may, and it has no slices."""
+    if run.topology.has_first_round_tasks:
+        return
     await run.commit(
         Manifest(
             run_id=run.spec.run_id, round_index=0, parent_digest=run.spec_digest, commit_time=time

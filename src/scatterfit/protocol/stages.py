@@ -11,18 +11,27 @@ from typing import NamedTuple
 import msgspec
 
 from scatterfit.core.grid import create_grid
-from scatterfit.protocol.topology import EvaluationGraph, TaskGraph, TrainingGraph
+from scatterfit.protocol.topology import (
+    EvaluationGraph,
+    KeyedExchangeGraph,
+    Step,
+    TaskGraph,
+    TrainingGraph,
+)
 
 
 class StageKind(StrEnum):
     INITIAL = "initial"
     """Has no tasks, because its manifest follows from the spec."""
+    KEYED_EXCHANGE = "keyed-exchange"
+    """Takes the place of `INITIAL`. Its answers are part of version 0."""
     TRAINING = "training"
     EVALUATION = "evaluation"
 
 
 GRAPH_CLASSES: dict[StageKind, type[TaskGraph]] = {
     StageKind.INITIAL: TaskGraph,
+    StageKind.KEYED_EXCHANGE: KeyedExchangeGraph,
     StageKind.TRAINING: TrainingGraph,
     StageKind.EVALUATION: EvaluationGraph,
 }
@@ -31,6 +40,10 @@ GRAPH_CLASSES: dict[StageKind, type[TaskGraph]] = {
 class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     kind: StageKind
     round_count: int = 1
+    shard_count: int | None = None
+    """A stage without a replica may have more shards than the model, which bounds their memory."""
+    output_sizes: dict[Step, int] = {}
+    """The expected bytes of one task's output. It sizes the slots where no parent manifest does."""
 
 
 def list_training_stages(round_count: int) -> tuple[StageSpec, ...]:
@@ -45,7 +58,7 @@ class Stage(NamedTuple):
     graph: TaskGraph
     base_round_index: int
     """The round before the last training stage so far. Its commit stands for the untrained model,
-    and has the revision of the input, if any."""
+    and has the revision of the input, if any. A stage that computes that commit has -1."""
 
     @property
     def kind(self) -> StageKind:
@@ -65,15 +78,23 @@ class Topology:
         self.grid = create_grid(shard_count, max_one_level_shard_count)
         self.shards = range(shard_count)
         self.stages: list[Stage] = []
-        start = base_index = 0
+        start = 0
+        base_index = 0 if specs[0].kind is StageKind.INITIAL else -1
         for spec in specs:
             if spec.kind is StageKind.TRAINING:
                 base_index = start - 1
             rounds = range(start, start + spec.round_count)
-            graph = GRAPH_CLASSES[spec.kind](self.grid)
+            graph = GRAPH_CLASSES[spec.kind](
+                create_grid(spec.shard_count or shard_count, max_one_level_shard_count)
+            )
             self.stages.append(Stage(spec, rounds, graph, base_index))
             start = rounds.stop
         self.result_round_index = start - 1
+
+    @property
+    def has_first_round_tasks(self) -> bool:
+        """Whether workers compute round 0, so that its manifest does not follow from the spec."""
+        return self.stages[0].kind is not StageKind.INITIAL
 
     def get_stage(self, round_index: int) -> Stage:
         """Return the stage of a round. A finished run stays in its last stage."""

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from scatterfit.core.grid import Grid, split_evenly
 
 DELTA_SECTION, PARAMETER_SECTION, OPTIMIZER_SECTION = range(3)
+SUMMARY_SECTION, ANSWER_SECTION = range(2)
 READERS_PER_BUNDLE = 64
 """All readers request a bundle at once, so more of them would queue at its store server."""
 
@@ -13,6 +14,11 @@ READERS_PER_BUNDLE = 64
 class Step(StrEnum):
     """The kind of a task, named after its output. A task reads only outputs of earlier steps."""
 
+    KEYS = "keys"
+    RELAYED_KEYS = "relayed-keys"
+    REPLIES = "replies"
+    RELAYED_REPLIES = "relayed-replies"
+    ANSWER = "answer"
     CONTRIBUTION = "contribution"
     EVALUATION = "evaluation"
     PARTIAL_SUM = "partial-sum"
@@ -149,3 +155,17 @@ class EvaluationGraph(TaskGraph):
         super().__init__(grid)
         self._add_row_step(Step.EVALUATION, section_count=1)
         self._add_commit(Step.EVALUATION)
+
+
+class KeyedExchangeGraph(TaskGraph):
+    """Keys go to their owners, and replies return, both along the path of the merge phase."""
+
+    retained_steps = (Step.ANSWER,)
+
+    def __init__(self, grid: Grid) -> None:
+        super().__init__(grid)
+        group_count = len(grid.slice_groups)
+        self._add_row_step(Step.KEYS, group_count)
+        self._add_all_to_all(Step.KEYS, Step.RELAYED_KEYS, Step.REPLIES, group_count)
+        self._add_all_to_all(Step.REPLIES, Step.RELAYED_REPLIES, Step.ANSWER, section_count=2)
+        self._add_commit(Step.ANSWER)

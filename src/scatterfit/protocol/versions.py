@@ -12,7 +12,13 @@ from scatterfit.protocol.manifest import Commit, Manifest
 from scatterfit.protocol.outputs import MAX_READ_SIZE, RoundOutputs, check_digest
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Section
-from scatterfit.protocol.topology import OPTIMIZER_SECTION, PARAMETER_SECTION, Step, Task
+from scatterfit.protocol.topology import (
+    ANSWER_SECTION,
+    OPTIMIZER_SECTION,
+    PARAMETER_SECTION,
+    Step,
+    Task,
+)
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.interface import Location
 
@@ -23,12 +29,12 @@ SLICE_BYTES_PER_PARAMETER_BYTE = 3
 
 
 class Version:
-    """A committed version from 1 on.
+    """A committed version. The slices of version 0 are the answers of a keyed exchange, if any.
 
     A read returns the committed bytes, or raises `VersionPrunedError` or `DamagedVersionError`.
     """
 
-    def __init__(self, run: Run, parent: Commit, commit: Commit) -> None:
+    def __init__(self, run: Run, parent: Commit | None, commit: Commit) -> None:
         self.manifest = commit.manifest
         self.outputs = RoundOutputs(run, parent, commit.manifest.generation)
         self._stored_outputs = [self.outputs]
@@ -71,8 +77,8 @@ class Version:
     ) -> list[Section]:
         """Read the slice that the manifest names, or else a copy that a replay has written."""
         version = self.manifest.round_index
-        task = Task(version, Step.SLICE, slice_index)
-        digest = self.manifest.slice_digests[slice_index]
+        task = Task(version, Step.SLICE if version else Step.ANSWER, slice_index)
+        digest = (self.manifest.slice_digests or self.manifest.answer_digests)[slice_index]
 
         async def read_generation(outputs: RoundOutputs) -> list[Section] | None:
             sections = await read(outputs, task)
@@ -120,10 +126,18 @@ async def list_replayed_generations(run: Run, version: int) -> list[int]:
 
 
 async def is_superseded(run: Run, error: DamagedVersionError) -> bool:
-    """Return whether the damaged version belongs to `run` and has a successor."""
+    """Return whether the damaged version belongs to `run` and is no longer needed."""
+    if error.version == 0:  # Every training round reads its answers.
+        return False
     return error.run_id == run.spec.run_id and await run.read_commit(error.version + 1) is not None
 
 
 async def open_version(run: Run, version: int) -> Version:
     """Return a version that is known to be committed."""
-    return Version(run, await run.get_commit(version - 1), await run.get_commit(version))
+    parent = await run.get_commit(version - 1) if version else None
+    return Version(run, parent, await run.get_commit(version))
+
+
+async def read_answer(run: Run, source_index: int) -> Buffer:
+    """Return the `Answer.content` of a committed keyed exchange, or raise `DamagedVersionError`."""
+    return await (await open_version(run, 0)).read_section(source_index, ANSWER_SECTION)

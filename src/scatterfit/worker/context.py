@@ -8,6 +8,7 @@ from scatterfit.core.model import Model, SliceState
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.claims import get_worker_index, get_worker_shards
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.stages import Stage
 from scatterfit.worker.budget import MemoryBudget
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
@@ -32,6 +33,8 @@ class WorkerContext:
     supervisor: Supervisor
     claim_manager: ClaimManager
     budget: MemoryBudget
+    stage: Stage
+    """That of the round which is being served."""
     model: Model
     prefetcher: Prefetcher
     replica: ReplicaLoader
@@ -52,8 +55,8 @@ class WorkerContext:
 
     def get_shards(self, worker_index: int) -> range:
         worker_count = self.supervisor.control.launched_count
-        return get_worker_shards(worker_index, self.run.spec.shard_count, worker_count)
+        return get_worker_shards(worker_index, len(self.stage.graph.shards), worker_count)
 
     def get_worker_index(self, shard_index: int) -> int:
         worker_count = self.supervisor.control.launched_count
-        return get_worker_index(shard_index, self.run.spec.shard_count, worker_count)
+        return get_worker_index(shard_index, len(self.stage.graph.shards), worker_count)

@@ -69,9 +69,8 @@ class Startup:
         run = await self._read_run()
         self.run = run
         _check_kernel_version(run)
-        stage = run.topology.get_stage(
-            1
-        )  # The loop replaces the model if this is not the open one.
+        # The loop replaces this model if an earlier stage has revised the input of the open one.
+        stage = run.topology.stages[0]
         model = self.scope.start(self._load_model(run, stage))
         spec = run.spec
         worker_index = self.invocation.worker_index
@@ -82,8 +81,13 @@ class Startup:
         supervisor, claim_manager = await self._join_run(run, durations)
         prefetcher = await rows
         own_index = claim_manager.own_index
-        replica = ReplicaLoader(self.runtime, run, model, self.scope, self.timeline, own_index)
-        if not run.is_finished() and run.get_open_stage().base_round_index == 0:
+        replica = ReplicaLoader(
+            self.runtime, run, model, self.scope, self.timeline, own_index, stage.base_round_index
+        )
+        if (
+            not run.is_finished()
+            and run.get_open_stage().base_round_index == stage.base_round_index == 0
+        ):
             replica.start_advance(run.get_open_round_index() - 1)
             prefetcher.set_plan([RowKey(run.get_open_round_index(), shard) for shard in shards])
         await model
@@ -102,6 +106,7 @@ class Startup:
             supervisor=supervisor,
             claim_manager=claim_manager,
             budget=budget,
+            stage=stage,
             model=model.result(),
             prefetcher=prefetcher,
             replica=replica,
@@ -130,7 +135,7 @@ class Startup:
         """A worker of the first launch assumes that round 1 is open, and starts its downloads."""
         source = MeteredRowSource(await self.runtime.open_rows(run), self._utilization)
         self.prefetcher = Prefetcher(source, prefetch_bytes)
-        if self.invocation.is_first_launch:
+        if self.invocation.is_first_launch and not run.topology.has_first_round_tasks:
             self.prefetcher.set_plan([RowKey(1, shard) for shard in shards])
         return self.prefetcher
 

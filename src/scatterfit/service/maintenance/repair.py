@@ -43,7 +43,7 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
             f"with kernel version {run.spec.kernel_version}, and this release has "
             f"{KERNEL_VERSION}. Restore the objects that `verify` names, or train again"
         )
-    if 0 in damaged_indices:
+    if 0 in damaged_indices and not run.topology.has_first_round_tasks:
         damaged_indices.remove(0)
         await _recreate_first_manifest(run)
     if not damaged_indices:

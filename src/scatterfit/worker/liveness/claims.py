@@ -63,7 +63,7 @@ class ClaimManager:
         self._retry_start_times: dict[int, float] = {}
         self._superseded_indices: set[int] = set()
         self._is_handing_over = False
-        self._won_round_index = 0
+        self._won_round_index = -1
         self._runtime = runtime
         self._run = run
         self._invocation = invocation

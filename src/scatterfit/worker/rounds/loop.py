@@ -33,6 +33,7 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
         if stage.base_round_index != worker.replica.base_round_index:
             await _replace_model(worker, stage)
             continue
+        worker.stage = stage
         current = ROUND_CLASSES[stage.kind](worker)
         try:
             await current.run_until_commit()
@@ -89,9 +90,11 @@ async def _has_open_round(worker: WorkerContext) -> bool:
 async def _abandon_generation(worker: WorkerContext, outputs: RoundOutputs, cause: str) -> None:
     """Outputs are written once, so the fleet repeats a corrupt round under new keys."""
     # The count starts at the last commit or resume, and comes from the store to survive handovers.
-    parent = await worker.run.get_commit(outputs.round_index - 1)
     start = await read_control(worker.run, worker.supervisor.control.start_epoch)
-    first_generation = max(parent.manifest.generation, start.generation if start else 0)
+    first_generation = start.generation if start else 0
+    if outputs.round_index > 0:
+        parent = await worker.run.get_commit(outputs.round_index - 1)
+        first_generation = max(first_generation, parent.manifest.generation)
     if outputs.generation - first_generation >= MAX_GENERATIONS_PER_ROUND:
         await worker.supervisor.stall_run(f"objects are corrupt in every generation: {cause}")
     if await worker.run.read_commit(outputs.round_index) is None:

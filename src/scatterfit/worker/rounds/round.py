@@ -10,6 +10,7 @@ from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.topology import Step, Task
+from scatterfit.worker.budget import STEP_CONCURRENCY
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundInterrupted
 from scatterfit.worker.rounds.monitor import TakeoverMonitor
@@ -23,6 +24,9 @@ MAX_CHECK_INTERVAL_SECONDS = 6.0
 
 class Round(ABC):
     """The open round in the current generation. A subclass supplies the tasks and the manifest."""
+
+    step_concurrency = STEP_CONCURRENCY
+    """How many tasks of one step a worker runs at a time."""
 
     def __init__(self, worker: WorkerContext) -> None:
         control = worker.supervisor.control
@@ -43,7 +47,7 @@ class Round(ABC):
         )
         self._scope = TaskScope()
         self._operations = TaskOperations(worker, self.outputs, self._waiter)
-        self._scheduler = ShardScheduler(worker, self.outputs, self._scope)
+        self._scheduler = ShardScheduler(worker, self.outputs, self._scope, self.step_concurrency)
         self._is_awaiting_commit = False
         self._start_time = get_monotonic_time()
 

@@ -10,7 +10,6 @@ from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.core.schedule import is_pilot_round
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.topology import Step, Task
-from scatterfit.worker.budget import STEP_CONCURRENCY
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT, RowKey
@@ -25,7 +24,9 @@ ShardFunction = Callable[[TaskRunner], Coroutine[Any, Any, None]]
 class ShardScheduler:
     """Serves the shards of the worker's own index, and of each index that it takes over."""
 
-    def __init__(self, worker: WorkerContext, outputs: RoundOutputs, scope: TaskScope) -> None:
+    def __init__(
+        self, worker: WorkerContext, outputs: RoundOutputs, scope: TaskScope, step_concurrency: int
+    ) -> None:
         self._worker = worker
         self._outputs = outputs
         self._scope = scope
@@ -50,7 +51,7 @@ class ShardScheduler:
         self._served_indices: set[int] = set()
         self._unread_shards: list[int] = []
         self._semaphores: dict[Step, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(STEP_CONCURRENCY)
+            lambda: asyncio.Semaphore(step_concurrency)
         )
         self._semaphores[Step.SLICE] = asyncio.Semaphore(worker.budget.merge_count)
 
@@ -117,7 +118,7 @@ class ShardScheduler:
                     await function(task)
         if step is self._stage.graph.first_step:
             self._remove_unread_shards([shard_index])
-        if step is Step.CONTRIBUTION and not is_repeat:
+        if step in (Step.KEYS, Step.CONTRIBUTION) and not is_repeat:
             self._record_row_phase()
 
     def _record_row_phase(self) -> None:
@@ -132,7 +133,9 @@ class ShardScheduler:
             self.plan_prefetch()
         # A shard without rows says nothing about the duration of shard 0's task.
         schedule_index = self._stage.get_schedule_index(self._round_index)
-        if not is_pilot_round(worker.run.spec.job.training, schedule_index):
+        if self._round_index == 0 or not is_pilot_round(
+            worker.run.spec.job.training, schedule_index
+        ):
             worker.durations.add_sample(ROW_PHASE, seconds)
 
     def _add_unread_shards(self, worker_indices: Iterable[int]) -> None:

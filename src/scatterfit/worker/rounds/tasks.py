@@ -1,8 +1,9 @@
 """The operations from which tasks are built. A task reads stored objects and creates one."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from typing import Any, TypeVar
 
 from scatterfit.core.advances import observe_advances
@@ -33,6 +34,7 @@ from scatterfit.worker.rounds.waiting import Waiter
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+RowFunction = Callable[[Iterable[RowBatch | Item]], Result]
 
 
 @contextmanager
@@ -65,6 +67,19 @@ class TaskOperations:
         first_items: AsyncIterator[Item] | None = None,
     ) -> tuple[Result, DroppedRowCounter]:
         """Return `function` of the parent version and of the shard's rows, after `first_items`."""
+
+        async def bind_replica() -> RowFunction[Item, Result]:
+            return partial(function, await self._worker.replica.get_replica(task.round_index - 1))
+
+        return await self.scan_rows(task, bind_replica, first_items)
+
+    async def scan_rows(
+        self,
+        task: Task,
+        get_function: Callable[[], Awaitable[RowFunction[Item, Result]]],
+        first_items: AsyncIterator[Item] | None = None,
+    ) -> tuple[Result, DroppedRowCounter]:
+        """Like `consume_rows`, without a replica. `get_function` is awaited under the row lock."""
         dropped = DroppedRowCounter()
         worker = self._worker
         key = RowKey(task.round_index, task.shard_index)
@@ -78,16 +93,18 @@ class TaskOperations:
                 worker.progress.record_rows(task)
                 yield batch
 
-        def compute_result(items: Iterable[RowBatch | Item]) -> Result:
+        def compute_result(
+            function: RowFunction[Item, Result], items: Iterable[RowBatch | Item]
+        ) -> Result:
             with observe_advances(worker.progress.record_advance):
-                return function(replica, dropped.observe_batches(items))
+                return function(dropped.observe_batches(items))
 
         with worker.progress.mark_busy():
             async with worker.row_lock:
-                replica = await worker.replica.get_replica(task.round_index - 1)
+                function = partial(compute_result, await get_function())
                 try:
                     with self.record_work(f"compute {task.step}"), worker.utilization.mark_active():
-                        result = await worker.runtime.run_on_rows(compute_result, iterate_items())
+                        result = await worker.runtime.run_on_rows(function, iterate_items())
                 finally:
                     worker.prefetcher.release(key)
         return result, dropped

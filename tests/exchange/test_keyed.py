@@ -1,0 +1,10 @@
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from scatterfit.exchange.keyed import pack_section, unpack_section
+
+
+@settings(derandomize=True)
+@given(st.lists(st.binary(max_size=40)))
+def test_a_section_keeps_its_parts(parts):
+    assert list(map(bytes, unpack_section(pack_section(parts, reader_input_count=17)))) == parts

@@ -1,0 +1,112 @@
+"""A stage before the training sends keys to their owners and commits the answers."""
+
+import math
+from dataclasses import replace
+
+import pytest
+
+from scatterfit.service.maintenance.pruning import prune_run
+from scatterfit.worker.rounds import keyed_exchange
+from simulation.checker import check_history
+from simulation.faults import WRITES, Fault
+from simulation.scenario import Scenario, Workload
+from simulation.stages import install_stages
+from simulation.world import simulate
+from tests.simulation.test_blocked_writes import block_writes, simulate_stall
+from tests.simulation.test_repair import SimulatedRun, with_each_damage
+from tests.simulation.test_scripted_faults import list_writes, simulate_and_check
+
+SCENARIO = Scenario(
+    model="sum", shard_count=2, round_count=2, exchange_shard_count=4, max_one_level_shard_count=1
+)
+
+
+@pytest.fixture
+def run():
+    scenario = replace(SCENARIO, round_count=6, workload=Workload(train_seconds=1))
+    with install_stages(scenario):
+        yield SimulatedRun(scenario)
+
+
+@pytest.mark.parametrize("max_one_level_shard_count", [1, 32])
+@pytest.mark.parametrize(
+    ("shard_count", "worker_count", "exchange_shard_count"),
+    [(1, 1, 1), (1, 1, 7), (5, 2, 5), (3, 3, 17)],
+)
+def test_any_grid_and_fleet_gives_the_answers_of_a_single_process(
+    shard_count, worker_count, exchange_shard_count, max_one_level_shard_count
+):
+    world = simulate_and_check(
+        SCENARIO,
+        shard_count=shard_count,
+        worker_count=worker_count,
+        exchange_shard_count=exchange_shard_count,
+        max_one_level_shard_count=max_one_level_shard_count,
+    )
+    assert any(world.history.expected_answers)
+
+
+@pytest.mark.parametrize("timing", ["before", "after"])
+def test_a_kill_at_every_write_of_the_exchange(timing):
+    writes = list_writes(simulate_and_check(SCENARIO))
+    keys = {w.key for w in writes if "/0000" in w.key or w.key.endswith("commit-0000")}
+    assert len(keys) > 5 * SCENARIO.exchange_shard_count
+    for key in sorted(keys - {"runs/run/control/0000.json"}):
+        simulate_and_check(SCENARIO, Fault("kill", key, WRITES, timing=timing))
+
+
+@pytest.mark.parametrize("step", ["keys", "relayed-keys", "replies", "relayed-replies", "answer"])
+def test_a_blocked_step_stalls_the_run_on_time(step):
+    changes = {"exchange_shard_count": 4, "max_one_level_shard_count": 1}
+    world = simulate_stall(block_writes(f"{step}-0003"), **changes)
+    assert world.history.final_reason.startswith("round 0: ")
+    assert ("missing shards: 3;" in world.history.final_reason) == (step == "keys")
+
+
+def test_no_worker_has_a_replica_during_the_exchange():
+    world = simulate_and_check(SCENARIO)
+    for worker in world.functions.started[:2]:
+        (span,) = (span for span in worker.report.spans if span.activity == "create replica")
+        assert worker.handler_start_time + span.start_seconds > world.commit_snapshots[0].time
+
+
+def test_two_levels_read_about_four_square_roots_of_sections_per_shard():
+    world = simulate_and_check(SCENARIO, shard_count=8, round_count=1, exchange_shard_count=100)
+    requests = (r for r in world.history.requests if "rounds/0000/" in r.key and r.status < 300)
+    assert 100 < sum(request.method == "get" for request in requests) <= 100 * 4 * math.sqrt(100)
+
+
+def test_a_section_above_the_limit_fails_the_run_before_it_is_stored():
+    constants = {"scatterfit.exchange.keyed.MAX_TASK_INPUT_SIZE": 64}
+    world = simulate_and_check(SCENARIO, constants=constants, expected_states=("failed",))
+    assert "the limit is 32" in world.history.final_reason
+    assert not list_writes(world, "rounds/0000/")
+
+
+def test_the_checker_finds_a_relay_that_reorders_its_sources(monkeypatch):
+    read_inputs = keyed_exchange.KeyedExchangeRound._read_parts
+
+    async def read_reversed_parts(self, task):
+        coverage, parts = await read_inputs(self, task)
+        return coverage, parts[::-1]
+
+    monkeypatch.setattr(keyed_exchange.KeyedExchangeRound, "_read_parts", read_reversed_parts)
+    assert "each source once" in check_history(simulate(SCENARIO).history)[0].message
+
+
+def test_only_the_answers_outlast_garbage_collection_and_prune(run):
+    run.cancel_at_version(3)
+    assert not run.list_locations("rounds/0000/")
+    run.operate(prune_run)
+    assert run.resume().model_digest == run.world.history.reference_digest
+    assert not run.list_locations("replays/")
+
+
+@with_each_damage
+@pytest.mark.parametrize("keys", [["answer-0001"], ["manifests/0000", "commit-0000"]])
+def test_damage_repeats_only_the_exchange(run, damage, keys):
+    run.cancel_at_version(2)
+    run.damage(damage, *keys)
+    assert run.resume().model_digest == run.world.history.reference_digest
+    assert run.list_locations("replays/") == run.list_locations("replays/0000/") != []
+    assert run.list_problems() == []
