@@ -16,7 +16,6 @@ from scatterfit.errors import InvalidInputError
 from scatterfit.nightly import comparison_rows
 from scatterfit.nightly.comparison_ranges import MIN_PART_COUNT
 
-
 CONFIG = DataConfig(train=(), numeric=("index",), max_skipped_row_count=1)
 OPTIONS = RowOptions(has_numeric_values=True)
 
@@ -63,9 +62,7 @@ def sample_directory(directory, monkeypatch):
     monkeypatch.setattr(comparison_rows, "MAX_DECODED_ROW_COUNT", 5000)
     dataset, _ = inspect_files(list_local_files(str(directory)), CONFIG, LocalStorage(), OPTIONS)
     storage = CountingStorage()
-    (batches,) = comparison_rows.sample_same_rows(
-        dataset, [(CONFIG, OPTIONS)], storage
-).batches
+    (batches,) = comparison_rows.sample_same_rows(dataset, [(CONFIG, OPTIONS)], storage).batches
     return concatenate_batches(batches), storage.size
 
 

@@ -77,7 +77,7 @@ def test_two_levels_read_about_four_square_roots_of_sections_per_shard():
 
 
 def test_a_section_above_the_limit_fails_the_run_before_it_is_stored():
-    constants = {"scatterfit.exchange.keyed.MAX_TASK_INPUT_SIZE": 64}
+    constants = {"scatterfit.data.keyed_exchange.MAX_TASK_INPUT_SIZE": 64}
     world = simulate_and_check(SCENARIO, constants=constants, expected_states=("failed",))
     assert "the limit is 32" in world.history.final_reason
     assert not list_writes(world, "rounds/0000/")

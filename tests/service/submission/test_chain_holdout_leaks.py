@@ -27,7 +27,9 @@ def test_number_in_a_filter_that_changes_the_preceding_rows_changes_the_split(tr
 @pytest.mark.parametrize(
     ("prefix", "is_sorted"), [("2026-03-0", False), ("2026-03-0", True), ("2026030", True)]
 )
-def test_date_in_a_filter_that_changes_the_preceding_rows_changes_the_split(train_run, prefix, is_sorted):
+def test_date_in_a_filter_that_changes_the_preceding_rows_changes_the_split(
+    train_run, prefix, is_sorted
+):
     rows = write_day(1, user_count=ROW_COUNT)
     rows = rows.sort_values("site", kind="stable") if is_sorted else rows
     rows.assign(day=prefix + (rows.site + 1).astype(str)).to_csv("day1", index=False)

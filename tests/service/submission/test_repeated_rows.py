@@ -162,7 +162,9 @@ def test_new_rows_in_changed_files_continue_the_chain(train_night, layout, time)
             rows.assign(user=0).to_csv(path, mode="a", header=day == 4, index=False)
         elif layout == "retention":
             rows = pd.concat(map(generate_day, range(1 if day == 4 else 5, day + 1)))
-            deltalake.write_deltalake(path, rows.eval("time = day").reset_index(drop=True), mode="append")
+            deltalake.write_deltalake(
+                path, rows.eval("time = day").reset_index(drop=True), mode="append"
+            )
             deltalake.DeltaTable(path).optimize.compact()
             deltalake.DeltaTable(path).delete(f"day < '2026-01-0{day - 3}'")
         else:

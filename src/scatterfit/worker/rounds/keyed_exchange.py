@@ -7,7 +7,7 @@ from functools import cached_property
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
-from scatterfit.exchange.keyed import KeyedExchange, pack_section, unpack_section
+from scatterfit.data.keyed_exchange import KeyedExchange, pack_section, unpack_section
 from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
 from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task

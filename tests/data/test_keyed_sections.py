@@ -1,7 +1,7 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from scatterfit.exchange.keyed import pack_section, unpack_section
+from scatterfit.data.keyed_exchange import pack_section, unpack_section
 
 
 @settings(derandomize=True)
