@@ -48,10 +48,10 @@ def test_any_grid_and_fleet_gives_the_answers_of_a_single_process(
 
 @pytest.mark.parametrize("timing", ["before", "after"])
 def test_a_kill_at_every_write_of_the_exchange(timing):
-    writes = list_writes(simulate_and_check(SCENARIO))
+    writes = [w for w in list_writes(simulate_and_check(SCENARIO)) if "worker" in w.agent]
     keys = {w.key for w in writes if "/0000" in w.key or w.key.endswith("commit-0000")}
     assert len(keys) > 5 * SCENARIO.exchange_shard_count
-    for key in sorted(keys - {"runs/run/control/0000.json"}):
+    for key in sorted(keys):
         simulate_and_check(SCENARIO, Fault("kill", key, WRITES, timing=timing))
 
 
