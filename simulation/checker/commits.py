@@ -86,7 +86,8 @@ def _check_version(
     ledger.require(is_same_input, 1, f"{name} has another revision than its parent")
     parameters = [output.payloads[1] for output in slices]
     if ledger.history.has_trace_model:
-        _check_trace(ledger, version, parameters, contributions, parent)
+        model_parent = parent if version > 1 else parent._replace(parameters=[])
+        _check_trace(ledger, version, parameters, contributions, model_parent)
     return parameters
 
 

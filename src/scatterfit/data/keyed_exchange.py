@@ -13,6 +13,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.order.revision import InputRevision
 from scatterfit.errors import InvalidInputError
 
+PART_HEADER_SIZE = struct.calcsize("<Q")
 MAX_TASK_INPUT_SIZE = 256 << 20
 """No task reads more bytes. A larger input needs more shards, and sources must combine hot keys."""
 
@@ -53,6 +54,7 @@ def pack_section(parts: Sequence[Buffer], reader_input_count: int) -> bytes:
 def unpack_section(section: Buffer) -> list[Buffer]:
     """Return views of the parts that `pack_section` has joined."""
     (count,) = struct.unpack_from("<Q", section)
-    sizes = struct.unpack_from(f"<{count}Q", section, offset=8)
+    sizes = struct.unpack_from(f"<{count}Q", section, offset=PART_HEADER_SIZE)
     view = memoryview(section)
-    return [view[start:end] for start, end in pairwise(accumulate(sizes, initial=8 + 8 * count))]
+    offsets = accumulate(sizes, initial=PART_HEADER_SIZE * (1 + count))
+    return [view[start:end] for start, end in pairwise(offsets)]

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.schedule import get_round_fraction, is_pilot_round
+from scatterfit.data.keyed_exchange import PART_HEADER_SIZE
 from scatterfit.errors import CorruptObjectError
 from scatterfit.kernels.pages import map_pages
 from scatterfit.protocol.manifest import Commit, Manifest
@@ -81,8 +82,15 @@ class RoundOutputs:
             return [MIN_SLOT_SIZE, 0]
         if section_count == 1:
             return [0]
-        output_size = self.stage.spec.output_sizes.get(task.step, 0)
-        return [_add_margin(output_size // section_count)] * section_count
+        # In a keyed exchange, each source has a part of about equal size for each target.
+        node = self.graph.get_node(task)
+        is_relay = task.step in (Step.RELAYED_KEYS, Step.RELAYED_REPLIES)
+        output_size = self.stage.spec.output_sizes.get(
+            node.input_step if is_relay else task.step, 0
+        )
+        part_size = PART_HEADER_SIZE + math.ceil(output_size / len(self.graph.shards))
+        groups = [node.input_shards] * section_count if is_relay else self.graph.grid.slice_groups
+        return [_add_margin(part_size * len(group)) for group in groups]
 
     async def has_output(self, task: Task) -> bool:
         """Return whether the output of `task` exists, without reading or verifying it."""

@@ -43,7 +43,7 @@ class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     shard_count: int | None = None
     """A stage without a replica may have more shards than the model, which bounds their memory."""
     output_sizes: dict[Step, int] = {}
-    """The expected bytes of one task's output. It sizes the slots where no parent manifest does."""
+    """The expected bytes of one shard's `KEYS` and `REPLIES`, which size the slots."""
 
 
 def list_training_stages(round_count: int) -> tuple[StageSpec, ...]:

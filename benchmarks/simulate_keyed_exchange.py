@@ -1,0 +1,117 @@
+"""Simulates the time and the bill of a keyed exchange whose payloads have a label join's sizes.
+
+Run it from the repository root: `python -m benchmarks.simulate_keyed_exchange --help`.
+"""
+
+import argparse
+import os
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from scatterfit.core.billing import compute_cost
+from scatterfit.data.keyed_exchange import Answer
+from scatterfit.protocol.topology import Step
+from simulation.scenario import Scenario, Workload
+from simulation.spec import create_spec
+from simulation.stages import DuplicateSearchRound
+from simulation.world import World, simulate
+
+BYTE_SCALE = 512
+RECORD_SIZE = 24
+REPLY_BYTES_PER_ROW = 0.5
+INPUT_BYTES_PER_ROW = 12
+"""The stored key and time."""
+PARSE_SECONDS_PER_ROW = 0.2e-6
+SPLIT_SECONDS_PER_ROW = 0.03e-6
+OWNER_SECONDS_PER_ROW = 0.06e-6
+
+
+class SizedExchange:
+    """Sends zeros."""
+
+    def __init__(self, runtime, shard_count, task_row_count):
+        self._runtime = runtime
+        self._shard_count = shard_count
+        self._row_count = task_row_count
+
+    def split_rows(self, source_index, batches):
+        return self._create_parts(RECORD_SIZE)
+
+    def reply_to_sources(self, owner_index, records):
+        self._runtime.charge_cpu(OWNER_SECONDS_PER_ROW * self._row_count)
+        return self._create_parts(REPLY_BYTES_PER_ROW)
+
+    def combine_replies(self, source_index, replies):
+        return Answer(b"", b"".join(replies))
+
+    def revise_input(self, summaries):
+        return None
+
+    def _create_parts(self, row_size):
+        size = round(row_size * self._row_count / self._shard_count / BYTE_SCALE)
+        return [bytes(size)] * self._shard_count
+
+
+def simulate_exchange(options):
+    task_row_count = options.row_count / options.shard_count
+    sizes = {Step.KEYS: RECORD_SIZE, Step.REPLIES: REPLY_BYTES_PER_ROW}
+    sizes = {step: int(size * task_row_count / BYTE_SCALE) for step, size in sizes.items()}
+
+    def create_sized_spec(*arguments):
+        spec = create_spec(*arguments)
+        return replace(spec, stages=(replace(spec.stages[0], output_sizes=sizes), *spec.stages[1:]))
+
+    def create_exchange(self):
+        return SizedExchange(self._worker.runtime, options.shard_count, task_row_count)
+
+    workload = Workload(
+        byte_scale=BYTE_SCALE,
+        input_bytes=INPUT_BYTES_PER_ROW * task_row_count,
+        chunk_bytes=8e6,
+        import_seconds=1.0,
+        parse_seconds=PARSE_SECONDS_PER_ROW * task_row_count,
+        train_seconds=SPLIT_SECONDS_PER_ROW * task_row_count,
+    )
+    scenario = Scenario(
+        seed=options.seed,
+        model="sized",
+        workload=workload,
+        shard_count=options.worker_count,
+        exchange_shard_count=options.shard_count,
+        max_one_level_shard_count=options.max_one_level_shard_count,
+        round_count=1,
+        memory_mb=1769,
+        bucket_count=8,
+        input_bucket_count=8,
+    )
+    with (
+        patch("simulation.clients.create_spec", create_sized_spec),
+        patch.object(DuplicateSearchRound, "create_exchange", create_exchange),
+        patch.object(World, "run_to_end", run_to_first_commit),
+    ):
+        return simulate(scenario)
+
+
+def run_to_first_commit(world):
+    submitter = world.clients.start_all()
+    world.loop.run_until(lambda: world.commit_snapshots or submitter.done(), 900)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--row-count", type=float, default=5e9)
+    parser.add_argument("--worker-count", type=int, default=300)
+    parser.add_argument("--shard-count", type=int, default=900)
+    parser.add_argument("--max-one-level-shard-count", type=int, default=32)
+    parser.add_argument("--seed", type=int, default=0)
+    world = simulate_exchange(parser.parse_args())
+    time, usage, request_counts = world.commit_snapshots[0]
+    print(f"version 0 after {time:.1f} s (simulated)")
+    print(f"{usage.invocation_count} invocations, {usage.requests}, {compute_cost(usage)}")
+    print(request_counts.most_common(12), flush=True)
+    os._exit(0)  # The simulated workers are still running.
+
+
+if __name__ == "__main__":
+    main()
