@@ -1,0 +1,1 @@
+"""A prototype of the label join on the keyed exchange."""
