@@ -35,10 +35,35 @@ sweep would delete them, and any later repair would have to repeat every round.
 `python -m benchmarks.simulate_keyed_exchange` sends zeros of the sizes of 5 billion rows on 300 workers of 1,769 MB. It assumes
 0.29 µs of CPU per row. The figures are simulated with one seed, and the dollars are computed at list prices.
 
-TABLE
+| Shards | Levels | Bytes per task | Time | Functions | Requests | Storage | Total |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 900 | 2 | 133 MB | 49 s | $0.41 | $0.21 | $0.19 | $0.81 |
+| 300 | 2 | 400 MB | 38 s | $0.32 | $0.07 | $0.18 | $0.57 |
+| 300 | 1 | 400 MB | 27 s | $0.22 | $0.18 | $0.09 | $0.49 |
+
+All three miss the target of $0.40, and the last two exceed the limit of 256 MiB per task, which the scaled payloads do not reach.
+The guess that two levels would be cheaper at 300 shards was wrong: the relay moves every record twice more. One level had 184,000
+throttled requests, though. The bill counts a day of storage for records that are deleted after two rounds. Without storage, the last
+two cost $0.39 and $0.40. The two-level runs also had 17 and 5 further invocations without a fault, whose cause was not examined.
+Untried: records of 16 bytes, and one level for the keys with two for the small replies.
+
+`python -m benchmarks.label_join` is the join itself on this interface, from hashed keys in memory. Measured on 20M rows, on a core
+that was shared with a test run:
+
+| Case | Split | Copies and checksums | Owner | Total, ns per row | DuckDB on one thread |
+| --- | --- | --- | --- | --- | --- |
+| 4 shards, three seeds | 28 to 55 | 27 to 28 | 127 to 141 | 187 to 228 | 423 to 453 |
+| 40 shards, one seed | 26 | 30 | 90 | 147 | 411 |
+| The same with 6M events of one key | 95 | 23 | 74 | 194 | 998 |
+
+Every row's flags equalled DuckDB's. A source keeps only a hot key's first and last event in each interval of the window's length,
+which changes no label. It made the count of unmatched events 390 too low among 5.7M.
 
 ## Checks
 
 All are simulated histories with random faults.
 
-SWEEPS
+| Draws | Histories | Violations |
+| --- | --- | --- |
+| Toy models, each with a restart | 200 | 0 |
+| Toy models, each with a keyed exchange | 400 | 0 |

@@ -11,7 +11,8 @@ watchdog occupies the quota itself, so its probe proves less: it writes no marke
 failed one. The wait ends after an hour, because a reserved concurrency of 0 looks the same.
 
 With claims as the only sign of life, workers whose claims were blocked under a quota of 1 counted as other jobs, and the
-stall came after 1,041 s instead of 150 s (simulated).
+stall came after 1,041 s instead of 150 s (simulated). So did a worker that froze before its first write, which only the client's
+open synchronous invocation reveals. That client stores a second marker, for a later `resume`.
 
 **Remaining:** In a detached run, a successor that was queued for longer than the timeout can record a stall. That stall is
 final, and `resume` continues the run.

@@ -45,6 +45,10 @@ class DeathWatcher:
         """Start `invocation`. `replace_dead_workers` records a `FunctionError` as a stall."""
         self._watches[asyncio.create_task(self.invoke_and_watch(invocation))] = invocation
 
+    def has_running_invocation(self) -> bool:
+        """Return whether a watched invocation has started and not ended. A queued one has not."""
+        return not all(task.done() for task in self._watches)
+
     async def replace_dead_workers(self, run: Run, get_control: Callable[[], Control]) -> None:
         """React to the deaths of watched invocations, and then poll for that of the whole fleet."""
         await self._watch_invocations(run)

@@ -42,6 +42,9 @@ async def is_waiting_for_quota(launcher: WorkerLauncher, run: Run, control: Cont
 
 async def _may_have_worker(run: Run, min_start_time: float) -> bool:
     """A frozen worker occupies the quota, and so does one whose claim is blocked."""
+    marker = await run.client.head(run.keys.silent_worker_marker)
+    if marker is not None and marker.modified_time > min_start_time:
+        return True
     listing = await run.client.list_objects(run.keys.liveness_prefix)
     if any("/claim-" in info.key and info.modified_time > min_start_time for info in listing):
         return True

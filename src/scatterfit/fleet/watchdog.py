@@ -73,11 +73,14 @@ async def read_activity(run: Run) -> Activity:
     return Activity(control, run.get_open_round_index(), etags, max(times))
 
 
-async def check_run(launcher: WorkerLauncher, run: Run, uses_quota: bool = False) -> None:
+async def check_run(
+    launcher: WorkerLauncher, run: Run, uses_quota: bool = False, has_worker: bool = False
+) -> None:
     """Observe `run` twice, and restart it if nothing happened in between. Trusts no clock.
 
     An observer that `uses_quota` leaves a fleet to the next check if the fleet's events may be
-    queued behind the observer's own invocation.
+    queued behind the observer's own invocation. `has_worker` means that the caller knows of a running
+    worker, which may be frozen and have stored nothing.
     """
     activity = await read_activity(run)
     if activity.control.replay is not None:
@@ -105,8 +108,10 @@ async def check_run(launcher: WorkerLauncher, run: Run, uses_quota: bool = False
         and await run.client.list_objects(run.keys.report_prefix) != reports
     ):
         return  # The fleet may be queued behind the events of earlier launches, which now exit.
+    if has_worker:
+        await run.client.put(run.keys.silent_worker_marker, b"")
     # An observer that uses the quota may fill it alone, so only a restart tells it the cause.
-    if not uses_quota and await is_waiting_for_quota(launcher, run, control):
+    elif not uses_quota and await is_waiting_for_quota(launcher, run, control):
         await run.client.put(run.keys.queue_marker, b"")
         return
     invoke = partial(_invoke_and_store_failure, launcher, run, control.get_inactivity_timeout())

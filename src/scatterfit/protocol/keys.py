@@ -68,6 +68,7 @@ class KeyLayout:
         self.usage_prefix = self._get_record("usage/")
         self.failure_prefix = self._get_record("failures/")
         self.clock = self._get_record("clock")
+        self.silent_worker_marker = self._get_record("silent-worker")
         self.queue_marker = self._get_record("queued")
         self.promotion = self._get_record("promotion/outcome.json")
         self.promotion_copies = RecordCopies(self.promotion, self._get_record("backups/promotion"))

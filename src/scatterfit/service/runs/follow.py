@@ -115,7 +115,7 @@ async def follow_run(
 
     try:
         async with TaskScope() as scope:
-            scope.start(_act_as_watchdog(launcher, run, meter))
+            scope.start(_act_as_watchdog(launcher, run, meter, watcher))
             if watcher is not None:
                 scope.start(watcher.replace_dead_workers(run, merge_control))
             scope.start(_record_stalls(launcher, run, meter, merge_control))
@@ -237,7 +237,10 @@ async def _record_stalls(
 
 
 async def _act_as_watchdog(
-    launcher: WorkerLauncher, run: Run, meter: UsageMeter | None = None
+    launcher: WorkerLauncher,
+    run: Run,
+    meter: UsageMeter | None = None,
+    watcher: DeathWatcher | None = None,
 ) -> None:
     """React sooner than the schedule. Rounds of a few seconds cause no request here."""
     while True:
@@ -246,4 +249,5 @@ async def _act_as_watchdog(
         if meter is not None and meter.is_client_blocked():
             continue
         if run.get_open_round_index() == round_index:
-            await check_run(launcher, run)
+            has_worker = watcher is not None and watcher.has_running_invocation()
+            await check_run(launcher, run, has_worker=has_worker)
