@@ -8,20 +8,20 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import list_patterns
 from scatterfit.config.times import format_time, parse_time_range
-from scatterfit.core.input_files import FileSource, InputFile, TimeInterval
+from scatterfit.core.input_files import InputFile, TailSource, TimeInterval
 from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.date_notations import parse_partition_time
 from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.data.order.times import MAX_TIME, exclude_times, get_time_kind
 from scatterfit.data.sources.snapshots import LiveFile
-from scatterfit.data.times.ambiguity import check_default_order
+from scatterfit.data.times.ambiguity import check_default_order, check_single_date
 from scatterfit.errors import InvalidInputError
 
 Files = list[InputFile]
 
 
 def select_by_time(
-    config: DataConfig, groups: list[Files], live_files: Mapping[str, LiveFile], source: FileSource
+    config: DataConfig, groups: list[Files], live_files: Mapping[str, LiveFile], source: TailSource
 ) -> tuple[Files, Files]:
     """Return the training files, oldest first, and the holdout files.
 
@@ -74,6 +74,7 @@ def _sort_by_path(files: Files) -> Files:
 
 def _select_whole_files(config: DataConfig, key: str, files: Files) -> Files:
     _check_instants(config, files)
+    check_single_date(files)
     excluded = _list_excluded_intervals(config, key)
     selected: Files = []
     for file in filter(lambda file: file.time_range, files):
@@ -92,7 +93,7 @@ def _select_by_declared_time(
     train: Files,
     holdout: Files,
     live_files: Mapping[str, LiveFile],
-    source: FileSource,
+    source: TailSource,
 ) -> tuple[Files, Files]:
     from scatterfit.data.times.declared import TimedFile, measure_times, sort_by_time
 
