@@ -79,8 +79,8 @@ async def check_run(
     """Observe `run` twice, and restart it if nothing happened in between. Trusts no clock.
 
     An observer that `uses_quota` leaves a fleet to the next check if the fleet's events may be
-    queued behind the observer's own invocation. `has_worker` means that the caller knows of a running
-    worker, which may be frozen and have stored nothing.
+    queued behind the observer's own invocation. `has_worker` means that the caller knows of a
+    running worker, which may be frozen and have stored nothing.
     """
     activity = await read_activity(run)
     if activity.control.replay is not None:
