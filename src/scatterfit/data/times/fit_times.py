@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileSource
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.order.paths import is_time_name
+from scatterfit.data.date_notations import is_time_name
 from scatterfit.data.order.times import get_time_kind
 from scatterfit.data.sampling.sampler import Sampler
 
