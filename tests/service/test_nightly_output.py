@@ -24,8 +24,9 @@ def test_note_names_the_shared_bin_of_a_timestamp_that_varies(tmp_path, caplog):
         for day in (1, 2):
             job = create_job(tmp_path, day, registry=None) | {"warm_start_run": run_id}
             rows = pd.read_csv(job["data"]["train"])
+            span = 10**8 if day == 1 else 86_000  # Years of values leave the last bin undivided.
             rows["timestamp"] = (
-                1_700_000_000 + 86_400 * day + np.linspace(0, 86_000, len(rows), dtype=int)
+                1_700_000_000 + 86_400 * day - np.linspace(span, 0, len(rows), dtype=int)
             )
             rows.to_csv(job["data"]["train"], index=False)
             del job["data"]["holdout"]

@@ -67,8 +67,9 @@ class RangeReader:
             content = open_content(self._read_cached_head(file))
         else:
             content = open_content(read_head(file, self._source))
-        open_rows = partial(open_split_cursor, file, content, start=start, end=end)
-        return open_label_cursor(self._request, open_rows)
+        return open_label_cursor(
+            self._request, lambda request: open_split_cursor(file, content, request, start, end)
+        )
 
     def read_range(self, file_range: FileRange) -> list[RowBatch]:
         """Return the rows of one range that fits in memory."""

@@ -15,13 +15,13 @@ from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.metrics import Metrics
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.labels.maturity import get_open_start
+from scatterfit.errors import CorruptObjectError
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.level_forecast import WEEK_COUNT, forecast_level_ratio
 from scatterfit.nightly.verdicts import Promotion
-from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.backups import read_either_copy
-from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.model_copies import read_model
 from scatterfit.protocol.outcome import read_evaluation

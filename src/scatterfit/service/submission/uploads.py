@@ -165,7 +165,7 @@ async def _upload_datasets(
     async with TaskScope() as scope:
         scope.start(_send_heartbeats(client, keys.get_uploaded_input(HEARTBEAT_NAME)))
         copies = await gather(map(upload_dataset, ("train", "holdout"), inputs.list_datasets()))
-        return Inputs(copies[0], inputs.holdout and copies[1], new_duration=inputs.new_duration)
+        return replace(inputs, train=copies[0], holdout=inputs.holdout and copies[1], tuned=None)
 
 
 def _is_local(file: InputFile) -> bool:
