@@ -20,5 +20,6 @@ if __name__ == "__main__":
     warmup.compile_other_kernels()
     search.compile_kernels()
     optional_models = [ModelConfig(type="dcn")] if find_spec("torch") else []
-    for model in (ModelConfig(), ModelConfig(rank=1), ModelConfig(type="linear"), *optional_models):
+    models = [ModelConfig(type=name) for name in ("fm", "linear", "deepfm")]
+    for model in (*models, ModelConfig(rank=1), *optional_models):
         compile_kernels(Job(data=DataConfig(train=()), model=model))

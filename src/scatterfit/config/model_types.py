@@ -19,6 +19,7 @@ ENTRY_POINT_GROUP = "scatterfit.model_families"
 BUILT_IN_TYPES = {
     "fm": "scatterfit.models.families.fm.family:FM_FAMILY",
     "linear": "scatterfit.models.families.fm.family:LINEAR_FAMILY",
+    "deepfm": "scatterfit.models.families.deepfm.family:DEEPFM_FAMILY",
     "dcn": "scatterfit.models.families.dcn.family:DCN_FAMILY",
     "torch": "scatterfit.models.families.pytorch.family:TORCH_FAMILY",
 }

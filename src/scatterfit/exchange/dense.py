@@ -40,6 +40,10 @@ class DenseExchange:
         self._dtype = initial_values.dtype
         self._sum_dtype = np.dtype(np.float32 if self._dtype == np.float32 else np.float64)
 
+    def get_outer_step(self, round_index: int) -> OuterStep:
+        """Return the step of a round, counted from 1. A subclass may vary it."""
+        return self._step
+
     def encode_sections(
         self, old_values: NDArray[Any], new_values: NDArray[Any], row_count: int
     ) -> list[Buffer]:
@@ -68,7 +72,7 @@ class DenseExchange:
         sections: Sequence[Buffer],
         history: Sequence[Statistics],
     ) -> tuple[SliceState, Buffer]:
-        scale, momentum = self._step
+        scale, momentum = self.get_outer_step(len(history))
         values = self._get_slice(self.initial_values, slice_index).copy()
         update = self._sum_changes(sections, len(values)) / max(1, history[-1].row_count) * scale
         velocity = np.zeros(len(values) if momentum else 0, self._sum_dtype)

@@ -106,6 +106,14 @@ def _define_minimum(_context: Any, first: Any, second: Any) -> Any:
     return VECTOR_TYPE(first, second), generate_code
 
 
+def _define_mask(_context: Any, vector: Any, condition: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        zeros = _LLVM_VECTOR(None)
+        return builder.select(builder.fcmp_ordered("<=", arguments[1], zeros), zeros, arguments[0])
+
+    return VECTOR_TYPE(vector, condition), generate_code
+
+
 def _define_truncate(_context: Any, vector: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         words = builder.bitcast(arguments[0], _LLVM_WORDS)
@@ -199,6 +207,8 @@ fill_vector = intrinsic(_define_fill)
 """`fill_vector(first, rest)` has the scalar `first` in lane 0 and `rest` in lanes 1 to 7."""
 blend_vectors = intrinsic(_define_blend)
 """`blend_vectors(first, rest)` has lane 0 of `first` and lanes 1 to 7 of `rest`."""
+mask_vector = intrinsic(_define_mask)
+"""`mask_vector(vector, condition)` is `vector` with 0 in the lanes where `condition <= 0`."""
 get_lane = intrinsic(_define_get_lane)
 """`get_lane(vector, lane)` returns one lane."""
 sum_rest = intrinsic(_define_sum_rest)

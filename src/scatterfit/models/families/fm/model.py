@@ -1,24 +1,20 @@
 """Creates the model of an `fm` or `linear` job."""
 
-from functools import partial
-
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.grid import Grid
 from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import EncodingSettings
-from scatterfit.exchange.partition import partition_table
-from scatterfit.exchange.table import TableExchange
 from scatterfit.models.evaluation.metrics import (
     combine_evaluations,
     compute_reliability,
 )
 from scatterfit.models.families.fm.gauss_newton import GaussNewtonRule
-from scatterfit.models.families.fm.initialization import initialize_values
 from scatterfit.models.families.fm.learner import HashedLearner, HashedSpec
 from scatterfit.models.families.fm.merge_rule import MergeRule, SequentialRule
 from scatterfit.models.families.fm.settings import derive_encoding_settings
 from scatterfit.models.families.fm.shape import RowShape
 from scatterfit.models.families.fm.step_sizes import derive_step_settings, list_round_step_settings
+from scatterfit.models.families.fm.working_table import create_table_spec
 from scatterfit.models.interface.composite import CompositeModel
 
 
@@ -31,33 +27,23 @@ def create_hashed_model(
     encoding: EncodingSettings | None,
 ) -> CompositeModel:
     """`encoding` overrides the settings that follow from `training.encoding`."""
-    partition = partition_table(hash_bucket_count, grid)
     step_settings = derive_step_settings(training, summary)
     rule: MergeRule = SequentialRule(shape)
     if not step_settings.is_sequential:
         rule = GaussNewtonRule(shape, training, summary)
-    encoding = encoding or derive_encoding_settings(training, summary, partition.row_count)
-    initialize_rows = partial(
-        initialize_values, shape=shape, seed=training.seed, is_bfloat16=encoding.is_bfloat16
-    )
-    exchange = TableExchange(
-        partition,
-        grid,
-        rule,
-        shape.value_encodings,
-        lambda rows, start: initialize_rows(rows, range(start, start + len(rows))),
-        encoding,
-    )
+    encoding = encoding or derive_encoding_settings(training, summary, hash_bucket_count)
+    table = create_table_spec(shape, hash_bucket_count, training, grid, rule, encoding)
     spec = HashedSpec(
-        shape=shape,
-        partition=partition,
+        table=table,
         step_settings=step_settings,
         round_step_settings=list_round_step_settings(training, summary),
         training=training,
         rule=rule,
-        exchange=exchange,
-        initialize_rows=initialize_rows,
     )
     return CompositeModel(
-        [exchange], lambda: HashedLearner(spec), combine_evaluations, compute_reliability, "bias"
+        [table.exchange],
+        lambda: HashedLearner(spec),
+        combine_evaluations,
+        compute_reliability,
+        "bias",
     )

@@ -156,7 +156,7 @@ def _load_block(
 
 
 @inline_kernel
-def _compute_curvatures(
+def compute_curvatures(
     probability: float, label: np.float32, settings: StepSettings
 ) -> tuple[np.float32, np.float32]:
     """Return a row's curvature per weight, and the curvature of a row of `high_weight`.
@@ -220,7 +220,7 @@ def _train_rows(
         else:
             row_weight = weights[row_index]
             high_weight = settings.high_weight
-            curvature, high_curvature = _compute_curvatures(probability, label, settings)
+            curvature, high_curvature = compute_curvatures(probability, label, settings)
             step_curvature = max(row_weight * curvature, high_curvature)
         if is_specialized:
             fill_gradients(has_factors, sums, row, lists, fields)

@@ -18,7 +18,6 @@ from scatterfit.core.statistics import LOSS_SCALE, Statistics, sum_statistics
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats, allocate_rows
 from scatterfit.models.evaluation.sample_loss import CustomLoss
-from scatterfit.models.families.pytorch.batches import iterate_minibatches
 from scatterfit.models.families.pytorch.custom_loss import compare_losses
 from scatterfit.models.families.pytorch.embedding_exchange import EmbeddingExchange
 from scatterfit.models.families.pytorch.global_state import (
@@ -34,6 +33,7 @@ from scatterfit.models.families.pytorch.tensor_groups import TensorGroups, read_
 from scatterfit.models.families.pytorch.type_settings import NetworkSettings
 from scatterfit.models.families.pytorch.user_code import ModuleSource, translate_errors
 from scatterfit.models.families.pytorch.working_copy import WorkingCopy
+from scatterfit.models.minibatches import iterate_minibatches
 from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 MAX_SCALED_LOSS_SUM = 2**62

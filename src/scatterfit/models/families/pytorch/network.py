@@ -16,7 +16,6 @@ from scatterfit.config.model import ModelConfig
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arrays import Floats
-from scatterfit.models.families.pytorch.batches import iterate_minibatches
 from scatterfit.models.families.pytorch.global_state import (
     DEFAULT_SETTINGS,
     Settings,
@@ -33,6 +32,7 @@ from scatterfit.models.families.pytorch.user_code import (
     import_builder,
     translate_errors,
 )
+from scatterfit.models.minibatches import iterate_minibatches
 
 INFERENCE_BATCH_SIZE = 512
 

@@ -3,7 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from scatterfit.core.rows import RowBatch
-from scatterfit.models.families.pytorch.batches import iterate_minibatches
+from scatterfit.models.minibatches import iterate_minibatches
 
 
 @given(st.lists(st.integers(0, 30), max_size=6), st.integers(1, 12))

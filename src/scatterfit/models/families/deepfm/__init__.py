@@ -1,0 +1,1 @@
+"""The factorization machine plus a ReLU network on the same embeddings."""

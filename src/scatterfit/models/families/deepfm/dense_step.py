@@ -1,0 +1,100 @@
+"""The backward pass through the dense layers, and their RMSProp step."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from scatterfit.kernels.arithmetic import ONE, ZERO
+from scatterfit.kernels.arrays import Floats
+from scatterfit.kernels.decorators import kernel
+from scatterfit.kernels.matrix_product import multiply_matrices, multiply_transposed
+from scatterfit.kernels.transposition import transpose_matrix
+from scatterfit.kernels.vector import (
+    LANE_COUNT,
+    fill_vector,
+    load_vector,
+    mask_vector,
+    store_vector,
+)
+from scatterfit.models.families.deepfm.layers import (
+    Network,
+    allocate_aligned,
+    allocate_unit_rows,
+    copy_aligned,
+    count_layers,
+    get_layer,
+    get_units,
+)
+
+MIN_SECOND_MOMENT = np.float32(1e-10)
+
+
+class DenseState(NamedTuple):
+    """A task's copy of the dense layers, and the scratch space of their steps."""
+
+    network: Network
+    second_moments: Floats
+    gradients: Floats
+    """Of the minibatch's loss. Before those are computed, it holds transposed weights."""
+    derivatives: Floats
+    """Per row, the derivative of the logit by each unit's value before its ReLU."""
+
+
+def create_dense_state(network: Network, second_moments: Floats, batch_size: int) -> DenseState:
+    return DenseState(
+        network._replace(parameters=copy_aligned(network.parameters)),
+        copy_aligned(np.maximum(second_moments, 0)),  # A merge can round a small value below 0.
+        allocate_aligned(len(second_moments)),
+        allocate_unit_rows(network, batch_size),
+    )
+
+
+@kernel
+def fill_derivatives(state: DenseState, activations: Floats) -> None:
+    """Propagate the logit, and not the loss, since the embeddings' curvatures need that."""
+    network = state.network
+    derivatives = state.derivatives[: len(activations)]
+    output_index = count_layers(network) - 1
+    get_units(network, derivatives, output_index + 1)[:, 0] = ONE
+    for index in range(output_index, -1, -1):
+        weights = get_layer(network, network.parameters, index)[:-1]
+        width = 1 if index == output_index else weights.shape[1]
+        transposed = state.gradients[: width * len(weights)].reshape(width, len(weights))
+        transpose_matrix(weights, transposed)
+        results = get_units(network, derivatives, index)
+        multiply_matrices(get_units(network, derivatives, index + 1), transposed, results)
+        inputs = get_units(network, activations, index)
+        for column in range(0, len(weights) if index else 0, LANE_COUNT):
+            for row in range(len(inputs)):
+                values = load_vector(results, row, column)
+                values = mask_vector(values, load_vector(inputs, row, column))
+                store_vector(results, row, column, values)
+
+
+@kernel
+def fill_gradients(state: DenseState, activations: Floats, errors: Floats) -> None:
+    """Multiplies the derivatives by `errors`, except for those of the network's input."""
+    network = state.network
+    for index in range(count_layers(network)):
+        gradients = get_layer(network, state.gradients, index)
+        derivatives = get_units(network, state.derivatives[: len(activations)], index + 1)
+        for column in range(0, derivatives.shape[1], LANE_COUNT):
+            total = fill_vector(ZERO, ZERO)
+            for row in range(len(derivatives)):
+                values = load_vector(derivatives, row, column) * errors[row]
+                store_vector(derivatives, row, column, values)
+                total = total + values
+            store_vector(gradients, len(gradients) - 1, column, total)
+        multiply_transposed(get_units(network, activations, index), derivatives, gradients[:-1])
+
+
+@kernel
+def apply_rmsprop(state: DenseState, step_size: np.float32, moment_weight: np.float32) -> None:
+    """`moment_weight` is the share of this step's squared gradient in the second moment."""
+    parameters, moments = state.network.parameters, state.second_moments
+    for index in range(len(parameters)):
+        gradient = state.gradients[index]
+        moment = moment_weight * (gradient * gradient + MIN_SECOND_MOMENT)
+        moment += (ONE - moment_weight) * moments[index]
+        moments[index] = moment
+        parameters[index] -= step_size * gradient / np.sqrt(moment)

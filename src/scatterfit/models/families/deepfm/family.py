@@ -1,0 +1,103 @@
+"""The family of type `deepfm`."""
+
+import dataclasses
+from itertools import pairwise
+
+from msgspec.structs import replace
+
+from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
+from scatterfit.core.grid import Grid
+from scatterfit.core.model import Model
+from scatterfit.core.rows import InputSummary
+from scatterfit.errors import InvalidJobError
+from scatterfit.exchange.columns import EncodingSettings
+from scatterfit.models.families.deepfm.settings import (
+    DeepFmKeys,
+    apply_network_defaults,
+    list_layer_widths,
+    read_hidden_widths,
+)
+from scatterfit.models.families.fm.family import FM_FAMILY
+from scatterfit.models.families.fm.shape import FM_SHAPE
+from scatterfit.models.interface.family import ModelFamily, Predictor, Tensors
+from scatterfit.models.interface.sizes import ModelProfile, ModelSizes
+
+MAX_BATCH_SIZE = 1024
+TRAIN_SECONDS_PER_WEIGHT = 0.08e-9
+"""Per row, forward and backward, with AVX2."""
+
+
+class DeepFmFamily(ModelFamily):
+    """The table of type `fm` at its default rank, and dense layers."""
+
+    settings_type = DeepFmKeys
+
+    def inherit_settings(self, model: ModelConfig, base: ModelConfig) -> ModelConfig:
+        return replace(model, arguments=base.arguments | model.arguments)
+
+    def resolve_defaults(
+        self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int
+    ) -> tuple[ModelConfig, ResolvedTraining]:
+        if (training.batch_size or 0) > MAX_BATCH_SIZE:
+            raise InvalidJobError(
+                f"training.batch_size is {training.batch_size}, but type 'deepfm' allows at most "
+                f"{MAX_BATCH_SIZE}"
+            )
+        model = replace(model, arguments={"hidden_widths": list(read_hidden_widths(model))})
+        training = apply_network_defaults(training, summary, shard_count)
+        return FM_FAMILY.resolve_defaults(model, training, summary, shard_count)
+
+    def estimate_sizes(self, model: ModelConfig, training: ResolvedTraining) -> ModelSizes:
+        sizes = FM_FAMILY.estimate_sizes(model, training)
+        return dataclasses.replace(sizes, has_dense_parameters=True)
+
+    def profile_model(
+        self,
+        model: ModelConfig,
+        training: ResolvedTraining,
+        summary: InputSummary,
+        has_cuda_libraries: bool = False,
+    ) -> ModelProfile:
+        table = FM_FAMILY.profile_model(model, training, summary)
+        shapes = pairwise(list_layer_widths(model, summary))
+        weight_count = sum((input_width + 1) * width for input_width, width in shapes)
+        row_seconds = weight_count * TRAIN_SECONDS_PER_WEIGHT
+        return dataclasses.replace(
+            table,
+            has_dense_parameters=True,
+            # An update also has the convergence fraction of each parameter group.
+            update_count=table.update_count + FM_SHAPE.group_count,
+            quantized_update_size=table.quantized_update_size + FM_SHAPE.group_count,
+            train_seconds_per_row=table.train_seconds_per_row + row_seconds,
+            evaluation_seconds_per_row=table.evaluation_seconds_per_row + row_seconds / 3,
+            dense_bytes=8 * weight_count,
+        )
+
+    def create_model(
+        self,
+        model: ModelConfig,
+        training: ResolvedTraining,
+        summary: InputSummary,
+        grid: Grid,
+        encoding: EncodingSettings | None,
+    ) -> Model:
+        from scatterfit.models.families.deepfm.model import create_deepfm_model
+
+        count = self.estimate_sizes(model, training).hash_bucket_count
+        widths = list_layer_widths(model, summary)
+        return create_deepfm_model(widths, count, training, summary, grid, encoding)
+
+    def check_tensors(self, model: ModelConfig, tensors: Tensors) -> None:
+        FM_FAMILY.check_tensors(model, tensors)
+
+    def load_predictor(
+        self, model: ModelConfig, summary: InputSummary, seed: int, tensors: Tensors
+    ) -> Predictor:
+        from scatterfit.models.families.deepfm.layers import import_layers
+        from scatterfit.models.families.deepfm.logits import DeepFmPredictor
+
+        network = import_layers(list_layer_widths(model, summary), tensors)
+        return DeepFmPredictor(tensors["parameters"], network, tensors["bias"].item())
+
+
+DEEPFM_FAMILY = DeepFmFamily()

@@ -1,0 +1,117 @@
+"""The dense layers as one vector: its layout, its version 0 and its exported tensors.
+
+A layer is a matrix with one row per input and a last row of biases. Every width is padded to whole
+cache lines with units whose parameters are 0. They get no gradient, and so stay 0. The last layer
+has one column per head.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.errors import ModelError
+from scatterfit.kernels.arithmetic import hash_key
+from scatterfit.kernels.arrays import Floats
+from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT
+
+
+class Network(NamedTuple):
+    parameters: Floats
+    parameter_offsets: NDArray[np.int64]
+    """Where each layer starts in `parameters`, and where the last one ends."""
+    unit_offsets: NDArray[np.int64]
+    """The same for the input and each layer's output, in a row that has the values of all units."""
+
+
+def allocate_aligned(*shape: int) -> Floats:
+    """Return zeros that start on a cache line."""
+    size = math.prod(shape)
+    values = np.zeros(size + CACHE_LINE_COLUMN_COUNT, np.float32)
+    start = -(values.ctypes.data // values.itemsize) % CACHE_LINE_COLUMN_COUNT
+    return values[start : start + size].reshape(shape)
+
+
+def copy_aligned(values: Floats) -> Floats:
+    copy = allocate_aligned(*values.shape)
+    copy[:] = values
+    return copy
+
+
+def allocate_unit_rows(network: Network, row_count: int) -> Floats:
+    """A row has an odd number of cache lines, which avoids conflict misses along a column."""
+    return allocate_aligned(row_count, int(network.unit_offsets[-1]) | CACHE_LINE_COLUMN_COUNT)
+
+
+def initialize_layers(widths: Sequence[int], seed: int) -> Network:
+    """Return uniform weights with He's variance, halved for the output, and biases of 0."""
+    network = _allocate_network(widths)
+    for index, (weights, _) in enumerate(_iterate_layers(network, widths)):
+        variance = (2 if index < len(widths) - 2 else 1) / len(weights)
+        values = _draw_uniform(weights.size, np.uint64(seed), index).reshape(weights.shape)
+        weights[:] = values * math.sqrt(3 * variance)
+    return network
+
+
+def export_layers(network: Network, widths: Sequence[int]) -> dict[str, Floats]:
+    """Return views without padding. A layer computes `inputs @ weight + bias`."""
+    return {
+        f"layers.{index}.{name}": values
+        for index, layer in enumerate(_iterate_layers(network, widths))
+        for name, values in zip(("weight", "bias"), layer, strict=True)
+    }
+
+
+def import_layers(widths: Sequence[int], tensors: dict[str, Floats]) -> Network:
+    """Invert `export_layers`. Raises `ModelError` if `tensors` do not fit `widths`."""
+    network = _allocate_network(widths)
+    for name, values in export_layers(network, widths).items():
+        if name not in tensors or tensors[name].shape != values.shape:
+            raise ModelError(f"the model has no tensor {name!r} of shape {values.shape}")
+        values[:] = tensors[name]
+    return network
+
+
+@inline_kernel
+def count_layers(network: Network) -> int:
+    return len(network.parameter_offsets) - 1
+
+
+@inline_kernel
+def get_units(network: Network, unit_rows: Floats, index: int) -> Floats:
+    """Return the columns of `unit_rows` that are the input of layer `index`."""
+    return unit_rows[:, network.unit_offsets[index] : network.unit_offsets[index + 1]]
+
+
+@kernel
+def get_layer(network: Network, values: Floats, index: int) -> Floats:
+    """Return the matrix of layer `index` in `values`, which has the layout of the parameters."""
+    width = network.unit_offsets[index + 2] - network.unit_offsets[index + 1]
+    offsets = network.parameter_offsets
+    return values[offsets[index] : offsets[index + 1]].reshape(-1, width)
+
+
+def _allocate_network(widths: Sequence[int]) -> Network:
+    padded = [width + -width % CACHE_LINE_COLUMN_COUNT for width in widths]
+    sizes = [(input_width + 1) * width for input_width, width in pairwise(padded)]
+    return Network(allocate_aligned(sum(sizes)), np.cumsum([0, *sizes]), np.cumsum([0, *padded]))
+
+
+def _iterate_layers(network: Network, widths: Sequence[int]) -> Iterator[tuple[Floats, Floats]]:
+    for index, (input_width, width) in enumerate(pairwise(widths)):
+        layer = get_layer(network, network.parameters, index)
+        yield layer[:input_width, :width], layer[-1, :width]
+
+
+@kernel
+def _draw_uniform(count: int, seed: np.uint64, layer_index: int) -> NDArray[np.float64]:
+    """Return values from -1 to 1."""
+    salt = hash_key(np.uint64(layer_index + 1), seed)
+    values = np.empty(count)
+    for index in range(count):
+        values[index] = (hash_key(np.uint64(index), salt) >> np.uint64(11)) * 2.0**-52 - 1
+    return values

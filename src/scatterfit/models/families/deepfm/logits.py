@@ -1,0 +1,164 @@
+"""The forward pass: the logit of type `fm` plus the network's output.
+
+The network's input is the linear weight and the factors of every field. A list is one field, pooled
+as in type `fm`. A row's logit does not depend on the other rows of its minibatch.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.core.rows import RowBatch
+from scatterfit.errors import ModelError
+from scatterfit.kernels.arithmetic import ZERO
+from scatterfit.kernels.arrays import Floats, Indices, view_read_only
+from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.matrix_product import multiply_matrices
+from scatterfit.kernels.vector import (
+    LANE_COUNT,
+    fill_vector,
+    load_vector,
+    mask_vector,
+    store_vector,
+)
+from scatterfit.models.evaluation.metrics import compute_probabilities
+from scatterfit.models.families.deepfm.layers import (
+    Network,
+    allocate_unit_rows,
+    count_layers,
+    get_layer,
+    get_units,
+)
+from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
+from scatterfit.models.families.fm.logits import combine_sums, compute_element_value, prefetch_block
+from scatterfit.models.families.fm.shape import FM_WIDTH
+
+PREDICTED_BLOCK_ROW_COUNT = 48
+
+
+class Minibatch(NamedTuple):
+    """What the forward pass computes. The arrays may have unused rows."""
+
+    hash_buckets: Indices
+    """In the order of `FlatRows.hashes`."""
+    activations: Floats
+    field_sums: Floats
+    logits: Floats
+    """Without the model's constant bias."""
+
+
+@dataclass(frozen=True)
+class DeepFmPredictor:
+    """Implements `Predictor`. Only the parameter columns of `table` need to exist."""
+
+    table: Floats
+    network: Network
+    bias: float
+
+    def compute_logits(self, batch: RowBatch) -> Floats:
+        rows, lists = flatten_rows(batch, len(self.table))
+        logits = np.full(rows.row_count, self.bias, np.float32)
+        minibatch = allocate_minibatch(self.network, rows, PREDICTED_BLOCK_ROW_COUNT)
+        _add_logits(view_read_only(self.table), self.network, rows, lists, minibatch, logits)
+        if not np.isfinite(logits).all():
+            raise ModelError("the model computes a non-finite logit")
+        return logits
+
+    def iterate_predictions(self, batches: Iterable[RowBatch]) -> Iterator[NDArray[np.float64]]:
+        return (compute_probabilities(self.compute_logits(batch)) for batch in batches)
+
+
+def allocate_minibatch(network: Network, rows: FlatRows, max_row_count: int) -> Minibatch:
+    row_count = min(max_row_count, rows.row_count)
+    return Minibatch(
+        np.empty(min(row_count * rows.max_value_count, len(rows.hashes)), np.uint32),
+        allocate_unit_rows(network, row_count),
+        np.empty((row_count, FM_WIDTH), np.float32),
+        np.empty(row_count, np.float32),
+    )
+
+
+@inline_kernel
+def run_forward_pass(
+    table: Floats,
+    network: Network,
+    rows: FlatRows,
+    lists: Lists | None,
+    first_row: int,
+    minibatch: Minibatch,
+) -> tuple[int, int]:
+    """Fill `minibatch` from `first_row` onward. Return the numbers of its rows and hashes."""
+    row_count = min(len(minibatch.logits), rows.row_count - first_row)
+    start = get_offset(rows, lists, first_row)
+    hashes = rows.hashes[start : get_offset(rows, lists, first_row + row_count)]
+    prefetch_block(table, hashes, minibatch.hash_buckets)
+    for row in range(row_count):
+        hash_buckets = minibatch.hash_buckets[get_offset(rows, lists, first_row + row) - start :]
+        _embed_row(table, hash_buckets, rows.field_count, lists, first_row, row, minibatch)
+    activations = minibatch.activations[:row_count]
+    _apply_layers(network, activations)
+    for row in range(row_count):
+        minibatch.logits[row] += activations[row, network.unit_offsets[-2]]
+    return row_count, len(hashes)
+
+
+@inline_kernel_without_refcounts
+def _embed_row(
+    table: Floats,
+    hash_buckets: Indices,
+    field_count: int,
+    lists: Lists | None,
+    first_row: int,
+    row: int,
+    minibatch: Minibatch,
+) -> None:
+    """Store the network's input, the sum of the fields and the factorization machine's logit."""
+    sums = squares = fill_vector(ZERO, ZERO)
+    for field in range(field_count):
+        values = load_vector(table, hash_buckets.flat[field], 0)
+        store_vector(minibatch.activations, row, FM_WIDTH * field, values)
+        sums, squares = sums + values, squares + values * values
+    if lists is not None:
+        start = field_count
+        for index, length in enumerate(lists.lengths[first_row + row]):
+            values = fill_vector(ZERO, ZERO)
+            for hash_bucket in hash_buckets[start : start + length].flat:
+                values = values + load_vector(table, hash_bucket, 0)
+            values = values * compute_element_value(length)
+            store_vector(minibatch.activations, row, FM_WIDTH * (field_count + index), values)
+            sums, squares = sums + values, squares + values * values
+            start += length
+    store_vector(minibatch.field_sums, row, 0, sums)
+    minibatch.logits[row] = combine_sums(sums, squares)
+
+
+@kernel
+def _apply_layers(network: Network, activations: Floats) -> None:
+    for index in range(count_layers(network)):
+        layer = get_layer(network, network.parameters, index)
+        outputs = get_units(network, activations, index + 1)
+        multiply_matrices(get_units(network, activations, index), layer[:-1], outputs)
+        is_hidden = index < count_layers(network) - 1
+        for column in range(0, outputs.shape[1], LANE_COUNT):
+            biases = load_vector(layer, len(layer) - 1, column)
+            for row in range(len(outputs)):
+                sums = load_vector(outputs, row, column) + biases
+                store_vector(outputs, row, column, mask_vector(sums, sums) if is_hidden else sums)
+
+
+@kernel
+def _add_logits(
+    table: Floats,
+    network: Network,
+    rows: FlatRows,
+    lists: Lists | None,
+    minibatch: Minibatch,
+    logits: Floats,
+) -> None:
+    for first_row in range(0, rows.row_count, PREDICTED_BLOCK_ROW_COUNT):
+        row_count, _ = run_forward_pass(table, network, rows, lists, first_row, minibatch)
+        for row in range(row_count):
+            logits[first_row + row] += minibatch.logits[row]

@@ -1,0 +1,83 @@
+"""The step sizes and the momentum of each round. journal/deepfm.md has the measurements."""
+
+import math
+from typing import NamedTuple
+
+from scatterfit.config.model import ResolvedTraining
+from scatterfit.core.rows import InputSummary
+from scatterfit.core.schedule import get_round_fraction, is_pilot_round
+from scatterfit.kernels.arithmetic import compute_exp, compute_log
+from scatterfit.kernels.decorators import kernel
+from scatterfit.models.families.deepfm.settings import DeepFmSettings
+
+WARMUP_STEP_COUNT = 200.0
+MAX_WARMUP_FRACTION = 0.1
+DECAY_FRACTION = 0.3
+FINAL_DECAY = 0.02
+DENSE_RATE_EXPONENT = 0.3
+"""The dense step size grows with this power of the shard count, since the mean has less noise."""
+MAX_MOMENTUM = 0.8
+SETTLING_ROUND_COUNT = 4
+"""A run of this many rounds ends before an overshoot decays, so it gets no momentum."""
+
+
+class RoundPlan(NamedTuple):
+    """A *step* is one minibatch of one shard. The step counts are those that the input predicts."""
+
+    shard_count: int
+    """The shards that have rows."""
+    batch_size: int
+    earlier_step_count: float
+    step_count: float
+    remaining_step_count: float
+    """With the steps of this round."""
+    warmup_step_count: float
+    decay_step_count: float
+    """Step sizes fall linearly over this many last steps."""
+    dense_step_size: float
+    momentum: float
+
+
+def list_round_plans(training: ResolvedTraining, summary: InputSummary) -> list[RoundPlan]:
+    settings = DeepFmSettings.read(training)
+    epoch_step_count = max(summary.row_count, 1) / settings.batch_size
+    remaining_count = total_count = training.epoch_count * epoch_step_count
+    earlier_count = 0.0
+    plans = []
+    for round_index in range(1, training.round_count + 1):
+        shard_count = 1 if is_pilot_round(training, round_index) else training.shard_count
+        step_count = float(get_round_fraction(training, round_index)) * epoch_step_count
+        momentum = min(1 - 1 / math.sqrt(shard_count), MAX_MOMENTUM)
+        momentum = min(momentum, max(0.0, 1 - SETTLING_ROUND_COUNT / training.round_count))
+        warmup_count = min(WARMUP_STEP_COUNT, MAX_WARMUP_FRACTION * total_count / shard_count)
+        rate_scale = _compute_power(float(shard_count), DENSE_RATE_EXPONENT)
+        plan = RoundPlan(
+            shard_count=shard_count,
+            batch_size=settings.batch_size,
+            earlier_step_count=earlier_count,
+            step_count=step_count / shard_count,
+            remaining_step_count=remaining_count / shard_count,
+            warmup_step_count=warmup_count,
+            decay_step_count=DECAY_FRACTION * total_count / shard_count,
+            dense_step_size=settings.dense_learning_rate * rate_scale,
+            # A warm start must not inherit a velocity, and nothing corrects the last overshoot.
+            momentum=momentum if 1 < round_index < training.round_count else 0.0,
+        )
+        plans.append(plan)
+        earlier_count += plan.step_count
+        remaining_count -= step_count
+    return plans
+
+
+@kernel
+def compute_step_scale(plan: RoundPlan, step_index: float) -> float:
+    """Return the factor on all step sizes of a task's step `step_index`, counted from 0."""
+    warmup = (plan.earlier_step_count + step_index + 1) / plan.warmup_step_count
+    decay = (plan.remaining_step_count - min(step_index, plan.step_count)) / plan.decay_step_count
+    return min(warmup, 1.0) * min(max(decay, FINAL_DECAY), 1.0)
+
+
+@kernel
+def _compute_power(base: float, exponent: float) -> float:
+    """Unlike `**`, this does not depend on libm."""
+    return compute_exp(exponent * compute_log(base))

@@ -1,0 +1,68 @@
+"""The keys and defaults of type `deepfm`. Imports no kernel. See journal/deepfm.md."""
+
+from typing import Annotated, Any
+
+import msgspec
+
+from scatterfit.config.job import convert_table
+from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.config.model_types import TypeSettings
+from scatterfit.config.section import ConfigSection
+from scatterfit.core.rows import InputSummary
+from scatterfit.models.families.fm.settings import MAX_ROUND_COUNT, MIN_DEFAULT_ROUND_COUNT
+from scatterfit.models.families.fm.shape import FM_WIDTH
+
+HEAD_COUNT = 1
+DEFAULT_BATCH_SIZE = 64
+DEFAULT_DENSE_LEARNING_RATE = 0.0007
+MAX_EPOCH_ROUND_COUNT = 128
+MIN_ROWS_PER_CONTRIBUTION = 1000
+
+Width = Annotated[int, msgspec.Meta(ge=1, le=1024)]
+
+
+class LayerSizes(ConfigSection, frozen=True, kw_only=True):
+    """`model.arguments` of type `deepfm`."""
+
+    hidden_widths: Annotated[tuple[Width, ...], msgspec.Meta(min_length=1, max_length=8)] = (64, 32)
+
+
+class DeepFmSettings(TypeSettings, frozen=True):
+    linear_learning_rate: float
+    factor_learning_rate: float
+    dense_learning_rate: float
+    batch_size: int
+    divergence_check_fraction: float
+    pilot_fraction: float
+
+
+class DeepFmKeys(DeepFmSettings, frozen=True):
+    """Adds the keys of `[model]` to those of `[training]`."""
+
+    arguments: dict[str, Any]
+
+
+def read_hidden_widths(model: ModelConfig) -> tuple[int, ...]:
+    """Raises `InvalidJobError` for invalid `model.arguments`."""
+    return convert_table(model.arguments, LayerSizes, "model.arguments").hidden_widths
+
+
+def list_layer_widths(model: ModelConfig, summary: InputSummary) -> tuple[int, ...]:
+    """Return the widths of the network's input, its hidden layers and its output."""
+    return FM_WIDTH * summary.total_field_count, *read_hidden_widths(model), HEAD_COUNT
+
+
+def apply_network_defaults(
+    training: TrainingConfig, summary: InputSummary, shard_count: int
+) -> TrainingConfig:
+    """Fill the open keys whose defaults differ from those of type `fm`."""
+    defaults: dict[str, Any] = {
+        "batch_size": DEFAULT_BATCH_SIZE,
+        "dense_learning_rate": DEFAULT_DENSE_LEARNING_RATE,
+    }
+    if shard_count > 1:
+        round_count = summary.row_count // (shard_count * MIN_ROWS_PER_CONTRIBUTION)
+        round_count = min(max(round_count, MIN_DEFAULT_ROUND_COUNT), MAX_EPOCH_ROUND_COUNT)
+        defaults["round_count"] = min(round_count * (training.epoch_count or 1), MAX_ROUND_COUNT)
+    values = {key: value for key, value in defaults.items() if getattr(training, key) is None}
+    return msgspec.structs.replace(training, **values)

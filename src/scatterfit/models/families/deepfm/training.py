@@ -1,0 +1,167 @@
+"""Local training in minibatches: RMSProp for the dense layers, and AdaGrad for the table.
+
+All gradients of a minibatch are those at its start. A row's weight multiplies its error and its
+curvature, as in type `fm`.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.statistics import LOSS_SCALE, Statistics
+from scatterfit.errors import ModelError
+from scatterfit.kernels.arithmetic import compute_loss, compute_probability
+from scatterfit.kernels.arrays import Floats, Indices, view_read_only
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
+from scatterfit.models.families.deepfm.dense_step import (
+    DenseState,
+    apply_rmsprop,
+    fill_derivatives,
+    fill_gradients,
+)
+from scatterfit.models.families.deepfm.embedding_step import (
+    StepScratch,
+    allocate_step_scratch,
+    fill_slopes,
+    update_embeddings,
+)
+from scatterfit.models.families.deepfm.logits import Minibatch, allocate_minibatch, run_forward_pass
+from scatterfit.models.families.deepfm.rounds import RoundPlan, compute_step_scale
+from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
+from scatterfit.models.families.fm.row_step import Row
+from scatterfit.models.families.fm.shape import FM_WIDTH
+from scatterfit.models.families.fm.step_sizes import StepSettings
+from scatterfit.models.families.fm.training import FM_COLUMN_COUNT, compute_curvatures
+from scatterfit.models.families.fm.undo_log import UndoLog, save_values
+from scatterfit.models.row_weights import compute_relative_weights, count_rows
+
+MIN_MOMENT_WEIGHT = 0.001
+"""1 minus RMSProp's decay. Earlier second moments are the plain mean of all steps."""
+
+
+class _Workspace(NamedTuple):
+    minibatch: Minibatch
+    errors: Floats
+    curvatures: Floats
+    unsaved: Indices
+    """Scratch space for `save_values`."""
+    scratch: StepScratch
+
+
+class _Sample(NamedTuple):
+    labels: Floats
+    weights: Floats
+    rows: FlatRows
+    first_row_index: int
+
+
+def train_batch(
+    dense: DenseState,
+    settings: StepSettings,
+    plan: RoundPlan,
+    table: Floats,
+    batch: RowBatch,
+    first_row_index: int,
+    log: UndoLog,
+) -> Statistics:
+    """Take one step per `plan.batch_size` rows, and one for the remainder.
+
+    `first_row_index` counts the task's earlier rows. `log` records each changed hash bucket.
+    """
+    labels = view_read_only(batch.labels)
+    weights = compute_relative_weights(batch, settings.unit_weight)
+    rows, lists = flatten_rows(batch, len(table))
+    minibatch = allocate_minibatch(dense.network, rows, plan.batch_size)
+    workspace = _Workspace(
+        minibatch,
+        np.empty_like(minibatch.logits),
+        np.empty_like(minibatch.logits),
+        np.empty_like(minibatch.hash_buckets),
+        allocate_step_scratch(rows.max_value_count),
+    )
+    sample = _Sample(labels, weights, rows, first_row_index)
+    loss, prediction = _train_rows(table, dense, settings, plan, sample, lists, log, workspace)
+    if loss < 0:
+        raise ModelError("training diverged to a non-finite logit; lower the learning rates")
+    counts = count_rows(labels, None if batch.weights is None else weights)
+    return msgspec.structs.replace(counts, scaled_loss_sum=loss, scaled_prediction_sum=prediction)
+
+
+@inline_kernel_without_refcounts
+def _fill_errors(
+    settings: StepSettings, labels: Floats, weights: Floats, workspace: _Workspace
+) -> tuple[int, int]:
+    """Return the scaled sums of the losses and the predictions, or -1 at a non-finite logit."""
+    loss_sum = prediction_sum = 0
+    for row, label in enumerate(labels):
+        logit, weight = workspace.minibatch.logits[row], weights[row]
+        if not np.isfinite(logit):
+            return -1, -1
+        probability = compute_probability(np.float64(settings.bias + logit))
+        workspace.errors[row] = weight * (probability - label)
+        workspace.curvatures[row] = weight * compute_curvatures(probability, label, settings)[0]
+        loss_sum += int(weight * compute_loss(probability, label) * LOSS_SCALE + 0.5)
+        prediction_sum += int(weight * probability * LOSS_SCALE + 0.5)
+    return loss_sum, prediction_sum
+
+
+@inline_kernel_without_refcounts
+def _update_table(
+    table: Floats,
+    settings: StepSettings,
+    step_scale: np.float32,
+    rows: FlatRows,
+    lists: Lists | None,
+    first_row: int,
+    derivatives: Floats,
+    workspace: _Workspace,
+) -> None:
+    minibatch, errors, curvatures, _, scratch = workspace
+    first_offset = get_offset(rows, lists, first_row)
+    for index in range(len(derivatives)):
+        start = get_offset(rows, lists, first_row + index) - first_offset
+        end = get_offset(rows, lists, first_row + index + 1) - first_offset
+        row = Row(minibatch.hash_buckets[start:end], rows.field_count, first_row + index)
+        fill_slopes(minibatch, derivatives, index, row, lists, scratch.slopes)
+        error = step_scale * errors[index]
+        update_embeddings(table, settings, row.hash_buckets, error, curvatures[index], scratch)
+
+
+@kernel
+def _train_rows(
+    table: Floats,
+    dense: DenseState,
+    settings: StepSettings,
+    plan: RoundPlan,
+    sample: _Sample,
+    lists: Lists | None,
+    log: UndoLog,
+    workspace: _Workspace,
+) -> tuple[int, int]:
+    """Return the totals of `_fill_errors`."""
+    # After these checks, the compiler treats the strides as constants.
+    assert table.shape[1] == log.entry_numbers.shape[1] == FM_COLUMN_COUNT
+    assert workspace.scratch.slopes.shape[1] == FM_WIDTH
+    labels, weights, rows, first_row_index = sample
+    minibatch = workspace.minibatch
+    loss_sum = prediction_sum = 0
+    for start in range(0, rows.row_count, plan.batch_size):
+        count, hash_count = run_forward_pass(table, dense.network, rows, lists, start, minibatch)
+        end = start + count
+        loss, prediction = _fill_errors(settings, labels[start:end], weights[start:end], workspace)
+        if loss < 0:
+            return -1, -1
+        loss_sum += loss
+        prediction_sum += prediction
+        step_index = (first_row_index + start) / plan.batch_size
+        scale = np.float32(compute_step_scale(plan, step_index))
+        fill_derivatives(dense, minibatch.activations[:count])
+        save_values(table, FM_WIDTH, log, minibatch.hash_buckets[:hash_count], workspace.unsaved)
+        derivatives = dense.derivatives[:count]
+        _update_table(table, settings, scale, rows, lists, start, derivatives, workspace)
+        fill_gradients(dense, minibatch.activations[:count], workspace.errors)
+        moment_weight = max(1 / (plan.earlier_step_count + step_index + 1), MIN_MOMENT_WEIGHT)
+        apply_rmsprop(dense, np.float32(scale * plan.dense_step_size), np.float32(moment_weight))
+    return loss_sum, prediction_sum

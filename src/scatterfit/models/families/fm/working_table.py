@@ -1,0 +1,134 @@
+"""A replica's table, which a task trains in place and then restores, and its exchange."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+
+from scatterfit.config.model import ResolvedTraining
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.grid import Grid
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.statistics import Statistics, sum_statistics
+from scatterfit.exchange.columns import EncodingSettings
+from scatterfit.exchange.partition import TablePartition, partition_table, split_into_blocks
+from scatterfit.exchange.table import TableExchange, TableRule
+from scatterfit.kernels.arrays import Floats, Indices
+from scatterfit.models.families.fm.initialization import initialize_values
+from scatterfit.models.families.fm.lazy_table import LazyTable
+from scatterfit.models.families.fm.shape import RowShape
+from scatterfit.models.families.fm.undo_log import (
+    LocalChanges,
+    UndoLog,
+    create_undo_log,
+    find_saved,
+    flush_undo_log,
+    list_touched_hash_buckets,
+    reset_undo_log,
+    undo_changes,
+    undo_remaining_changes,
+)
+
+RESTORED_BLOCK_ROW_COUNT = 2**15
+
+BatchTrainer = Callable[[Floats, RowBatch, int, UndoLog], Statistics]
+"""Takes the table, a batch, the number of the task's earlier rows, and the log to record in."""
+
+
+@dataclass(frozen=True)
+class TableSpec:
+    """What a model and its replicas derive from the job about their table."""
+
+    shape: RowShape
+    partition: TablePartition
+    is_sequential: bool
+    exchange: TableExchange
+    initialize_rows: Callable[[Floats, Indices | range], None]
+
+
+def create_table_spec(
+    shape: RowShape,
+    hash_bucket_count: int,
+    training: ResolvedTraining,
+    grid: Grid,
+    rule: TableRule,
+    encoding: EncodingSettings,
+) -> TableSpec:
+    partition = partition_table(hash_bucket_count, grid)
+    initialize_rows = partial(
+        initialize_values, shape=shape, seed=training.seed, is_bfloat16=encoding.is_bfloat16
+    )
+    exchange = TableExchange(
+        partition,
+        grid,
+        rule,
+        shape.value_encodings,
+        lambda rows, start: initialize_rows(rows, range(start, start + len(rows))),
+        encoding,
+    )
+    return TableSpec(shape, partition, training.shard_count == 1, exchange, initialize_rows)
+
+
+class WorkingTable:
+    """Used by one thread at a time."""
+
+    def __init__(self, spec: TableSpec) -> None:
+        self._spec = spec
+        is_bfloat16 = spec.exchange.is_bfloat16
+        column_count = spec.shape.get_column_count(is_bfloat16, spec.is_sequential)
+        is_inline = is_bfloat16 and not spec.is_sequential and spec.shape.is_specialized
+        self._table = LazyTable((spec.partition.row_count, column_count), spec.initialize_rows)
+        self._log = create_undo_log(self._table.rows, spec.shape, is_inline)
+
+    def get_rows(self) -> Floats:
+        """Return the current version, with one row per hash bucket."""
+        return self._table.wait_until_filled()
+
+    def train_shard(
+        self,
+        batches: Iterable[RowBatch],
+        shard_index: int,
+        train_batch: BatchTrainer,
+        compute_update: Callable[[LocalChanges], Floats],
+    ) -> tuple[list[Buffer], Statistics]:
+        """Return the table's sections. Restores the table, also if a callback raises."""
+        table = self._table.rows
+        shape = self._spec.shape
+        log = self._log
+        statistics = Statistics()
+        if self._table.is_packed:
+            batches = map(self._table.pack_batch, batches)
+        else:
+            self._table.wait_until_filled()
+        try:
+            for batch in batches:
+                part = train_batch(table, batch, statistics.row_count, log)
+                flush_undo_log(log)
+                statistics = sum_statistics((statistics, part))
+            extract_block = partial(self._extract_block, compute_update)
+            sections = self._spec.exchange.stream_sections(extract_block, shard_index)
+        except BaseException:
+            flush_undo_log(log)
+            for block in split_into_blocks(range(len(table)), RESTORED_BLOCK_ROW_COUNT):
+                undo_remaining_changes(table, shape, log, block)
+            raise
+        finally:
+            self._log = reset_undo_log(table, shape, log)
+        self._table.start_filling()
+        return sections, statistics
+
+    def _extract_block(
+        self, compute_update: Callable[[LocalChanges], Floats], block: range
+    ) -> tuple[Indices, Floats] | None:
+        """Restore the hash buckets among `block`. Return the touched ones and their update."""
+        shape = self._spec.shape
+        log = self._log
+        if self._table.is_packed:
+            touched, rows = self._table.list_packed_rows(block)
+            is_saved = find_saved(shape, log, rows)  # Negative sampling leaves some unused.
+            touched = touched[is_saved]
+            rows = rows[is_saved]
+        else:
+            touched = rows = list_touched_hash_buckets(log, block)
+        if not len(touched):
+            return None
+        return touched, compute_update(undo_changes(self._table.rows, shape, log, rows))

@@ -1,0 +1,95 @@
+"""Whole jobs of type `deepfm`."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from sklearn.metrics import log_loss
+
+import scatterfit
+from scatterfit.errors import InvalidJobError, ModelError
+from tests.jobs import run_command, run_json_command, write_job
+
+
+def generate_parity_table(row_count, seed):
+    """The logit is a product of three signs, so no field or pair of fields predicts it."""
+    random = np.random.default_rng(seed)
+    keys = random.integers(0, 6, (4, row_count))
+    logits = 2 * np.prod(2 * (keys[:3] % 2) - 1, axis=0) - 1
+    return pa.table(
+        {
+            "label": random.logistic(size=row_count) < logits,
+            "first": keys[0],
+            "second": keys[1],
+            "tags": [[key, other + 6] for key, other in keys[2:].T.tolist()],
+            "noise": keys[3],
+            "weight": random.choice([0.5, 2.0], row_count),
+        }
+    )
+
+
+def create_parity_job(model_type, **training):
+    data = {
+        "train": generate_parity_table(150_000, 0),
+        "holdout": generate_parity_table(5000, 1),
+        "numeric": [],
+        "categorical": ["first", "second", "tags", "noise"],
+        "crosses": [["first", "noise"]],
+        "weight": "weight",
+    }
+    model = {"type": model_type, "parameter_count": 40_000}
+    return {"data": data, "model": model, "training": {"tune": False, **training}}
+
+
+@pytest.mark.parametrize("shard_count", [1, 4])
+def test_it_learns_a_three_way_term_that_fm_cannot(tmp_path, shard_count):
+    job = create_parity_job("deepfm", shard_count=shard_count)
+    metrics = scatterfit.train_reference(job, tmp_path).metrics
+    baseline = scatterfit.train_reference(create_parity_job("fm", shard_count=1)).metrics
+    assert metrics.log_loss < 0.7 * baseline.log_loss
+    assert metrics.calibration == pytest.approx(1, abs=0.05)
+    holdout = job["data"]["holdout"]
+    predictions = scatterfit.load_model(tmp_path).predict(holdout)
+    actual = log_loss(holdout["label"], predictions, sample_weight=holdout["weight"])
+    assert actual == pytest.approx(metrics.log_loss, abs=1e-5)
+
+
+def test_workers_match_the_reference_under_chaos_and_the_export_predicts(tmp_path):
+    job = write_job(
+        tmp_path,
+        model={"type": "deepfm", "arguments": {"hidden_widths": [12]}},
+        training={"round_count": 6, "pilot_fraction": 0.1},
+        emulator={"faults": "chaos"},
+    )
+    assert run_json_command(tmp_path, "plan", job)["parameter_count"] == 40_000
+    result = run_json_command(tmp_path, "train", job, "--output", "model")
+    assert result["model_digest"] == scatterfit.train_reference(job).model_digest
+    output = run_command(tmp_path, "predict", "model", "holdout.tsv").stdout
+    labels = np.loadtxt(tmp_path / "holdout.tsv", usecols=0)
+    actual = log_loss(labels, np.array(output.split(), float))
+    assert actual == pytest.approx(result["metrics"]["log_loss"], abs=1e-5)
+
+
+@pytest.mark.parametrize("round_count", [1, 6])
+def test_divergence_names_the_dense_learning_rate(tmp_path, round_count):
+    training = {"dense_learning_rate": 3, "round_count": round_count}
+    job = write_job(tmp_path, model={"type": "deepfm"}, training=training)
+    with pytest.raises(ModelError, match=r"diverged.*training\.dense_learning_rate"):
+        scatterfit.train_reference(job)
+
+
+@pytest.mark.parametrize(
+    ("model", "training", "message"),
+    [
+        ({"rank": 3}, {}, "model.rank requires"),
+        ({"arguments": {"hidden_widths": []}}, {}, "hidden_widths"),
+        ({"arguments": {"cross_rank": 4}}, {}, "unknown key `cross_rank`"),
+        ({}, {"l2_regularization": 0.1}, "training.l2_regularization requires"),
+        ({}, {"negative_sampling_rate": 0.1}, "training.negative_sampling_rate requires"),
+        ({}, {"embedding_learning_rate": 0.1}, "training.embedding_learning_rate requires"),
+        ({}, {"batch_size": 1025}, "training.batch_size is 1025"),
+    ],
+)
+def test_unsupported_setting_is_refused_by_name(tmp_path, model, training, message):
+    job = write_job(tmp_path, model={"type": "deepfm", **model}, training=training)
+    with pytest.raises(InvalidJobError, match=message):
+        scatterfit.train_reference(job)
