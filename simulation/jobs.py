@@ -15,6 +15,7 @@ from scatterfit.synthetic.workload import Workload
 from simulation.logs import LIST_COLUMN, TIME_COLUMN, Compression, LogSettings
 
 TORCH_TYPES = ("dcn", "torch")
+DEEPFM_PROBABILITY = 0.25
 ROW_DIGEST = "md5(concat(c0, c1, c2, c3, c4))"
 """A SQL expression that varies in every file, whereas one column can be constant in a small one."""
 Table = dict[str, Any]
@@ -58,7 +59,16 @@ def draw_job(
         data |= _draw_time(time_random, data)
     if data.get("holdout_fraction") and data.get("shuffle") is not False:
         training["epoch_count"] = math.gcd(epoch_count, round_count)
+    if model["type"] == "fm" and Random(training["seed"]).random() < DEEPFM_PROBABILITY:
+        _add_network(model, training)
     return RandomJob(tables, logs)
+
+
+def _add_network(model: Table, training: Table) -> None:
+    """Turn an `fm` job into a `deepfm` job, which keeps the other draws of recorded seeds."""
+    model |= {"type": "deepfm", "arguments": {"hidden_widths": [model.pop("rank", 20), 4]}}
+    for key in ("l2_regularization", "negative_sampling_rate"):
+        training.pop(key, None)
 
 
 def draw_optional_keys(random: Random, **choices: list[Any]) -> Table:

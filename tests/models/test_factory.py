@@ -18,6 +18,7 @@ def count_signatures():
 
 compile_kernels(ModelConfig(type="fm"))
 compile_kernels(ModelConfig(type="linear"))
+compile_kernels(ModelConfig(type="deepfm"))
 compile_kernels(ModelConfig(rank=3))
 signature_count = count_signatures()
 print(describe_training())
@@ -27,7 +28,7 @@ assert count_signatures() == signature_count, "a kernel was compiled after compi
 
 def describe_training():
     results = []
-    for settings in ({}, {"model_type": "linear"}, {"rank": 16}):
+    for settings in ({}, {"model_type": "linear"}, {"rank": 16}, {"model_type": "deepfm"}):
         for grid in (create_grid(1), create_grid(4), create_grid(4, max_one_level_shard_count=1)):
             model = build_model(grid, parameter_count=2**20 + 2**17, **settings)
             replica, _, history = train_rounds(model, grid, generate_batch(6000), 3)

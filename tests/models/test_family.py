@@ -41,7 +41,7 @@ def test_installed_family_trains_on_workers_exports_and_predicts(package_directo
     predictions = scatterfit.load_model(output_directory).predict(logs)
     assert predictions[:9] == pytest.approx([0.75] * 4 + [0.2] * 5, abs=0.02)
 
-    with pytest.raises(InvalidJobError, match=r"batch_size requires model\.type 'dcn' or 'torch'"):
+    with pytest.raises(InvalidJobError, match=r"batch_size requires model\.type 'deepfm' or 'dcn'"):
         scatterfit.load_job(job | {"training": {"batch_size": 8}})
     shutil.rmtree(package_directory)
     load_model_type.cache_clear()

@@ -34,6 +34,7 @@ SPARSIFIED_FM = {"type": "fm", "parameter_count": 2_000_000}
 SPARSIFIED_LINEAR = {"type": "linear", "parameter_count": 250_000}
 FM = {"type": "fm", "parameter_count": 40_000}
 LINEAR = {"type": "linear", "parameter_count": 5000}
+DEEPFM = {"type": "deepfm", "parameter_count": 40_000}
 DCN = {"type": "dcn", "parameter_count": 40_000}
 
 
@@ -83,6 +84,11 @@ HASHED_JOBS = {
     "fm-negative-sampling": GoldenJob(FM, {"shard_count": 4, "negative_sampling_rate": 0.5}),
     "linear-sequential-negative-sampling": GoldenJob(
         LINEAR, {"shard_count": 1, "negative_sampling_rate": 0.5, "epoch_count": 2}
+    ),
+    "deepfm-sequential": GoldenJob(DEEPFM, {"shard_count": 1}),
+    "deepfm-float32": GoldenJob(DEEPFM, {"shard_count": 4, "encoding": "float32"}),
+    "deepfm-sparsified": GoldenJob(
+        SPARSIFIED_FM | {"type": "deepfm"}, {"shard_count": 3, "pilot_fraction": 0.1}
     ),
 }
 TORCH_JOBS = {

@@ -32,8 +32,9 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     """The model's type and size."""
 
     type: str = "fm"
-    """`fm` (a factorization machine), `linear` (logistic regression), `dcn` (a deep and cross
-    network), `torch` (the module of `builder`), or a type that an installed package adds."""
+    """`fm` (a factorization machine), `linear` (logistic regression), `deepfm` (`fm` plus a
+    network), `dcn` (a deep and cross network), `torch` (the module of `builder`), or a type that an
+    installed package adds."""
     parameter_count: PositiveInt | None = None
     """The number of parameters. The default follows from the row count."""
     rank: Annotated[int, msgspec.Meta(ge=1, le=64)] = DEFAULT_RANK
@@ -41,7 +42,7 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     builder: ImportPath | None = None
     """For type `torch`: `module:function`, which returns an `nn.Module` and its loss."""
     arguments: dict[str, Any] = msgspec.field(default_factory=dict)
-    """The keyword arguments of `builder`, or the layer sizes of type `dcn`."""
+    """The keyword arguments of `builder`, or the layer sizes of types `deepfm` and `dcn`."""
     task: Literal["binary", "multiclass", "regression"] = "binary"
     """For type `torch`: what the labels and the module's outputs mean."""
     import_directory: str | None = None
@@ -89,9 +90,9 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     round_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
     """The number of merges."""
     linear_learning_rate: LearningRate | None = None
-    """For types `fm` and `linear`: AdaGrad's step size for the linear weights."""
+    """For types `fm`, `linear` and `deepfm`: AdaGrad's step size for the linear weights."""
     factor_learning_rate: LearningRate | None = None
-    """For type `fm`: AdaGrad's step size for the factors."""
+    """For types `fm` and `deepfm`: AdaGrad's step size for the factors."""
     epoch_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
     """The number of passes over the input. They share the `round_count` rounds. The default is 1,
     unless tuning finds that a small input gains from more."""
@@ -102,16 +103,16 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     schedule: Literal["equal", "strided"] | None = None
     """How rounds divide the input: equal segments in order, or growing samples of it."""
     pilot_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] | None = None
-    """For types `fm` and `linear`: the first part of the input, which shard 0 trains on alone in
-    round 1. 0 disables this pilot round, and a job of one shard, one round or several epochs has
-    none."""
+    """For types `fm`, `linear` and `deepfm`: the first part of the input, which shard 0 trains on
+    alone in round 1. 0 disables this pilot round, and a job of one shard, one round or several
+    epochs has none."""
     divergence_check_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
     """The last part of the input, on which the final model's loss may be at most 1.05 times that
     of a constant, plus noise. 0 disables the divergence guard."""
     batch_size: Annotated[int, msgspec.Meta(ge=1, le=2**20)] | None = None
-    """For types `dcn` and `torch`: the rows of one local step."""
+    """For types `deepfm`, `dcn` and `torch`: the rows of one local step."""
     dense_learning_rate: LearningRate | None = None
-    """For types `dcn` and `torch`: Adam's initial step size for the dense parameters."""
+    """For types `deepfm`, `dcn` and `torch`: the initial step size for the dense parameters."""
     embedding_learning_rate: LearningRate | None = None
     """For types `dcn` and `torch`: AdaGrad's step size for the embedding tables."""
     encoding: Literal["quantized", "float32"] = "quantized"

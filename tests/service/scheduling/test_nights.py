@@ -149,7 +149,7 @@ def test_night_with_corrupted_labels_is_not_promoted(tmp_path, job, platform, co
     assert (clean.promotion.model_number, clean.warm_start_run) == (2, first.run_id)
 
 
-@pytest.mark.parametrize("model_type", ["fm", "dcn"])
+@pytest.mark.parametrize("model_type", ["fm", "deepfm", "dcn"])
 def test_warm_start_adopts_the_layout_of_its_base_and_refuses_another(
     tmp_path, platform, model_type
 ):

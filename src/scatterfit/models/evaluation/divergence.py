@@ -23,12 +23,22 @@ MAX_FINAL_LOSS_RATIO = 1.05
 DEVIATION_COUNT = 4
 MIN_EXCESS_LOSS = 20
 HASHED_RATE_KEYS = "training.linear_learning_rate and training.factor_learning_rate"
+NETWORK_RATE_KEYS = "training.dense_learning_rate and training.embedding_learning_rate"
 
 
 class LossSums(NamedTuple):
     loss_sum: float
     weight_sum: float
     positive_weight_sum: float
+
+
+def describe_rate_keys(training: ResolvedTraining) -> str:
+    """Return the keys of the learning rates that the model's type has."""
+    if training.dense_learning_rate is None:
+        return HASHED_RATE_KEYS
+    if training.embedding_learning_rate is None:
+        return f"training.dense_learning_rate, {HASHED_RATE_KEYS}"
+    return NETWORK_RATE_KEYS
 
 
 def check_progressive_loss(
@@ -46,7 +56,8 @@ def check_progressive_loss(
         sums = LossSums(
             totals.scaled_loss_sum / LOSS_SCALE, totals.weight_sum, totals.positive_weight_sum
         )
-        check_loss(sums, rate, MAX_ROUND_LOSS_RATIO, slack, description, HASHED_RATE_KEYS)
+        rate_keys = describe_rate_keys(training)
+        check_loss(sums, rate, MAX_ROUND_LOSS_RATIO, slack, description, rate_keys)
 
 
 def check_final_loss(

@@ -10,17 +10,15 @@ from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.models.evaluation.divergence import (
     DEVIATION_COUNT,
-    HASHED_RATE_KEYS,
     MAX_FINAL_LOSS_RATIO,
     MIN_EXCESS_LOSS,
     LossSums,
     check_final_loss,
     check_loss,
     create_divergence_error,
+    describe_rate_keys,
 )
 from scatterfit.models.evaluation.sample_loss import SampleLoss
-
-NETWORK_RATE_KEYS = "training.dense_learning_rate and training.embedding_learning_rate"
 
 
 def check_final_model(
@@ -32,8 +30,9 @@ def check_final_model(
     """Raise `ModelError` if the last version, whose intercept gets `offset`, has diverged."""
     totals = sum_first_epoch(history, training)
     parts = [part for part in parts if part.weight_sum]
+    rate_keys = describe_rate_keys(training)
     if not parts or training.dense_learning_rate is None:
-        check_final_loss(parts, totals, HASHED_RATE_KEYS, offset)
+        check_final_loss(parts, totals, rate_keys, offset)
         return
     late = _sum_late_rounds(history, (training.divergence_check_fraction or 0) * totals.row_count)
     # A user's loss function may miscalibrate a model on purpose, so the model must fail by it too.
@@ -41,15 +40,15 @@ def check_final_model(
         if (comparison := _describe_custom_excess(parts, history, late)) is None:
             return
         if custom.task != "binary":
-            raise create_divergence_error(comparison, NETWORK_RATE_KEYS)
-    check_final_loss(parts, totals, NETWORK_RATE_KEYS, offset)
+            raise create_divergence_error(comparison, rate_keys)
+    check_final_loss(parts, totals, rate_keys, offset)
     # A diverged network can still memorize its last rows, which the progressive loss has not seen.
     if 0 < (rate := totals.positive_weight_sum / totals.weight_sum) < 1:
         sums = LossSums(late.loss_sum, late.weight_sum, late.positive_weight_sum)
         slack = max(part.max_weight for part in parts) * sum(part.row_count for part in parts)
         slack *= late.weight_sum / max(1, late.row_count) / sum(part.weight_sum for part in parts)
         description = f"the progressive loss of the last {late.row_count} training rows"
-        check_loss(sums, rate, MAX_FINAL_LOSS_RATIO, slack, description, NETWORK_RATE_KEYS)
+        check_loss(sums, rate, MAX_FINAL_LOSS_RATIO, slack, description, rate_keys)
 
 
 def _sum_late_rounds(history: Sequence[Statistics], row_count: float) -> Statistics:
