@@ -18,7 +18,6 @@ from benchmarks.deepfm.rows import FIELD_COUNT, RowGenerator
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary, RowBatch
-from scatterfit.data.batches import select_rows
 from scatterfit.models.factory import create_model
 from scatterfit.models.families.deepfm.learner import ROWS_PER_KERNEL_CALL
 from scatterfit.models.interface.composite import InterceptLearner

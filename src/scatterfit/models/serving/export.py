@@ -84,7 +84,7 @@ class TrainedModel:
 
     description: ModelDescription
     tensors: dict[str, NDArray[Any]]
-    """`bias` and `parameters`, or for types `dcn` and `torch` the module's `state_dict`."""
+    """`bias`, `parameters` and any `layers.*`, or for types `dcn` and `torch` a `state_dict`."""
 
     @property
     def parameters(self) -> Floats:

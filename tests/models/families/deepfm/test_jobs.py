@@ -69,6 +69,16 @@ def test_workers_match_the_reference_under_chaos_and_the_export_predicts(tmp_pat
     assert actual == pytest.approx(result["metrics"]["log_loss"], abs=1e-5)
 
 
+def test_further_epochs_overfit_no_more_than_those_of_fm(tmp_path):
+    training = {"shard_count": 1, "round_count": 4, "epoch_count": 4, "tune": False}
+    losses = {}
+    for model_type in ("fm", "deepfm"):
+        model = {"type": model_type, "parameter_count": 800_000}
+        job = write_job(tmp_path, 15_000, model=model, training=training)
+        losses[model_type] = scatterfit.train_reference(job).metrics.log_loss
+    assert losses["deepfm"] < 1.03 * losses["fm"]
+
+
 @pytest.mark.parametrize("round_count", [1, 6])
 def test_divergence_names_the_dense_learning_rate(tmp_path, round_count):
     training = {"dense_learning_rate": 3, "round_count": round_count}

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.rows import InputSummary
-from scatterfit.core.schedule import get_round_fraction, is_pilot_round
+from scatterfit.core.schedule import count_rounds, get_round_fraction, is_pilot_round
 from scatterfit.kernels.arithmetic import compute_exp, compute_log
 from scatterfit.kernels.decorators import kernel
 from scatterfit.models.families.deepfm.settings import DeepFmSettings
@@ -51,6 +51,10 @@ def list_round_plans(training: ResolvedTraining, summary: InputSummary) -> list[
         momentum = min(momentum, max(0.0, 1 - SETTLING_ROUND_COUNT / training.round_count))
         warmup_count = min(WARMUP_STEP_COUNT, MAX_WARMUP_FRACTION * total_count / shard_count)
         rate_scale = _compute_power(float(shard_count), DENSE_RATE_EXPONENT)
+        # The embedding of a rare value encodes the labels of its rows. In a later epoch, the dense
+        # layers would learn to read those.
+        if round_index > count_rounds(training, 1):
+            rate_scale = 0.0
         plan = RoundPlan(
             shard_count=shard_count,
             batch_size=settings.batch_size,
