@@ -67,3 +67,5 @@ All are simulated histories with random faults.
 | --- | --- | --- |
 | Toy models, each with a restart | 200 | 0 |
 | Toy models, each with a keyed exchange | 400 | 0 |
+| The default draws, 120 of them real jobs | 400 | 0 |
+| Toy models, each with a blocked kind of write | 120 | 0 |
