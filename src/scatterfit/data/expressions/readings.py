@@ -36,6 +36,8 @@ def check_readings(
         has_string = "'" in sql or any(types[name].name == "VARCHAR" for name in names)
         if not has_string or (implied_name == "DOUBLE" and not is_ordering):
             continue
+        if _have_one_width([texts[name] for name in names], sql.split("'")[1::2]):
+            continue
         arrays = [
             _decode_operand(texts[name] if len(names) > 1 else texts[name].unique(), types[name])
             for name in names
@@ -48,6 +50,18 @@ def check_readings(
                 f"{kind} and another as strings; set data.column_types.{names[0]} to "
                 f"{column_types}"
             )
+
+
+def _have_one_width(arrays: Sequence[pa.Array], literals: Sequence[str]) -> bool:
+    """Return whether all operands are digits of one width, which have only one order."""
+    widths = set(map(len, literals))
+    for array in arrays:
+        values = array.dictionary if pa.types.is_dictionary(array.type) else array
+        strings = values if values.type == pa.large_string() else decode_strings(values)
+        if pc.ascii_is_decimal(strings).false_count:
+            return False
+        widths.update(pc.min_max(pc.binary_length(strings)).as_py().values())
+    return len(widths) == 1 and all(map(str.isdecimal, literals))
 
 
 def _decode_operand(array: pa.Array, input_type: InputType) -> pa.Array:
