@@ -84,3 +84,6 @@ following it would give one filter other rows in each format.
 A cell such as `12a` made its column a string, so that `price > 5` failed. Inspection now takes the types that leave the
 fewest malformed rows. A fraction in a sampled integer column still fails the job, because skipping it would let the sample
 decide which rows count.
+
+A `linear` job on 2M rows of CSV with `hour >= '14102300'` first took 11% to 39% more CPU time than at a154f47. Digits of one
+width now skip the queries, which leaves 5% to 17% (measured, three alternating runs each, on a loaded machine).

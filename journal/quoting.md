@@ -48,3 +48,15 @@ grammar does anyway. The cursor scans only text that has a malformed row.
 Hive's text format separates array elements with the byte 0x02, which now marks a serialized list. Splitting it silently
 would let a sample decide that a column has lists. A list of mostly fractions is a vector, so it is refused as a categorical
 column unless it is derived. The intervals of `pd.cut` are hashed as the text that `to_csv` writes.
+
+## Speed
+
+`benchmarks/parse_throughput.py`, in million rows per CPU second (measured on a loaded machine, the range of the medians of
+six alternating runs):
+
+| File | a154f47 | With these checks |
+| --- | --- | --- |
+| Criteo | 3.03 to 4.15 | 2.69 to 4.21 |
+| CSV | 3.35 to 4.06 | 3.23 to 4.13 |
+| Quoted CSV | 1.22 to 1.59 | 1.20 to 1.48, and lower in five of six pairs |
+| JSON lines | 0.52 to 0.64 | 0.52 to 0.58 |

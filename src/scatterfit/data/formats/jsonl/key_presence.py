@@ -24,8 +24,9 @@ class Gap(NamedTuple):
     """Consecutive records that lack one key."""
 
     row_count: int = 0
-    is_needed: bool = False
-    """Whether the key could change how one of them is trained on."""
+    pending_checks: tuple[Callable[[], bool], ...] = ()
+    """Each tells whether the key could change how some of them are trained on. They run a query,
+    so they wait until the gap is long."""
 
 
 def count_last_gap(
@@ -38,9 +39,11 @@ def count_last_gap(
     gap = Gap()
     for index in np.flatnonzero((sizes > MAX_GAP_ROW_COUNT) | (ends == len(is_absent))):
         rows = slice(int(starts[index]), int(ends[index]))
-        gap = Gap(int(sizes[index]), (previous.is_needed and not rows.start) or is_needed(rows))
-        if gap.is_needed and gap.row_count > MAX_GAP_ROW_COUNT:
+        checks = (*(() if rows.start else previous.pending_checks), partial(is_needed, rows))
+        is_long = sizes[index] > MAX_GAP_ROW_COUNT
+        if is_long and any(check() for check in checks):
             return None
+        gap = Gap(int(sizes[index]), () if is_long else checks)
     return gap if is_absent[-1] else Gap()
 
 
