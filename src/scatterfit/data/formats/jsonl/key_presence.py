@@ -1,6 +1,7 @@
 """Refuses JSON records from which a key of the job has disappeared. See journal/json-keys.md."""
 
 from collections.abc import Callable, Mapping
+from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
