@@ -1,5 +1,8 @@
 """The defaults that all model types share. Imports no kernel."""
 
+from msgspec.structs import replace
+
+from scatterfit.config.job import Job
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import InvalidJobError
@@ -9,6 +12,25 @@ MAX_HASH_BUCKET_COUNT = 2**31
 MIN_CHECK_ROW_COUNT = 20_000
 MAX_CHECK_ROW_COUNT = 100_000
 CHECK_POSITIVE_COUNT = 200
+MAX_COUNT_EPOCH_COUNTS = {"fm": 32, "linear": 32}
+MAX_NETWORK_COUNT_EPOCH_COUNT = 8
+MIN_EPOCH_ROUND_COUNT = 3
+
+
+def add_count_epochs(job: Job, summary: InputSummary) -> Job:
+    """Return `job` with the epochs that replace the steps which grouping into counts has removed.
+
+    One impression gets at most the weight of one step in all epochs together. A trial cannot choose
+    them, since each row that it scores is a combination that training has not seen.
+    """
+    training = job.training
+    if job.data.weight_kind != "count" or training.epoch_count or training.pilot_fraction:
+        return job
+    max_count = MAX_COUNT_EPOCH_COUNTS.get(job.model.type, MAX_NETWORK_COUNT_EPOCH_COUNT)
+    count = min(int(summary.unit_weight), max_count)
+    if training.round_count:
+        count = min(count, training.round_count // MIN_EPOCH_ROUND_COUNT)
+    return replace(job, training=replace(training, epoch_count=count)) if count > 1 else job
 
 
 def resolve_model(

@@ -14,7 +14,7 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.tuning.crosses import propose_crosses
-from scatterfit.models.tuning.trials import BLOCK_COUNT, FIRST_SCORED_BLOCK, Candidate, Trials
+from scatterfit.models.tuning.trials import BLOCK_COUNT, Candidate, Trials
 
 MIN_STANDARD_ERROR_COUNT = 2.5
 MIN_RATE_SHARE = 0.002
@@ -50,6 +50,13 @@ def search_settings(trials: Trials, space: SearchSpace, executor: Executor) -> C
     search = _Search(trials, space, executor)
     best = search.adjust_rates(Candidate(epoch_count=space.epoch_counts[0]))
     return search.add_epochs(search.add_crosses(best))
+
+
+def search_count_settings(trials: Trials, space: SearchSpace, executor: Executor) -> Candidate:
+    """Like `search_settings`, for counts, which may gain only after many epochs."""
+    search = _Search(trials, space, executor)
+    best = search.select_epochs(Candidate(epoch_count=space.epoch_counts[0]))
+    return search.select_epochs(search.adjust_rates(best))
 
 
 def compile_kernels() -> None:
@@ -116,6 +123,11 @@ class _Search:
             current = best
         return current
 
+    def select_epochs(self, current: Candidate) -> Candidate:
+        """Return the best of all epoch counts."""
+        options = [current._replace(epoch_count=count) for count in self._space.epoch_counts]
+        return self._select_best(current, options, lambda _: 0, MAX_RISKED_SHARE)
+
     def _scale_rates(
         self, origin: Candidate, scales: Iterable[tuple[float, float]]
     ) -> list[Candidate]:
@@ -144,7 +156,7 @@ class _Search:
         if old is None:
             return current
         has_one_epoch = all(option.epoch_count == 1 for option in options)
-        first_block = FIRST_SCORED_BLOCK if has_one_epoch else BLOCK_COUNT - 1
+        first_block = trials.first_scored_block if has_one_epoch else BLOCK_COUNT - 1
         improvement = trials.measure_improvement(old, first_block)
         surpluses = {current: 0.0}
         for option in options:

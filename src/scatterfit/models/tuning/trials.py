@@ -55,14 +55,20 @@ class Trials:
     """Runs trials on `rows`, which are in training order. Thread-safe."""
 
     def __init__(
-        self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, rows: RowBatch
+        self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, rows: RowBatch, scored_row_count: int = 0
     ) -> None:
+        """With `scored_row_count`, the last block has that many rows, and no other is scored."""
         self._model = model
         self._training = replace(training, shard_count=1, round_count=None, epoch_count=1)
         self._summary = summary
         self.rows = rows
         self.weights = compute_relative_weights(rows, summary.unit_weight)
         self.offsets = [rows.row_count * index // BLOCK_COUNT for index in range(BLOCK_COUNT + 1)]
+        self.first_scored_block = FIRST_SCORED_BLOCK
+        if scored_row_count:
+            self.first_scored_block = count = BLOCK_COUNT - 1
+            end = rows.row_count - scored_row_count
+            self.offsets[:-1] = [end * index // count for index in range(count + 1)]
         self._blocks = [select_rows(rows, slice(*bounds)) for bounds in pairwise(self.offsets)]
 
     def resolve_training(self, candidate: Candidate) -> ResolvedTraining:

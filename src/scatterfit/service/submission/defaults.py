@@ -8,7 +8,7 @@ from scatterfit.config.job import Job, PlannedJob, ResolvedJob
 from scatterfit.config.section import extend_section
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
-from scatterfit.models.interface.defaults import resolve_model
+from scatterfit.models.interface.defaults import add_count_epochs, resolve_model
 from scatterfit.planner.choice import choose_shard_count, choose_workers
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile, profile_inputs
@@ -23,6 +23,7 @@ def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
 
     These never depend on `[workers]`, the holdout, the platform or this machine.
     """
+    job = add_count_epochs(job, train.summary)
 
     def resolve_tables(shard_count: int) -> ResolvedJob:
         training = replace(job.training, shard_count=shard_count)

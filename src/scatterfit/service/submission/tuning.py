@@ -1,19 +1,22 @@
 """Tunes the settings that a job leaves open, on a sample of its training rows."""
 
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import Executor, ThreadPoolExecutor
 
 from scatterfit.config.job import Job
 from scatterfit.config.model import TunedSettings
 from scatterfit.core.concurrency import get_core_count
-from scatterfit.core.rows import InputSummary
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.inspection.added_crosses import add_crosses
 from scatterfit.data.inspection.files import Inspection
 from scatterfit.data.inspection.training_sample import read_training_sample
 from scatterfit.data.schema import fold_name
-from scatterfit.models.tuning.search import SearchSpace, search_settings
-from scatterfit.models.tuning.trials import Trials
+from scatterfit.models.interface.defaults import add_count_epochs
+from scatterfit.models.tuning.search import SearchSpace, search_count_settings, search_settings
+from scatterfit.models.tuning.trials import Candidate, Trials
+from scatterfit.models.tuning.counts import create_count_trials
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.submission.compilation import wait_for_compilation
 
@@ -23,6 +26,8 @@ ROW_OVERHEAD = 4
 """The work of a row is its number of values plus this."""
 MIN_SAMPLE_WORK = 10_000_000
 MAX_SAMPLE_WORK = 24_000_000
+MAX_COUNT_WORK = 4 * MAX_SAMPLE_WORK
+"""Of all epochs of one trial on counts."""
 SAMPLE_FRACTION = 1 / 40
 """Between those limits, the sample has this fraction of the rows."""
 MIN_SAMPLE_FRACTION = 1 / 500
@@ -33,6 +38,8 @@ MIN_COMPLETE_FRACTION = 3 / 4
 MIN_CROSS_SHARE = 0.002
 MIN_EXTRAPOLATED_CROSS_SHARE = 0.005
 """On a large input, a cross costs money, and the factors learn more than they do on the sample."""
+LINEAR_SCALES = (0.5, 1, 2, 4, 8, 16)
+FACTOR_SCALES = (0.25, 0.5, 1, 2, 4, 8)
 EPOCH_COUNTS = (1, 2, 4, 8)
 MAX_IMITATED_EPOCH_COUNT = 4
 """Of the epochs that a job sets itself, a trial runs this many."""
@@ -43,6 +50,10 @@ MAX_THREAD_COUNT = 4
 def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
     """Return `inputs` with `tuned` and with the tuned crosses. Only training rows are used."""
     train = inputs.train
+    count_job = add_count_epochs(job, train.summary)
+    if job.training.tune and _can_tune_counts(count_job, train):
+        return _tune_counts(job, count_job.training.epoch_count or 1, inputs, inspection)
+    job = count_job
     row_count = _choose_sample_size(train.summary)
     if not job.training.tune or _define_space(job, train, row_count) is None:
         return inputs
@@ -51,8 +62,51 @@ def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
         return inputs
     wait_for_compilation(job.model)
     trials = Trials(job.model, job.training, train.summary, rows)
+    return _apply_search(search_settings, trials, space, inputs, rows, space.epoch_counts[0])
+
+
+def _can_tune_counts(job: Job, train: Dataset) -> bool:
+    """These trials train on all rows, for all epochs."""
+    summary = train.summary
+    epoch_count = job.training.epoch_count or 1
+    work = epoch_count * summary.row_count * (summary.mean_value_count + ROW_OVERHEAD)
+    has_counts = job.data.weight_kind == "count" and epoch_count > 1
+    is_informative = train.is_exact and summary.row_count * summary.mean_weight >= MIN_ROW_COUNT
+    return has_counts and is_informative and job.model.type in TUNED_TYPES and work <= MAX_COUNT_WORK
+
+
+def _tune_counts(job: Job, max_epoch_count: int, inputs: Inputs, inspection: Inspection) -> Inputs:
+    train = inputs.train
+    training = job.training
+    rows = read_training_sample(train, inspection, train.summary.row_count)
+    if not rows.row_count:
+        return inputs
+    counts = [count for count in EPOCH_COUNTS if count < max_epoch_count]
+    tunes_factors = job.model.type == "fm" and training.factor_learning_rate is None
+    space = SearchSpace(
+        linear_scales=LINEAR_SCALES if training.linear_learning_rate is None else (1,),
+        factor_scales=FACTOR_SCALES if tunes_factors else (1,),
+        crossed_indices=(),
+        min_cross_share=MIN_CROSS_SHARE,
+        epoch_counts=[max_epoch_count] if training.epoch_count else [*counts, max_epoch_count],
+        is_sharded=(training.shard_count or 1) > 1,
+    )
+    wait_for_compilation(job.model)
+    trials = create_count_trials(job.model, training, train.summary, rows)
+    return _apply_search(search_count_settings, trials, space, inputs, rows, max_epoch_count)
+
+
+def _apply_search(
+    search: Callable[[Trials, SearchSpace, Executor], Candidate],
+    trials: Trials,
+    space: SearchSpace,
+    inputs: Inputs,
+    rows: RowBatch,
+    default_epoch_count: int,
+) -> Inputs:
+    train = inputs.train
     with ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) as executor:
-        best = search_settings(trials, space, executor)
+        best = search(trials, space, executor)
     training = trials.resolve_training(best)
     fields = get_features(train.config).scalar_fields
     tuned = TunedSettings(
@@ -60,7 +114,7 @@ def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
         crosses=tuple(tuple(fields[index].name for index in cross) for cross in best.crosses),
         linear_learning_rate=training.linear_learning_rate if best.linear_scale != 1 else None,
         factor_learning_rate=training.factor_learning_rate if best.factor_scale != 1 else None,
-        epoch_count=best.epoch_count if best.epoch_count != space.epoch_counts[0] else None,
+        epoch_count=best.epoch_count if best.epoch_count != default_epoch_count else None,
     )
     holdout = inputs.holdout and add_crosses(inputs.holdout, tuned.crosses, rows)
     return Inputs(add_crosses(train, tuned.crosses, rows), holdout, tuned)
@@ -85,14 +139,14 @@ def _define_space(job: Job, train: Dataset, row_count: int) -> SearchSpace | Non
     is_complete = fraction >= MIN_COMPLETE_FRACTION
     factor_scales: tuple[float, ...] = (1,)
     if has_factors and training.factor_learning_rate is None and is_representative:
-        factor_scales = (0.25, 0.5, 1, 2, 4, 8) if is_complete else (1, 2, 4)
+        factor_scales = FACTOR_SCALES if is_complete else (1, 2, 4)
     epoch_counts: tuple[int, ...] = (min(training.epoch_count or 1, MAX_IMITATED_EPOCH_COUNT),)
     # More epochs need more rounds, and exclude a pilot round.
     fixes_epochs = training.epoch_count or training.round_count or training.pilot_fraction
     if is_complete and not fixes_epochs:
         epoch_counts = EPOCH_COUNTS
     space = SearchSpace(
-        linear_scales=(0.5, 1, 2, 4, 8, 16) if training.linear_learning_rate is None else (1,),
+        linear_scales=LINEAR_SCALES if training.linear_learning_rate is None else (1,),
         factor_scales=factor_scales,
         crossed_indices=_list_crossed_indices(train) if has_factors else (),
         min_cross_share=MIN_CROSS_SHARE if is_representative else MIN_EXTRAPOLATED_CROSS_SHARE,
