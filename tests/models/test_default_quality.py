@@ -54,9 +54,6 @@ def test_copies_in_partitions_that_are_a_feature_give_a_better_model_than_a_cons
     assert measure_gain(train, holdout, categorical=[*NAMES, "region"]) > 0.03
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a row gets one step, whatever its count"
-)
 def test_counts_in_a_large_input_give_most_of_the_gain_of_single_rows(tmp_path, monkeypatch):
     random = np.random.default_rng(2)
     rows, holdout = (
@@ -66,7 +63,10 @@ def test_counts_in_a_large_input_give_most_of_the_gain_of_single_rows(tmp_path, 
     counts = rows.value_counts().reset_index().sample(frac=1, random_state=0)
     counts.assign(unused="x" * 500).to_csv(tmp_path / "counts.csv", index=False)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
-    gain = measure_gain(tmp_path / "counts.csv", holdout.assign(count=1), weight="count")
+    inputs = (tmp_path / "counts.csv", holdout.assign(count=1))
+    with pytest.raises(InvalidInputError, match="grouped by their features and label"):
+        measure_gain(*inputs, weight="count")
+    gain = measure_gain(*inputs, weight="count", weight_kind="count")
     assert gain > 0.85 * expected_gain
 
 
@@ -81,14 +81,16 @@ def test_independent_holdout_of_aggregated_rows_with_determined_labels_is_accept
     assert measure_gain(counts, holdout, tune=False, categorical=["user"], weight="count") > 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a row gets one step, whatever its weight"
-)
 def test_very_heavy_row_does_not_lower_the_prediction_of_another_value(tmp_path):
     indices = np.arange(200_000)
     rows = pd.DataFrame({"ad": indices // 2 % 2, "label": indices % 2, "count": 1})
     rows.loc[100_000, "count"] = len(rows)
     data = {"train": rows, "categorical": ["ad"], "weight": "count"}
-    scatterfit.train_reference({"data": data}, tmp_path)
+    for kind in (None, "importance", "count"):
+        with pytest.raises(InvalidInputError, match=r"a few rows dominate .* data\.weight"):
+            scatterfit.plan({"data": data | {"weight_kind": kind}})
+    rows.loc[100_000, "count"] = 20  # The remedy of the error.
+    divided = rows.loc[[*indices, *[100_000] * 9999]].sample(frac=1, random_state=0)
+    scatterfit.train_reference({"data": data | {"train": divided, "weight_kind": "count"}}, tmp_path)
     predictions = scatterfit.load_model(tmp_path).predict({"ad": [0, 1]})
     assert predictions == pytest.approx([1 / 6, 1 / 2], abs=0.05)

@@ -54,7 +54,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     weight: str | None = None
     """The column with each row's weight in training and in every metric. A missing weight is 1."""
     weight_kind: Literal["count", "importance"] | None = None
-    """`count` if a row stands for `weight` impressions, or `importance` if it is a sampled one."""
+    """`count` if a row stands for `weight` impressions, or `importance` if it is a sampled one.
+    Rows that are grouped by their features and label need it."""
     filter: str | None = None
     """A SQL expression, which may have `{date}`. Only rows for which it is true are used."""
     max_search_mb: Annotated[int, msgspec.Meta(ge=0, le=10**9)] = 1024
@@ -105,6 +106,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         counts = (self.numeric_field_count, self.categorical_field_count)
         if self.has_column_names and counts != CRITEO_FIELD_COUNTS:
             raise ValueError("numeric and categorical exclude the two keys that end in field_count")
+        if self.weight_kind and not self.weight:
+            raise ValueError("weight_kind needs weight")
         if not sum(counts):
             raise ValueError("numeric_field_count and categorical_field_count are both 0")
         if len(set(self.segments)) < len(self.segments):

@@ -5,10 +5,7 @@ import pandas as pd
 import pytest
 
 import scatterfit
-
-NEEDS_EPOCHS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a row gets one step, whatever its count"
-)
+from scatterfit.errors import InvalidInputError
 
 
 def create_grid(random, interaction_scale=0):
@@ -33,16 +30,23 @@ def sample_sums(population, row_count, random, weights=(1,)):
     return groups.sum().reset_index().sample(frac=1, random_state=0, ignore_index=True)
 
 
-def measure_loss(rows, population, directory, **training):
-    data = {"train": rows, "categorical": list(rows.columns[:-2]), "weight": "weight"}
-    scatterfit.train_reference({"data": data, "training": training}, directory)
+def create_data(rows, kind):
+    keys = {"categorical": list(rows.columns[:-2]), "weight": "weight", "weight_kind": kind}
+    return {"train": rows, **keys}
+
+
+def measure_loss(rows, population, directory, kind="count", **training):
+    scatterfit.train_reference({"data": create_data(rows, kind), "training": training}, directory)
     predictions = scatterfit.load_model(directory).predict(population)
     rates = 1 / (1 + np.exp(-population.logit))
     return -np.mean(rates * np.log(predictions) + (1 - rates) * np.log1p(-predictions))
 
 
 @pytest.mark.parametrize("ascending", [False, True])
-def test_rows_sorted_by_count_give_the_loss_of_shuffled_rows(ascending, tmp_path):
+@pytest.mark.parametrize("is_large", [False, True])
+def test_rows_sorted_by_count_give_the_loss_of_shuffled_rows(ascending, is_large, tmp_path, monkeypatch):
+    if is_large:
+        monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     random = np.random.default_rng(1)
     population = create_grid(random)
     rows = sample_sums(population, 200_000, random)
@@ -55,11 +59,10 @@ def test_sums_of_weights_by_identifier_are_not_overfitted(tmp_path):
     random = np.random.default_rng(2)
     population = create_hierarchy(random)
     rows = sample_sums(population, 50_000, random, [1] * 90 + [10] * 9 + [100])
-    expected = measure_loss(rows, population, tmp_path / "explicit", epoch_count=1)
-    assert measure_loss(rows, population, tmp_path / "default") < expected + 0.002
+    expected = measure_loss(rows, population, tmp_path / "explicit", "importance", epoch_count=1)
+    assert measure_loss(rows, population, tmp_path / "default", "importance") < expected + 0.002
 
 
-@NEEDS_EPOCHS
 def test_counts_with_a_minimum_above_one_get_further_epochs(tmp_path):
     random = np.random.default_rng(3)
     population = create_hierarchy(random)
@@ -68,7 +71,6 @@ def test_counts_with_a_minimum_above_one_get_further_epochs(tmp_path):
     assert measure_loss(rows, population, tmp_path / "default") < expected + 0.002
 
 
-@NEEDS_EPOCHS
 def test_counts_with_an_effect_of_each_combination_keep_their_epochs(tmp_path):
     random = np.random.default_rng(4)
     population = create_grid(random, interaction_scale=1)
@@ -88,5 +90,42 @@ def test_sparse_sums_of_weights_with_skewed_traffic_are_not_overfitted(tmp_path)
     weights = random.choice([1, 10, 100], len(ads), p=[0.9, 0.09, 0.01])
     sums = rows.assign(weight=weights).groupby(list(rows.columns), as_index=False).sum()
     sums = sums.sample(frac=1, random_state=0, ignore_index=True)
-    expected = measure_loss(sums, population, tmp_path / "explicit", epoch_count=1)
-    assert measure_loss(sums, population, tmp_path / "default") < expected + 0.002
+    expected = measure_loss(sums, population, tmp_path / "explicit", "importance", epoch_count=1)
+    assert measure_loss(sums, population, tmp_path / "default", "importance") < expected + 0.002
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_counts_with_a_weak_signal_are_not_overfitted(tmp_path, seed):
+    random = np.random.default_rng(seed)
+    ads, sites = np.divmod(np.arange(5000), 10)
+    population = pd.DataFrame({"ad": ads, "site": sites, "logit": random.normal(-3, 0.1, 500)[ads]})
+    rows = sample_sums(population, 300_000, random)
+    expected = measure_loss(rows, population, tmp_path / "explicit", epoch_count=1)
+    assert measure_loss(rows, population, tmp_path / "default") < expected + 0.0001
+
+
+@pytest.mark.parametrize("weights", [[1], [1] * 90 + [10] * 9 + [100]])
+@pytest.mark.parametrize("logit_offset", [0, 2.5])
+def test_aggregated_rows_need_their_weight_kind(weights, logit_offset):
+    random = np.random.default_rng(5)
+    population = create_grid(random)
+    population["logit"] += logit_offset
+    with pytest.raises(InvalidInputError, match='set data.weight_kind = "count"'):
+        scatterfit.plan({"data": create_data(sample_sums(population, 100_000, random, weights), None)})
+
+
+@pytest.mark.parametrize(
+    ("tables", "expected"),
+    [
+        ({"training": {"tune": False}}, (32, 32)),
+        ({"training": {"tune": False, "round_count": 12}}, (4, 12)),
+        ({"training": {"epoch_count": 2, "round_count": 2}}, (2, 2)),
+    ],
+)
+def test_epochs_of_counts_respect_the_job(tables, expected):
+    random = np.random.default_rng(6)
+    rows = sample_sums(create_hierarchy(random), 500_000, random)
+    result = scatterfit.train_reference({"data": create_data(rows, "count")} | tables)
+    training = result.settings["training"]
+    assert (training["epoch_count"], training["round_count"]) == expected
+    assert result.row_count == len(rows)

@@ -7,7 +7,6 @@ import pytest
 import scatterfit
 from scatterfit.data.holdout.split import has_independent_repeats
 from scatterfit.service.submission.tuning import EPOCH_COUNTS
-from tests.service.submission.test_aggregated_rows import NEEDS_EPOCHS
 
 EFFECTS = np.random.default_rng(0).normal(0, 0.6, (3, 2000))
 NAMES = ["user", "ad", "site"]
@@ -37,14 +36,13 @@ def test_tuning_does_not_reward_memorizing_copies_from_other_servers():
     assert tuned > 0.8 * default
 
 
-@NEEDS_EPOCHS
 def test_counts_as_weights_give_most_of_the_gain_of_single_rows():
     random = np.random.default_rng(2)
     rows, holdout = (
         label_rows(random.zipf(1.5, (200_000, 3)) % [100, 30, 4], random) for _ in range(2)
     )
     counts = rows.value_counts().reset_index().sample(frac=1, random_state=0)
-    gain = measure_gain(counts, holdout.assign(count=1), weight="count")
+    gain = measure_gain(counts, holdout.assign(count=1), weight="count", weight_kind="count")
     assert gain > 0.85 * measure_gain(rows, holdout)
 
 
@@ -70,7 +68,7 @@ def create_sum_job(value_count, weights, interaction=0.0):
     rows = generate_rows().assign(weight=random.choice(weights, 100_000))
     sums = rows.groupby([*NAMES, "label"], as_index=False).sum().sample(frac=1, random_state=0)
     data = {"train": sums, "holdout": generate_rows(), "categorical": NAMES, "weight": "weight"}
-    return {"data": data}
+    return {"data": data | {"weight_kind": "importance"}}
 
 
 def test_sums_of_unequal_weights_are_not_overfitted():
@@ -81,7 +79,7 @@ def test_sums_of_unequal_weights_are_not_overfitted():
 def test_other_heavy_tailed_weights_get_no_further_epochs(value_count):
     random = np.random.default_rng(3)
     rows = label_rows(random.integers(0, value_count, (10_000, 3)), random)
-    rows["weight"] = random.lognormal(0, 2, len(rows))
+    rows["weight"] = random.lognormal(0, 1.5, len(rows))
     job = {"data": {"train": rows, "categorical": NAMES, "weight": "weight"}}
     assert scatterfit.train_reference(job).tuned is None
 

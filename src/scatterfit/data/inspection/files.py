@@ -12,6 +12,7 @@ from scatterfit.data.batches import collect_batches, select_rows
 from scatterfit.data.dataset import Dataset, create_empty_input_error
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.inspection.order_choice import choose_order
+from scatterfit.data.inspection.weights import check_weights
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.sampling.features import inspect_features
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
@@ -76,6 +77,7 @@ def inspect_samples(
         layout=sampler.layout,
     )
     if order_seed is not None:
+        check_weights(dataset, rows)
         stride = 1 + rows.row_count // SKEW_ROW_COUNT
         skew = measure_skew(select_rows(rows, slice(None, None, stride)))
         dataset = replace(dataset, skew=skew)

@@ -10,10 +10,12 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.profile.interface import ProfiledRun, ProfiledTask, ProfileMember
 from scatterfit.data.profile.label_counts import LABEL_COUNTS
 from scatterfit.data.profile.presence import PRESENCE
+from scatterfit.data.profile.weights import WEIGHTS
 
 MEMBERS: list[ProfileMember[Any]] = [
     PRESENCE,
     LABEL_COUNTS,
+    WEIGHTS,
 ]
 
 

@@ -30,7 +30,7 @@ MIN_PILOTED_ROUND_COUNT = 4
 SEQUENTIAL_ROUND_COUNT = 12
 COMMITTED_PARAMETERS_PER_ROW = 10
 MIN_COMMITTED_PARAMETER_COUNT = 4_000_000
-"""One shard's rounds are only checkpoints. These limit the parameters that an epoch commits."""
+"""One shard's rounds are only checkpoints. These limit the parameters that it commits."""
 MIN_ROWS_PER_CONTRIBUTION = 600
 MIN_DEFAULT_ROUND_COUNT = 6
 MAX_ROUND_COUNT = 1000
@@ -72,7 +72,8 @@ def resolve_hashed_defaults(
     if (training.pilot_fraction or 1) * summary.row_count < 1:  # The pilot round would be empty.
         training = replace(training, pilot_fraction=0.0)
     has_pilot = pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
-    epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count)
+    epoch_count = training.epoch_count or 1
+    epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count, epoch_count)
     large_row_count = max(LARGE_INPUT_ROW_COUNT, LARGE_SHARD_ROW_COUNT * shard_count)
     if has_pilot and summary.row_count >= large_row_count:
         epoch_round_count = LARGE_ROUND_COUNT
@@ -81,7 +82,7 @@ def resolve_hashed_defaults(
     return replace(model, parameter_count=parameter_count), resolve_training(
         training,
         shard_count=shard_count,
-        round_count=min(epoch_round_count * (training.epoch_count or 1), MAX_ROUND_COUNT),
+        round_count=min(epoch_round_count * epoch_count, MAX_ROUND_COUNT),
         linear_learning_rate=round(0.33 / root, 4),
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
         schedule="equal" if shard_count == 1 else "strided",
@@ -102,10 +103,11 @@ def _choose_pilot_fraction(
     return min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(summary.row_count, 1))
 
 
-def _choose_round_count(row_count: int, shard_count: int, parameter_count: int) -> int:
+def _choose_round_count(row_count: int, shard_count: int, parameter_count: int, epoch_count: int) -> int:
     """Return the rounds of one epoch."""
     if shard_count == 1:
-        limit = max(COMMITTED_PARAMETERS_PER_ROW * row_count, MIN_COMMITTED_PARAMETER_COUNT)
+        limit = MIN_COMMITTED_PARAMETER_COUNT // epoch_count
+        limit = max(COMMITTED_PARAMETERS_PER_ROW * row_count, limit)
         return min(max(limit // parameter_count, 1), SEQUENTIAL_ROUND_COUNT)
     shard_row_count = row_count // shard_count
     count = next(count for minimum, count in ROUND_COUNTS if shard_row_count >= minimum)
