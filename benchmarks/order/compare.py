@@ -95,7 +95,7 @@ def compare_orders(arguments, directory):
             return scatterfit.train_reference(
                 create_job(*job_arguments, **settings)
             ).metrics.log_loss
-        except scatterfit.errors.ModelError:
+        except scatterfit.errors.ScatterfitError:
             return float("inf")
 
     for layout in {"time", *arguments.layouts}:

@@ -3,8 +3,8 @@
     python -m benchmarks.quality.weights counts [--seeds 3] [--shards 8] [--type dcn]
     python -m benchmarks.quality.weights tails [--seeds 8]
 
-`counts` prints the gain over a constant as a fraction of that of the single rows, with one epoch and
-with `weight_kind = "count"`. `tails` prints the mean prediction over the true rate, or the refusal.
+`counts` prints the gain over a constant as a fraction of that of the single rows, with one epoch
+and with the default. `tails` prints the mean prediction over the true rate, or the refusal.
 All losses use the true probabilities of new rows.
 """
 
@@ -27,8 +27,8 @@ GENERATORS = {
     "few groups": ([6, 3], 1, 0.6, 0, 200_000),
     "one large group": ([300, 50], 2.5, 0.6, 0, 500_000),
 }
-"""The values of each field, their Zipf exponent, the deviations of the effects of a field and of the
-first pair of fields, and the number of impressions."""
+"""The values of each field, their Zipf exponent, the deviations of the effects of a field and of
+the first pair of fields, and the number of impressions."""
 TAILS = {
     "lognormal(1)": lambda random, count: random.lognormal(0, 1, count),
     "1, 10, 100": lambda random, count: random.choice([1, 10, 100], count, p=[0.9, 0.09, 0.01]),

@@ -91,6 +91,8 @@ def test_very_heavy_row_does_not_lower_the_prediction_of_another_value(tmp_path)
             scatterfit.plan({"data": data | {"weight_kind": kind}})
     rows.loc[100_000, "count"] = 20  # The remedy of the error.
     divided = rows.loc[[*indices, *[100_000] * 9999]].sample(frac=1, random_state=0)
-    scatterfit.train_reference({"data": data | {"train": divided, "weight_kind": "count"}}, tmp_path)
+    scatterfit.train_reference(
+        {"data": data | {"train": divided, "weight_kind": "count"}}, tmp_path
+    )
     predictions = scatterfit.load_model(tmp_path).predict({"ad": [0, 1]})
     assert predictions == pytest.approx([1 / 6, 1 / 2], abs=0.05)

@@ -12,7 +12,9 @@ from tests.protocol.test_formats import IDENTITY
 @pytest.mark.parametrize("total", [2**64 - 1, 2**64, 2**86 + 1, -(2**63) - 1])
 def test_statistics_of_any_size_are_stored_exactly(total):
     count = 2**40
-    statistics = Statistics(count, count, total, count, total, 0, total, total, count, 1e30 / 3, 4096)
+    statistics = Statistics(
+        count, count, total, count, total, 0, total, total, count, 1e30 / 3, 4096
+    )
     payloads = Payloads([b"abc"])
     coverage = create_coverage(4095, payloads.digest, statistics)
     parts = encode_object(IDENTITY, coverage, PayloadSizes(*[2**33] * 3), payloads, [2])

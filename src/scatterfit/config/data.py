@@ -106,8 +106,6 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         counts = (self.numeric_field_count, self.categorical_field_count)
         if self.has_column_names and counts != CRITEO_FIELD_COUNTS:
             raise ValueError("numeric and categorical exclude the two keys that end in field_count")
-        if self.weight_kind and not self.weight:
-            raise ValueError("weight_kind needs weight")
         if not sum(counts):
             raise ValueError("numeric_field_count and categorical_field_count are both 0")
         if len(set(self.segments)) < len(self.segments):

@@ -58,7 +58,9 @@ def test_ordinary_weights_need_no_key(weighting):
 def test_heavy_tails_are_refused_until_they_are_capped(tmp_path, tail, seed):
     rows, random = generate_rows(seed)
     is_pareto = tail == "Pareto"
-    rows["weight"] = 1 + random.pareto(1, ROW_COUNT) if is_pareto else random.lognormal(0, 3, ROW_COUNT)
+    rows["weight"] = (
+        1 + random.pareto(1, ROW_COUNT) if is_pareto else random.lognormal(0, 3, ROW_COUNT)
+    )
     job = create_job(rows)
     with pytest.raises(InvalidInputError, match=DOMINANCE):
         scatterfit.plan(job)

@@ -44,7 +44,9 @@ def measure_loss(rows, population, directory, kind="count", **training):
 
 @pytest.mark.parametrize("ascending", [False, True])
 @pytest.mark.parametrize("is_large", [False, True])
-def test_rows_sorted_by_count_give_the_loss_of_shuffled_rows(ascending, is_large, tmp_path, monkeypatch):
+def test_rows_sorted_by_count_give_the_loss_of_shuffled_rows(
+    ascending, is_large, tmp_path, monkeypatch
+):
     if is_large:
         monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     random = np.random.default_rng(1)
@@ -110,8 +112,10 @@ def test_aggregated_rows_need_their_weight_kind(weights, logit_offset):
     random = np.random.default_rng(5)
     population = create_grid(random)
     population["logit"] += logit_offset
-    with pytest.raises(InvalidInputError, match='set data.weight_kind = "count"'):
-        scatterfit.plan({"data": create_data(sample_sums(population, 100_000, random, weights), None)})
+    with pytest.raises(InvalidInputError, match=r'set data\.weight_kind = "count"'):
+        scatterfit.plan(
+            {"data": create_data(sample_sums(population, 100_000, random, weights), None)}
+        )
 
 
 @pytest.mark.parametrize(

@@ -54,7 +54,9 @@ def _is_aggregated(rows: RowBatch, features: FeatureSpec) -> bool:
     if (rows.weights % 1).any() or rows.weights.max() > MAX_COUNT:
         return False
     weights = rows.weights.astype(np.int64)
-    return _has_class_counts(weights, rows.labels > 0) or _has_paired_counts(weights, rows, features)
+    return _has_class_counts(weights, rows.labels > 0) or _has_paired_counts(
+        weights, rows, features
+    )
 
 
 def _has_class_counts(weights: NDArray[np.int64], is_positive: NDArray[np.bool_]) -> bool:
@@ -78,4 +80,6 @@ def _has_paired_counts(weights: NDArray[np.int64], rows: RowBatch, features: Fea
     positives = np.bincount(groups, weights * rows.labels)
     shares = np.minimum(positives, totals - positives) / totals.clip(1)
     distinct_count = min(len(np.unique(values[is_pair])) for values in (totals, shares))
-    return 2 * math.fsum(totals[is_pair]) > math.fsum(totals) and distinct_count >= MIN_DISTINCT_COUNT
+    return (
+        2 * math.fsum(totals[is_pair]) > math.fsum(totals) and distinct_count >= MIN_DISTINCT_COUNT
+    )

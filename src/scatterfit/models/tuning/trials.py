@@ -55,7 +55,12 @@ class Trials:
     """Runs trials on `rows`, which are in training order. Thread-safe."""
 
     def __init__(
-        self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, rows: RowBatch, scored_row_count: int = 0
+        self,
+        model: ModelConfig,
+        training: TrainingConfig,
+        summary: InputSummary,
+        rows: RowBatch,
+        scored_row_count: int = 0,
     ) -> None:
         """With `scored_row_count`, the last block has that many rows, and no other is scored."""
         self._model = model

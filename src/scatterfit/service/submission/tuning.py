@@ -14,9 +14,9 @@ from scatterfit.data.inspection.files import Inspection
 from scatterfit.data.inspection.training_sample import read_training_sample
 from scatterfit.data.schema import fold_name
 from scatterfit.models.interface.defaults import add_count_epochs
+from scatterfit.models.tuning.counts import create_count_trials
 from scatterfit.models.tuning.search import SearchSpace, search_count_settings, search_settings
 from scatterfit.models.tuning.trials import Candidate, Trials
-from scatterfit.models.tuning.counts import create_count_trials
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.submission.compilation import wait_for_compilation
 
@@ -72,7 +72,9 @@ def _can_tune_counts(job: Job, train: Dataset) -> bool:
     work = epoch_count * summary.row_count * (summary.mean_value_count + ROW_OVERHEAD)
     has_counts = job.data.weight_kind == "count" and epoch_count > 1
     is_informative = train.is_exact and summary.row_count * summary.mean_weight >= MIN_ROW_COUNT
-    return has_counts and is_informative and job.model.type in TUNED_TYPES and work <= MAX_COUNT_WORK
+    return (
+        has_counts and is_informative and job.model.type in TUNED_TYPES and work <= MAX_COUNT_WORK
+    )
 
 
 def _tune_counts(job: Job, max_epoch_count: int, inputs: Inputs, inspection: Inspection) -> Inputs:

@@ -73,7 +73,9 @@ def resolve_hashed_defaults(
         training = replace(training, pilot_fraction=0.0)
     has_pilot = pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
     epoch_count = training.epoch_count or 1
-    epoch_round_count = _choose_round_count(summary.row_count, shard_count, parameter_count, epoch_count)
+    epoch_round_count = _choose_round_count(
+        summary.row_count, shard_count, parameter_count, epoch_count
+    )
     large_row_count = max(LARGE_INPUT_ROW_COUNT, LARGE_SHARD_ROW_COUNT * shard_count)
     if has_pilot and summary.row_count >= large_row_count:
         epoch_round_count = LARGE_ROUND_COUNT
@@ -103,7 +105,9 @@ def _choose_pilot_fraction(
     return min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(summary.row_count, 1))
 
 
-def _choose_round_count(row_count: int, shard_count: int, parameter_count: int, epoch_count: int) -> int:
+def _choose_round_count(
+    row_count: int, shard_count: int, parameter_count: int, epoch_count: int
+) -> int:
     """Return the rounds of one epoch."""
     if shard_count == 1:
         limit = MIN_COMMITTED_PARAMETER_COUNT // epoch_count
