@@ -92,8 +92,11 @@ def test_sparse_sums_of_weights_with_skewed_traffic_are_not_overfitted(tmp_path)
     weights = random.choice([1, 10, 100], len(ads), p=[0.9, 0.09, 0.01])
     sums = rows.assign(weight=weights).groupby(list(rows.columns), as_index=False).sum()
     sums = sums.sample(frac=1, random_state=0, ignore_index=True)
-    expected = measure_loss(sums, population, tmp_path / "explicit", "importance", epoch_count=1)
-    assert measure_loss(sums, population, tmp_path / "default", "importance") < expected + 0.002
+    with pytest.raises(InvalidInputError, match="a few rows dominate"):
+        measure_loss(sums, population, tmp_path / "sums", "importance")
+    rows["weight"] = weights
+    expected = measure_loss(rows, population, tmp_path / "explicit", None, epoch_count=1)
+    assert measure_loss(rows, population, tmp_path / "default", None) < expected + 0.002
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -121,7 +124,7 @@ def test_aggregated_rows_need_their_weight_kind(weights, logit_offset):
 @pytest.mark.parametrize(
     ("tables", "expected"),
     [
-        ({"training": {"tune": False}}, (32, 32)),
+        ({"training": {"tune": False}}, (32, 96)),
         ({"training": {"tune": False, "round_count": 12}}, (4, 12)),
         ({"training": {"epoch_count": 2, "round_count": 2}}, (2, 2)),
     ],
