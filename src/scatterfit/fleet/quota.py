@@ -1,0 +1,52 @@
+"""Tells a fleet that waits in the platform's queue from one that has died."""
+
+import asyncio
+from contextlib import suppress
+
+from scatterfit.errors import FunctionError
+from scatterfit.fleet.invocation import Invocation, WorkerLauncher
+from scatterfit.protocol.control import Control
+from scatterfit.protocol.failures import QUOTA_FAILURE
+from scatterfit.protocol.progress import read_round_start_time
+from scatterfit.protocol.run import Run
+from scatterfit.protocol.usage import list_usage_entries, read_snapshot
+
+MIN_QUEUE_SECONDS = 60.0
+"""A shorter wait of a successor may be due to the watchdog's own invocation."""
+MAX_QUEUE_SECONDS = 3600.0
+"""A function whose reserved concurrency is 0 would be waited for forever."""
+PROBE_TIMEOUT_SECONDS = 3.0
+"""The platform rejects an invocation at once, so a longer probe has started."""
+
+
+async def is_waiting_for_quota(launcher: WorkerLauncher, run: Run, control: Control) -> bool:
+    """Return whether other invocations than the workers of `run` fill the concurrency quota."""
+    now = launcher.get_wall_time()
+    if await _may_have_worker(run, now - control.fleet.lifetime_seconds - MIN_QUEUE_SECONDS):
+        return False
+    if now > await read_round_start_time(run, control) + MAX_QUEUE_SECONDS:
+        return False
+    probe = Invocation(
+        run_id=run.spec.run_id,
+        fleet=control.fleet,
+        launch_epoch=control.launch_epoch,
+        worker_index=0,
+        budget_usd=control.get_budget_usd(),
+        is_quota_probe=True,
+    )
+    with suppress(TimeoutError, FunctionError):
+        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+            return await launcher.invoke_and_watch(probe) == QUOTA_FAILURE
+    return False
+
+
+async def _may_have_worker(run: Run, min_start_time: float) -> bool:
+    """A frozen worker occupies the quota, and so does one whose claim is blocked."""
+    listing = await run.client.list_objects(run.keys.liveness_prefix)
+    if any("/claim-" in info.key and info.modified_time > min_start_time for info in listing):
+        return True
+    for entry in await list_usage_entries(run.client, run.keys):
+        snapshot = None if entry.is_final else await read_snapshot(run, entry)
+        if snapshot is not None and snapshot.launch_epoch is not None:
+            return True
+    return False
