@@ -29,8 +29,9 @@ MIN_EXCESS_COUNT = 16
 """The rows of the rarer label that a run has beyond its minimum rate. Chance gives under 1e-19."""
 MAX_EDGE_COUNT = 8
 """A run extends to the edge of its block if it would have fewer rows of the rarer label there."""
-BLOCK_COUNT = 1024
-MIN_BLOCK_ROW_COUNT = 1 << 14
+BLOCK_COUNT = 256
+MIN_BLOCK_ROW_COUNT = 1 << 16
+"""The end of a block divides a batch, which costs up to a millisecond."""
 FINE_BLOCK_COUNT = 8192
 """For a pass that only counts. A file with clicks alone is small, so files get blocks too."""
 MAX_FILE_BLOCK_COUNT = 256

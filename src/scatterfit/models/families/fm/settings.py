@@ -33,6 +33,8 @@ MIN_COMMITTED_PARAMETER_COUNT = 4_000_000
 """One shard's rounds are only checkpoints. These limit the parameters that it commits."""
 MIN_ROWS_PER_CONTRIBUTION = 600
 MIN_DEFAULT_ROUND_COUNT = 6
+SUFFICIENT_ROUND_COUNT = 192
+"""Many epochs share this many merges."""
 MAX_ROUND_COUNT = 1000
 SAMPLING_THRESHOLD = 0.5
 """As a multiple of the labels' standard deviation."""
@@ -115,7 +117,8 @@ def _choose_round_count(
         return min(max(limit // parameter_count, 1), SEQUENTIAL_ROUND_COUNT)
     shard_row_count = row_count // shard_count
     count = next(count for minimum, count in ROUND_COUNTS if shard_row_count >= minimum)
-    return min(count, max(shard_row_count // MIN_ROWS_PER_CONTRIBUTION, MIN_DEFAULT_ROUND_COUNT))
+    limit = min(shard_row_count // MIN_ROWS_PER_CONTRIBUTION, SUFFICIENT_ROUND_COUNT // epoch_count)
+    return min(count, max(limit, MIN_DEFAULT_ROUND_COUNT))
 
 
 def derive_encoding_settings(
