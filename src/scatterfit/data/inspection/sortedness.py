@@ -8,6 +8,8 @@ from integer counts, so every machine reaches the same result. See journal/input
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.data.order.runs import MIN_EXPECTED_GAP_COUNT
+
 Mask = NDArray[np.bool_]
 
 BLOCK_ROW_COUNT = 128
@@ -35,9 +37,12 @@ MIN_PAIR_COUNT = 16
 def are_labels_sorted(labels: NDArray[np.float32]) -> bool:
     """Return whether equal binary labels follow each other far more often than by chance.
 
-    Either all labels do, or a part of the input has only the rarer label.
+    Either all labels do, or each label has a long part of the input to itself. A burst of the
+    rarer label alone is left to the exact counts.
     """
-    if _find_longest_streak(_mark_rarer_labels(labels)) >= MIN_STREAK_LENGTH:
+    is_rarer = _mark_rarer_labels(labels)
+    has_streak = _find_longest_streak(is_rarer) >= MIN_STREAK_LENGTH
+    if has_streak and _find_longest_streak(~is_rarer) * is_rarer.mean() >= MIN_EXPECTED_GAP_COUNT:
         return True
     positive_count = np.count_nonzero(labels)
     expected_count = 2 * positive_count * (len(labels) - positive_count) / max(len(labels), 1)

@@ -32,6 +32,8 @@ MAX_EDGE_COUNT = 8
 BLOCK_COUNT = 256
 MIN_BLOCK_ROW_COUNT = 1 << 16
 """The end of a block divides a batch, which costs up to a millisecond."""
+COMPRESSED_BLOCK_RATIO = 4
+"""The offsets of a compressed file are less proportional to its rows."""
 FINE_BLOCK_COUNT = 8192
 """For a pass that only counts. A file with clicks alone is small, so files get blocks too."""
 MAX_FILE_BLOCK_COUNT = 256
@@ -178,6 +180,8 @@ def _list_field_indices(dataset: Dataset, names: Sequence[str]) -> list[int]:
 def _count_blocks(dataset: Dataset, counting: LabelCounting, whole: FileRange) -> int:
     row_size = dataset.layout.row_size
     row_count = max(dataset.summary.row_count / BLOCK_COUNT, MIN_BLOCK_ROW_COUNT)
+    if dataset.layout.expansion != 1:
+        row_count /= COMPRESSED_BLOCK_RATIO
     if counting.skips_training:
         file_block_count = min(MAX_FILE_BLOCK_COUNT, 2 * FINE_BLOCK_COUNT / len(dataset.files))
         row_count = dataset.files[whole.file_index].size / row_size / file_block_count

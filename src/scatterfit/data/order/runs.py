@@ -6,7 +6,7 @@ from itertools import groupby
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.data.order.label_ranges import LabelRange, compute_min_run_rate
+from scatterfit.data.order.label_ranges import MIN_EXCESS_COUNT, LabelRange, compute_min_run_rate
 from scatterfit.data.row_order import SPREAD_SUBGROUP, RowOrder
 
 Mask = NDArray[np.bool_]
@@ -59,7 +59,7 @@ class LabelRuns:
         is_late |= self._order.shuffles_blocks or bool(self._order.file_groups)
         max_late_count = max(MAX_HARMLESS_LATE_COUNT, MAX_HARMLESS_LATE_SHARE * total)
         is_harmful = (counts > MAX_HARMLESS_SHARE * total) | (is_late & (counts > max_late_count))
-        return bool(is_harmful.any())
+        return bool((is_harmful & (counts > MIN_EXCESS_COUNT)).any())
 
     def list_subgroups(self, max_count: int) -> list[int | None]:
         """Return the subgroup of each range. Only the `max_count` largest sequences get one."""
