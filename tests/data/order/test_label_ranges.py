@@ -61,7 +61,9 @@ def test_any_revised_order_has_each_row_once(large_input, seed):
     source = inspection.sampler.source
     shard_count, round_count = random.integers(1, 6, 2).tolist()
     training = ResolvedTraining(shard_count=shard_count, round_count=round_count, schedule="equal")
-    revision = choose_revision(inspection.dataset, count_labels(inspection.dataset, source, training))
+    revision = choose_revision(
+        inspection.dataset, count_labels(inspection.dataset, source, training)
+    )
     labels = pa.concat_tables(tables.values())["clicked"].to_numpy()
     assert revision.summary.row_count == len(labels)
     assert revision.summary.positive_rate == pytest.approx(labels.mean())

@@ -15,11 +15,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileSource
-from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
-from scatterfit.data.inspection.repeats import is_aggregated
 from scatterfit.data.inspection.sortedness import are_labels_sorted
+from scatterfit.data.inspection.weights import are_weights_sorted
 from scatterfit.data.order.label_ranges import hash_times
 from scatterfit.data.order.mixing import list_moved_runs
 from scatterfit.data.order.paths import list_partition_values
@@ -187,15 +186,10 @@ def _keep_file_order(dataset: Dataset, samples: Sequence[RowSample], order: RowO
 
 
 def _is_sorted_by_count(dataset: Dataset, samples: Sequence[RowSample]) -> bool:
-    """Monotonic weights of rows that are not aggregated can be a decay, which is time order."""
-    if not dataset.is_exact or not dataset.config.weight:
-        return False
-    rows = concatenate_batches([sample.rows for sample in samples])
-    if rows.weights is None:
-        return False
-    steps = np.diff(rows.weights)
-    is_monotonic = bool((steps >= 0).all() or (steps <= 0).all())
-    return is_monotonic and is_aggregated(rows, dataset.columns.features)
+    """Other weights that rise can be a decay, which is time order."""
+    arrays = [sample.rows.weights for sample in samples if sample.rows.weights is not None]
+    has_counts = dataset.config.weight_kind == "count" and bool(arrays)
+    return has_counts and are_weights_sorted(np.concatenate(arrays))
 
 
 def _spread_excluded_rows(dataset: Dataset, samples: Sequence[RowSample]) -> RowOrder | None:

@@ -1,7 +1,5 @@
 """What rows with equal features say about how the logs were written."""
 
-import math
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -16,8 +14,6 @@ from scatterfit.data.holdout.split import (
 )
 
 MIN_NEAR_COPY_SHARE = 0.05
-MIN_DISTINCT_TOTAL_COUNT = 8
-"""The two weights of a soft label have few distinct sums, or few distinct ratios."""
 
 
 def identify_copies(rows: RowBatch, features: FeatureSpec) -> Fingerprints | None:
@@ -56,28 +52,6 @@ def identify_copies_among_repeats(rows: RowBatch, features: FeatureSpec) -> Fing
     if (copy_count := count_copies(rows, fingerprints)) == 1:
         return originals
     return max(originals, CopyHasher(copy_count).hash_rows(rows, fingerprints), key=count_repeats)
-
-
-def is_aggregated(rows: RowBatch, features: FeatureSpec) -> bool:
-    """Return whether the weights are counts, mostly of features with one row for each label."""
-    if rows.weights is None or not rows.weights.any():
-        return False
-    multiples = rows.weights.astype(np.float64)
-    if (multiples % 1).any():
-        multiples /= multiples[multiples > 0].min()
-    weights = multiples.round()
-    if not np.allclose(multiples, weights):
-        return False
-    fingerprints = compute_fingerprints(rows, features)
-    order = np.argsort(fingerprints, kind="stable")
-    _, starts, counts = np.unique(fingerprints[order], return_index=True, return_counts=True)
-    starts = starts[counts == 2]
-    starts = starts[_find_conflicts(fingerprints[order], rows.labels[order])[starts]]
-    totals = weights[order[starts]] + weights[order[starts + 1]]
-    is_mostly_paired = 2 * math.fsum(totals.tolist()) > math.fsum(weights.tolist())
-    smaller_shares = np.minimum(weights[order[starts]], weights[order[starts + 1]]) / totals.clip(1)
-    distinct_count = min(len(np.unique(totals)), len(np.unique(smaller_shares)))
-    return is_mostly_paired and distinct_count >= MIN_DISTINCT_TOTAL_COUNT
 
 
 def count_repeats(fingerprints: Fingerprints) -> int:
