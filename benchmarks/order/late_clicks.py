@@ -3,8 +3,8 @@
     python -m benchmarks.order.late_clicks [--cases NAME...] [--rows 2000000] [--shards 1 8]
 
 Every input is read as one of many gigabytes, unless `--small` is given. A cell has the gain over a
-constant as a fraction of that of the unchanged rows, and `*` if the training has restarted. The loss
-uses the true probabilities of a later day.
+constant as a fraction of that of the unchanged rows, and `*` if the training has restarted.
+The loss uses the true probabilities of a later day.
 """
 
 import argparse
@@ -31,6 +31,8 @@ CASES = {
     "30% at 0.5": (DAILY, 0.3, 1, [0.52]),
     "15% at 0.9, impure": (DAILY, 0.15, 0.3, [0.9]),
     "15% at the end, impure": (DAILY, 0.15, 0.3, [1]),
+    "15% at the end, at twice the rate": (DAILY, 0.15, 0.14, [1]),
+    "15% at the end, at 3.5 times the rate": (DAILY, 0.15, 0.23, [1]),
     "15% at the end, impure, regions": (REGIONS, 0.15, 0.3, [1]),
     "10% at the end, regions": (REGIONS, 0.1, 1, [1]),
     "30% after each day": (DAILY, 0.3, 1, np.arange(1, DAY_COUNT + 1) / DAY_COUNT),

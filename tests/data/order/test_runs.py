@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from scatterfit.data.row_order import SPREAD_SUBGROUP
 from tests.data.inspection.test_order_choice import read_rounds
 from tests.data.order.helpers import apply_revision
 from tests.data.sampling import test_sample_coverage
@@ -35,6 +36,13 @@ def inspect_late_file(click_rate):
 @pytest.mark.parametrize("click_rate", [0.3, 0.9])
 def test_impure_late_file_is_mixed(large_input, click_rate):
     assert inspect_late_file(click_rate).order.is_mixed
+
+
+def test_run_with_a_low_rate_is_mixed_if_clicks_are_rare(large_input):
+    parts = [generate_table(280_000, 0.003), generate_table(5000, 0.06), generate_table(9000, 0.003)]
+    table = pa.concat_tables(parts)
+    rates = list_round_rates(inspect_and_count({"part": table}, "csv"))
+    assert rates == pytest.approx([table["clicked"].to_numpy().mean()] * 5, rel=0.2)
 
 
 def test_short_final_run_of_clicks_is_accepted(large_input):
@@ -110,7 +118,9 @@ def test_clicks_of_their_own_date_stay_within_it(request, is_large, layout):
         days = [pa.concat_tables([day, generate_table(500, 1)]) for day in days]
     tables = {f"2026-03-0{index}/a": day for index, day in enumerate(days, 1)}
     order = inspect_and_count(tables, "csv").dataset.order
-    assert (order.interleaves_labels, order.file_periods) == (True, (0, 1, 2, 3, 4))
+    assert order.interleaves_labels or order.spreads_runs
+    assert order.file_periods == (0, 1, 2, 3, 4)
+    assert SPREAD_SUBGROUP not in [subgroup for _, subgroup, _ in order.ranges]
 
 
 @pytest.mark.parametrize("is_large", [False, True])

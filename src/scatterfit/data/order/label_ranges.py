@@ -23,10 +23,14 @@ from scatterfit.data.formats.interface import Cursor
 from scatterfit.data.order.plan import split_range
 from scatterfit.data.row_order import LabelCounting
 
-MIN_ODDS_RATIO = 6
-MIN_RUN_RATE = 1 / 8
+MIN_ODDS_RATIO = 4
+LOW_RUN_RATE = 1 / 8
+MIN_LOW_RATE_RATIO = 8
+"""Low rates vary more, as in a sale. A run below `LOW_RUN_RATE` needs this multiple of the mean."""
+MIN_MEAN_RATE = 0.001
+"""A sample cannot measure a lower one."""
 MIN_EXCESS_COUNT = 16
-"""The rows of the rarer label that a run has beyond its minimum rate. Chance gives under 1e-19."""
+"""The rows of the rarer label that a run has beyond its minimum rate. Chance gives under 1e-16."""
 MAX_EDGE_COUNT = 8
 """A run extends to the edge of its block if it would have fewer rows of the rarer label there."""
 BLOCK_COUNT = 256
@@ -63,7 +67,8 @@ def get_rarer_label(positive_rate: float) -> int:
 
 def compute_min_run_rate(rate: float) -> float:
     """Return the rate from which a label that usually has `rate` forms a run."""
-    return max(MIN_RUN_RATE, MIN_ODDS_RATIO * rate / (1 + (MIN_ODDS_RATIO - 1) * rate))
+    low_rate = min(LOW_RUN_RATE, MIN_LOW_RATE_RATIO * max(rate, MIN_MEAN_RATE))
+    return max(low_rate, MIN_ODDS_RATIO * rate / (1 + (MIN_ODDS_RATIO - 1) * rate))
 
 
 def count_block(
