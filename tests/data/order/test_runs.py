@@ -39,7 +39,11 @@ def test_impure_late_file_is_mixed(large_input, click_rate):
 
 
 def test_run_with_a_low_rate_is_mixed_if_clicks_are_rare(large_input):
-    parts = [generate_table(280_000, 0.003), generate_table(5000, 0.06), generate_table(9000, 0.003)]
+    parts = [
+        generate_table(280_000, 0.003),
+        generate_table(5000, 0.06),
+        generate_table(9000, 0.003),
+    ]
     table = pa.concat_tables(parts)
     rates = list_round_rates(inspect_and_count({"part": table}, "csv"))
     assert rates == pytest.approx([table["clicked"].to_numpy().mean()] * 5, rel=0.2)
