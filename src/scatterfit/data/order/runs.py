@@ -17,7 +17,7 @@ LATE_FRACTION = 1 / 4
 MAX_HARMLESS_SHARE = 0.05
 """Of the rarer label. The model forgets such runs, except in the last `LATE_FRACTION`."""
 MAX_HARMLESS_LATE_SHARE = 0.01
-MAX_HARMLESS_LATE_COUNT = 1024
+MAX_HARMLESS_LATE_COUNT = 256
 MAX_SHUFFLED_RUN_RATE = 0.9
 """Shuffled blocks mix a run with a lower rate well enough, such as a successful campaign."""
 MIN_SURPLUS_RATIO = 4
