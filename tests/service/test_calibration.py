@@ -162,19 +162,21 @@ def test_heavy_tailed_weights_give_calibrated_predictions(monkeypatch, tmp_path,
     parts = cells.assign(label=1, count=clicks), cells.assign(label=0, count=counts - clicks)
     rows = pd.concat(parts).query("count > 0").sample(frac=1, random_state=seed)
     job = create_job(rows, [], "linear")
-    job["data"]["weight"] = "count"
+    job["data"] |= {"weight": "count", "weight_kind": "count"}
     assert scatterfit.train_reference(job, tmp_path).intercept.basis == "all rows"
     predictions = scatterfit.load_model(tmp_path).predict(rows)
     assert predictions @ rows["count"] == pytest.approx(clicks.sum(), rel=0.03)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few labels decide the click rate")
-def test_weights_without_a_finite_mean_give_calibrated_predictions(tmp_path):
+def test_weights_without_a_finite_mean_are_refused_until_they_are_capped(tmp_path):
     for seed in range(4):
         rows = generate_day(7 * seed, 40_000).to_pandas()
         rows["weight"] = 1 + np.random.default_rng(seed).pareto(1, len(rows))
         job = create_job(rows, [], "linear")
         job["data"]["weight"] = "weight"
+        with pytest.raises(scatterfit.errors.InvalidInputError, match="a few rows dominate"):
+            scatterfit.train_reference(job)
+        job["data"]["derived"] = {"weight": "least(weight, 5)"}
         scatterfit.train_reference(job, tmp_path)
         prediction = scatterfit.load_model(tmp_path).predict(rows).mean()
         assert prediction == pytest.approx(rows.probability.mean(), rel=0.05)

@@ -90,6 +90,7 @@ class InputProfile:
     train: DatasetProfile
     holdout: DatasetProfile
     order: RowOrder = FILE_ORDER
+    is_restart_certain: bool = False
 
 
 def profile_inputs(
@@ -109,7 +110,7 @@ def profile_inputs(
     if inputs.holdout:
         size = inputs.holdout.layout.decoded_size
         profile = replace(profile, decoded_size=max(profile.decoded_size, size))
-    return InputProfile(train.summary, skew, profile, holdout, train.order)
+    return InputProfile(train.summary, skew, profile, holdout, train.order, train.skips_training)
 
 
 def profile_dataset(dataset: Dataset) -> DatasetProfile:
@@ -126,6 +127,8 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     if order.is_mixed and not dataset.is_resident:
         plan = ReadPlan(dataset, shard_count=1)
         stream_count = STREAM_COUNT if order.shuffles_blocks else plan.count_groups()
+        if dataset.skips_training and not (order.shuffles_blocks or order.file_labels):
+            stream_count *= 2  # The restart gives each label a stream.
         get_count = max(get_count, plan.count_blocks())
         opening_seconds += max(0, plan.count_blocks() - len(dataset.files)) * BLOCK_SECONDS
     return DatasetProfile(

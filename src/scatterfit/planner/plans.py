@@ -99,6 +99,8 @@ def _list_notes(
         )
     if prediction.wall_seconds > deadline_seconds:
         notes.append(f"the run misses limits.deadline_seconds = {deadline_seconds:g}")
+    if inputs.is_restart_certain:
+        notes.append("the rounds run twice, first only to locate the separated labels")
     if environment.cpu_time_factor != 1:
         notes.append(
             f"a Lambda vCPU is assumed to need {environment.cpu_time_factor} times the CPU time "

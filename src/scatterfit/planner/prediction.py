@@ -180,8 +180,9 @@ class _RunModel:
 
     def create_prediction(self) -> Prediction:
         self._add_start()
-        self._add_rounds()
-        self._add_evaluation()
+        for _ in range(1 + self._inputs.is_restart_certain):
+            self._add_rounds()
+            self._add_evaluation()
         handover_count, overlap_seconds = self._add_handovers()
         step_seconds: dict[str, float] = defaultdict(float)
         for count, step in self._steps:

@@ -9,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+import scatterfit
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.input_files import FileRange
 from scatterfit.data.order.label_ranges import count_block, merge_ranges
@@ -99,6 +100,17 @@ def test_only_a_very_wrong_sampled_rate_restarts(large_input, rate, is_warm_star
     revision = find_revision(tables, positive_rate=0.01, is_warm_start=is_warm_start)
     assert bool(revision) == (rate in (0.001, 0.1) and not is_warm_start)
     assert not (revision and revision.order.is_mixed)
+
+
+def test_plan_includes_a_certain_restart(large_input, tmp_path):
+    table = generate_table(100_000)
+    job = {"data": {"train": tmp_path / "logs", "label": "clicked", "categorical": ["ad"]}}
+    plans = []
+    for rows in (table, table.sort_by("clicked")):
+        (tmp_path / "logs").write_bytes(ENCODERS["csv"](rows))
+        plans.append(scatterfit.plan(job | {"training": {"tune": False, "shard_count": 2}}))
+    assert ["rounds run twice" in str(plan.notes) for plan in plans] == [False, True]
+    assert plans[1].cost_usd.total > 1.5 * plans[0].cost_usd.total
 
 
 def test_restart_of_a_warm_start_keeps_the_rate_of_its_base(large_input):
