@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from concurrent.futures import Executor, ThreadPoolExecutor
 
+from msgspec.structs import replace
+
 from scatterfit.config.job import Job
 from scatterfit.config.model import TunedSettings
 from scatterfit.core.concurrency import get_core_count
@@ -12,6 +14,8 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.inspection.added_crosses import add_crosses
 from scatterfit.data.inspection.files import Inspection
 from scatterfit.data.inspection.training_sample import read_training_sample
+from scatterfit.data.sampling.sample_scales import RowSample
+from scatterfit.data.sampling.summary import summarize_samples
 from scatterfit.data.schema import fold_name
 from scatterfit.models.interface.defaults import add_count_epochs
 from scatterfit.models.tuning.counts import create_count_trials
@@ -61,7 +65,12 @@ def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
     if (space := _define_space(job, train, rows.row_count)) is None:
         return inputs
     wait_for_compilation(job.model)
-    trials = Trials(job.model, job.training, train.summary, rows)
+    summary = train.summary
+    if train.order.interleaves_labels and not train.is_exact:
+        # A sample of sorted labels has any rate. A wrong bias would favor high learning rates.
+        sampled = summarize_samples([RowSample(0, 0, 1, rows, 0, is_probe=False)], train.columns)
+        summary = replace(summary, positive_rate=sampled.positive_rate)
+    trials = Trials(job.model, job.training, summary, rows)
     return _apply_search(search_settings, trials, space, inputs, rows, space.epoch_counts[0])
 
 
