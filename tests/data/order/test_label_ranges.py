@@ -12,6 +12,8 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.input_files import FileRange
+from scatterfit.data.batches import select_rows
+from scatterfit.data.inspection.training_sample import read_training_sample
 from scatterfit.data.order.label_ranges import count_block, merge_ranges
 from scatterfit.data.order.revision import revise_dataset
 from scatterfit.data.order.revision_choice import choose_revision
@@ -111,6 +113,17 @@ def test_plan_includes_a_certain_restart(large_input, tmp_path):
         plans.append(scatterfit.plan(job | {"training": {"tune": False, "shard_count": 2}}))
     assert ["rounds run twice" in str(plan.notes) for plan in plans] == [False, True]
     assert plans[1].cost_usd.total > 1.5 * plans[0].cost_usd.total
+
+
+def test_a_tuning_sample_with_one_label_keeps_the_defaults(large_input, tmp_path, monkeypatch):
+    def read_negatives(*arguments):
+        rows = read_training_sample(*arguments)
+        return select_rows(rows, rows.labels == 0)
+
+    monkeypatch.setattr("scatterfit.service.submission.tuning.read_training_sample", read_negatives)
+    (tmp_path / "logs").write_bytes(ENCODERS["csv"](generate_table(100_000).sort_by("clicked")))
+    data = {"train": tmp_path / "logs", "label": "clicked", "categorical": ["ad"]}
+    assert scatterfit.plan({"data": data}).tuned is None
 
 
 def test_restart_of_a_warm_start_keeps_the_rate_of_its_base(large_input):

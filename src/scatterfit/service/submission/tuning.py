@@ -69,6 +69,8 @@ def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
     if train.order.interleaves_labels and not train.is_exact:
         # A sample of sorted labels has any rate. A wrong bias would favor high learning rates.
         sampled = summarize_samples([RowSample(0, 0, 1, rows, 0, is_probe=False)], train.columns)
+        if sampled.positive_rate in (0, 1):
+            return inputs
         summary = replace(summary, positive_rate=sampled.positive_rate)
     trials = Trials(job.model, job.training, summary, rows)
     return _apply_search(search_settings, trials, space, inputs, rows, space.epoch_counts[0])
