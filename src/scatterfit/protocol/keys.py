@@ -68,6 +68,7 @@ class KeyLayout:
         self.usage_prefix = self._get_record("usage/")
         self.failure_prefix = self._get_record("failures/")
         self.clock = self._get_record("clock")
+        self.silent_worker_marker = self._get_record("silent-worker")
         self.queue_marker = self._get_record("queued")
         self.promotion = self._get_record("promotion/outcome.json")
         self.promotion_copies = RecordCopies(self.promotion, self._get_record("backups/promotion"))
@@ -140,7 +141,7 @@ class KeyLayout:
 
     def get_output(self, task: Task, generation: int) -> Location:
         """Return the key of any task's output except a manifest."""
-        directory = "versions" if task.step is Step.SLICE else "rounds"
+        directory = "versions" if task.step in (Step.SLICE, Step.ANSWER) else "rounds"
         key = f"{directory}/{task.round_index:04}/{generation}/{task.step}-{task.shard_index:04}"
         if task.step is Step.BUNDLE:
             # Many workers read each bundle, so they spread evenly, away from the records.
