@@ -68,7 +68,9 @@ class RangeReader:
         else:
             content = open_content(read_head(file, self._source))
         return open_label_cursor(
-            self._request, lambda request: open_split_cursor(file, content, request, start, end)
+            file,
+            self._request,
+            lambda request: open_split_cursor(file, content, request, start, end),
         )
 
     def read_range(self, file_range: FileRange) -> list[RowBatch]:

@@ -198,3 +198,15 @@ def test_chain_trains_on_each_row_once_it_is_closed_and_passes_the_gate(tmp_path
         assert trained_count == (rows.time <= START + pd.Timedelta(days=day - 2.5)).sum()
     reference = scatterfit.train_reference(job, platform=platform)
     assert (reference.model_digest, reference.labels) == (result.model_digest, result.labels)
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_holdout_without_the_time_column_is_evaluated_whole(tmp_path, suffix):
+    holdout = generate_rows(3000, seed=1).drop(columns="time")
+    path = tmp_path / f"holdout.{suffix}"
+    (holdout.to_csv if suffix == "csv" else holdout.to_parquet)(path, index=False)
+    train = write_days(generate_rows(), tmp_path / "train", "parquet")
+
+    result = scatterfit.train_reference(create_job(train, holdout=path, label_delay_seconds=3600))
+
+    assert result.metrics.row_count == 3000

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from scatterfit.config.times import MICROSECONDS_PER_HOUR
+from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.formats.interface import Cursor, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
@@ -15,9 +16,13 @@ from scatterfit.data.order.times import MAX_TIME
 OpenCursor = Callable[[RowRequest], Cursor]
 
 
-def open_label_cursor(request: RowRequest, open_cursor: OpenCursor) -> Cursor:
-    """Return a cursor that obeys `data.label_cutoff` and `Columns.time_field_index`."""
-    if (open_start := get_open_start(request.config)) is not None and not request.is_prediction:
+def open_label_cursor(file: InputFile, request: RowRequest, open_cursor: OpenCursor) -> Cursor:
+    """Return a cursor that obeys `data.label_cutoff` and `Columns.time_field_index`.
+
+    The cutoff does not apply to a `file` without instants, which only a holdout may have.
+    """
+    open_start = get_open_start(request.config)
+    if open_start is not None and file.time_kind == "instant" and not request.is_prediction:
         return _open_closed_rows(request, open_start, open_cursor)
     if (index := request.columns.time_field_index) is not None:
         return _open_with_field_times(request, index, open_cursor)
