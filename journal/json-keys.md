@@ -17,7 +17,8 @@ absence through the expression, to guess whether its author had expected it. `co
 
 Each condition that reads an absent key is replaced by null, and DuckDB's three-valued logic tells whether `AND`, `OR` and
 `NOT` still have a result. That one query runs only for long gaps. Running it for the gap at the end of every batch too
-cost a job with a key in 40% of its rows 21% to 37% more CPU time (measured, 1M rows, three runs).
+cost a job with a key in 40% of its rows 21% to 37% more CPU time (measured, 1M rows, three runs). Deferred, it
+takes from 11% less to 14% more than at a154f47, on a loaded machine.
 
 A range that ends in a gap reads up to 1,000 further rows. So for any row of a long gap, some range sees that row together
 with 1,000 others of the gap, and the refusal does not depend on the division into tasks.

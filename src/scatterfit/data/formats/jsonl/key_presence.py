@@ -40,7 +40,8 @@ def count_last_gap(
     gap = Gap()
     for index in np.flatnonzero((sizes > MAX_GAP_ROW_COUNT) | (ends == len(is_absent))):
         rows = slice(int(starts[index]), int(ends[index]))
-        checks = (*(() if rows.start else previous.pending_checks), partial(is_needed, rows))
+        checks: tuple[Callable[[], bool], ...] = () if rows.start else previous.pending_checks
+        checks += (partial(is_needed, rows),)
         is_long = sizes[index] > MAX_GAP_ROW_COUNT
         if is_long and any(check() for check in checks):
             return None
