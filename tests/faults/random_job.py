@@ -157,4 +157,6 @@ def _draw_registry(random):
         min_row_ratio=[0, 1],
         min_presence_ratio=[0, 1],
         require_approval=[True],
+        promote=[False],
+        keep_count=[1],
     )

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 import scatterfit
 from scatterfit.cli.application import (
@@ -65,10 +66,15 @@ def train_job(
     is_json: JsonOption = False,
     is_detached: DetachOption = False,
     is_checking: CheckOption = False,
+    is_trial: Annotated[
+        bool, typer.Option("--no-promote", help="Run the gate, but leave the registry unchanged.")
+    ] = False,
     platform: PlatformOption = None,
 ) -> None:
     """Run a job on function workers."""
     job = scatterfit.load_job(job_path, date, overrides=parse_overrides(assignments))
+    if is_trial and job.registry is not None:
+        job = replace(job, registry=replace(job.registry, promote=False))
     if is_detached:
         if output_directory is not None:
             raise InvalidJobError("--detach excludes --output: use `scatterfit export` afterwards")

@@ -48,6 +48,12 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     require_approval: bool = False
     """Whether a model that passes the gate waits for `scatterfit registry promote`. It is off so
     that nights need nobody. Turn it on if a person or another test must check each model."""
+    promote: bool = True
+    """With false, as in `train --no-promote`, the run is a trial. It has the usual base and verdict,
+    but leaves the registry and the outcome of its date unchanged."""
+    keep_count: Annotated[int, msgspec.Meta(ge=1, le=999_999)] | None = None
+    """Each promotion deletes the models and runs before this many last models. The default keeps
+    all, since a deleted model cannot be served again."""
     max_normalized_entropy: PositiveFloat = 0.99
     """The bound on the holdout, and on the last third of the training rows. A constant has 1."""
     max_calibration_ratio: Annotated[float, msgspec.Meta(ge=1, le=1e12)] = 1.25

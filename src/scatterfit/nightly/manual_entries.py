@@ -6,10 +6,11 @@ from msgspec.structs import replace
 
 from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.missing_entries import restore_missing_entries
+from scatterfit.nightly.model_pins import open_retained_model, pin_model
 from scatterfit.nightly.promotion import describe_model
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.verdicts import Promotion
-from scatterfit.protocol.model_copies import copy_model, open_promoted_model, read_model
+from scatterfit.protocol.model_copies import copy_model, read_model
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run
 from scatterfit.storage.client import StoreClient
@@ -26,7 +27,7 @@ async def roll_back_registry(
     if number is None:
         number = await _find_previous_number(registry, name)
     entry = await registry.select_entry(number)
-    await _restore_model(client, buckets, entry.run_id)
+    await _restore_model(client, buckets, name, entry.run_id)
     await restore_missing_entries(client, buckets, name, reserves_numbers=True)
     return await registry.serve_model(
         replace(entry, restored_number=entry.restored_number or entry.number)
@@ -36,7 +37,7 @@ async def roll_back_registry(
 async def promote_manually(run: Run, outcome: Promotion, now: float) -> RegistryEntry:
     """Serve the model of `run`, whatever the gate's `outcome` is. This may be repeated."""
     buckets = run.spec.buckets
-    await _restore_model(run.client, buckets, run.spec.run_id)
+    await _restore_model(run.client, buckets, run.spec.job.name, run.spec.run_id)
     await restore_missing_entries(run.client, buckets, run.spec.job.name)
     await run.client.create(run.keys.manual_request, b"")
     registry = Registry(run.client, buckets, run.spec.job.name)
@@ -61,6 +62,10 @@ async def _find_previous_number(registry: Registry, name: str) -> int:
     return previous.number
 
 
-async def _restore_model(client: StoreClient, buckets: Sequence[str], run_id: str) -> None:
+async def _restore_model(
+    client: StoreClient, buckets: Sequence[str], name: str, run_id: str
+) -> None:
     """Raise `CorruptObjectError` for a damaged model, so that no entry names it."""
-    await read_model(await open_promoted_model(client, buckets, run_id), copy_model, [])
+    model = await open_retained_model(client, buckets, run_id)
+    await pin_model(client, buckets[0], Registry(client, buckets, name), run_id)
+    await read_model(model, copy_model, [])

@@ -20,11 +20,11 @@ from scatterfit.storage.interface import Location
 
 async def restore_missing_entries(
     client: StoreClient, buckets: Sequence[str], name: str, reserves_numbers: bool = False
-) -> None:
+) -> int:
     """Create the entry of each run that was promoted under a number after the registry's last.
 
     An incomplete run raises `RepairError`. With `reserves_numbers`, it gets a damaged entry
-    instead, and the caller must append an intact one.
+    instead, and the caller must append an intact one. Returns the last number.
     """
     registry = Registry(client, buckets, name)
     last_number = await registry.find_last_number()
@@ -50,6 +50,7 @@ async def restore_missing_entries(
                 ) from None
             await registry.reserve_number(number, run_id)
         last_number = number
+    return last_number
 
 
 async def restore_run_entry(run: Run) -> None:

@@ -30,6 +30,8 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     """None if training sets no rows aside, as in kernel version 3 and earlier."""
     listing_time: float | None = None
     """When the submission began to list the input. Specs of earlier releases lack it."""
+    last_model_number: int | None = None
+    """That of the registry before the submission chose its base."""
     larger_memory_sizes_mb: tuple[int, ...] = ()
     """What the run may raise a planned `workers.memory_mb` to, in ascending order."""
 

@@ -82,7 +82,7 @@ def test_schedule_sends_the_event_of_the_watchdog():
         ("{}-7/runs/a/rounds/1", {"GetObject", "PutObject", "DeleteObject"}),
         ("{}-0/active/a/0", {"GetObject", "PutObject", "DeleteObject"}),
         ("{}-0/index/a", {"GetObject", "PutObject", "DeleteObject"}),
-        ("{}-7/models/a/versions/1", {"GetObject", "PutObject"}),
+        ("{}-7/models/a/versions/1", {"GetObject", "PutObject", "DeleteObject"}),
         ("{}-0/registry/a/1.json", {"GetObject", "PutObject"}),
     ],
 )

@@ -8,6 +8,7 @@ import time
 import numpy as np
 import pyarrow as pa
 import pytest
+import tomli_w
 from pyarrow import csv, parquet
 
 import scatterfit
@@ -16,9 +17,12 @@ from scatterfit.config.nightly import get_utc_date
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.service.connection import Connection
+from scatterfit.service.submission.preparation import prepare_spec
+from scatterfit.service.submission.start import start_run
 from scatterfit.storage.interface import Location
 from tests.jobs import INSTANT_EMULATOR, run_command, run_json_command
 from tests.released.archive import EXPECTED, open_released_store
+from tests.service.idle_runs import RecordingLauncher
 
 ROW_COUNT = 6000
 FIRST_DATE = get_utc_date(time.time()) - datetime.timedelta(8)
@@ -259,3 +263,65 @@ def test_promoted_model_is_exported_to_a_url(tmp_path, platform):
     scatterfit.export_promoted("clicks", url, platform=platform)
     keys = [key for _, key in asyncio.run(list_locations(platform, "served/"))]
     assert keys == ["served/model.json", "served/model.safetensors"]
+
+
+@pytest.mark.parametrize(
+    ("day", "train", "warm_start", "is_promoted"),
+    [
+        (2, "{date}.csv", True, False),
+        (2, "{date-1..date}.csv", True, True),
+        (2, "{date}.csv", False, True),
+        (1, "{date}.csv", True, True),
+    ],
+)
+def test_overlapping_warm_start_drops_no_rows_of_the_chain(
+    tmp_path, platform, day, train, warm_start, is_promoted
+):
+    async def store_job():
+        connection = Connection(platform)
+        spec = await prepare_spec(connection, scatterfit.load_job(job))
+        await start_run(RecordingLauncher(is_failing=True), connection.client, spec)
+        return spec.run_id
+
+    scatterfit.train(create_job(tmp_path, 0), platform=platform)
+    job = create_job(tmp_path, day, train, warm_start=warm_start)
+    run_id = asyncio.run(store_job())
+    sibling = scatterfit.train(create_job(tmp_path, 1), platform=platform)
+    promotion = scatterfit.resume(run_id, platform=platform).promotion
+    assert promotion.is_promoted == is_promoted
+    if not is_promoted:
+        assert "model 2 was promoted after this run chose its base" in promotion.failures[0]
+        repeated = scatterfit.train(job, platform=platform)
+        assert (repeated.warm_start_run, repeated.promotion.model_number) == (sibling.run_id, 3)
+
+
+def test_trial_leaves_the_registry_and_its_date_unchanged(tmp_path, platform):
+    first = scatterfit.train(create_job(tmp_path, 0), platform=platform)
+    job = create_job(tmp_path, 1)
+    job["data"] |= {key: str(job["data"][key]) for key in ("train", "holdout")}
+    (tmp_path / "job.toml").write_text(tomli_w.dumps(job))
+    options = ("--no-promote", "--check", "--output", "trial")
+    trial = run_json_command(tmp_path, "train", "job.toml", *options)
+    assert (trial["warm_start_run"], trial["promotion"]["is_compared"]) == (first.run_id, True)
+    assert (
+        scatterfit.load_model(tmp_path / "trial").description.model_digest == trial["model_digest"]
+    )
+    assert len(scatterfit.list_models("clicks", platform=platform)) == 1
+    assert asyncio.run(list_locations(platform, f"models/{trial['run_id']}/")) == []
+    assert scatterfit.verify(trial["run_id"], platform=platform).problems == []
+    job |= {"date": None, "schedule": {"time": "02:00"}}
+    dates = scatterfit.schedule(job, first_date=FIRST_DATE, platform=platform).dates
+    assert dates[-2].outcome == "missing"
+    assert scatterfit.promote("clicks", trial["run_id"], platform=platform).number == 2
+
+
+def test_promotion_deletes_the_models_and_runs_beyond_keep_count(tmp_path, platform):
+    jobs = (create_job(tmp_path, day, keep_count=2) for day in range(4))
+    nights = [scatterfit.train(job, platform=platform) for job in jobs]
+    assert (nights[3].warm_start_run, nights[3].promotion.model_number) == (nights[2].run_id, 4)
+    runs = scatterfit.list_runs(platform=platform)
+    assert [run.run_id for run in runs] == [night.run_id for night in nights[2:]]
+    with pytest.raises(InvalidJobError, match=r"registry\.keep_count"):
+        export_digest(tmp_path, platform, 2)
+    assert scatterfit.rollback("clicks", platform=platform).number == 5
+    assert export_digest(tmp_path, platform) == nights[2].model_digest

@@ -12,8 +12,9 @@ Json = dict[str, Any]
 
 MAX_POLICY_LENGTH = 10_240
 MAX_LOG_GROUP_ARN_LENGTH = 90
-DELETABLE_PREFIXES = ("runs/", "active/", "index/")
-"""Outside these, notably in the registry and its models, the role cannot delete."""
+DELETABLE_PREFIXES = ("active/", "index/")
+STRIPED_DELETABLE_PREFIXES = ("runs/", "models/")
+"""Outside these, notably among the registry's entries, the role cannot delete."""
 
 
 def get_arn(logical_id: str) -> Json:
@@ -28,11 +29,12 @@ def create_function_role(deployment: Deployment, function_names: Iterable[str]) 
     # The functions depend on this role, so it cannot refer to their Arn attributes.
     function_arn = "arn:aws:lambda:${AWS::Region}:${AWS::AccountId}:function:"
     deletable = [f"{buckets[0]}/{prefix}*" for prefix in DELETABLE_PREFIXES]
+    deletable += [f"{arn}/{prefix}*" for arn in buckets for prefix in STRIPED_DELETABLE_PREFIXES]
     resources_by_actions: dict[tuple[str, ...], list[Any]] = {
         # Without ListBucket on the whole bucket, a missing key gives 403 instead of 404.
         ("s3:ListBucket",): buckets + log_buckets,
         ("s3:GetObject", "s3:PutObject"): [f"{bucket}/*" for bucket in buckets],
-        ("s3:DeleteObject",): deletable + [f"{bucket}/runs/*" for bucket in buckets[1:]],
+        ("s3:DeleteObject",): deletable,
         ("s3:GetObject",): [f"arn:aws:s3:::{path}" for path in sorted(log_objects)],
         ("kms:Decrypt",): list(deployment.kms_key_arns),
         ("glue:GetTable",): _list_glue_arns(deployment),

@@ -77,7 +77,7 @@ async def finish_run(
             # The gate may have started a replay, whose invocations belong to the bill.
             exits = scope.start(wait_for_workers(connection.platform, run))
         if result.state == "succeeded" and output_directory is not None:
-            if result.promotion is None or result.promotion.is_promoted:
+            if _may_export(run, result):
                 with _add_run_note(run, "its export"):
                     async with open_output(connection, output_directory) as directory:
                         await export_run(run, directory, await preload)
@@ -94,6 +94,14 @@ async def finish_run(
         async with asyncio.timeout_at(bill_deadline if result.state == "stalled" else None):
             result = await add_available_bill(connection, run, result)
     return result
+
+
+def _may_export(run: Run, result: RunResult) -> bool:
+    """The output may be served, so a trial must pass the gate like a promoted model."""
+    registry = run.spec.job.registry
+    if registry is None or result.promotion is None or result.promotion.is_promoted:
+        return True
+    return not (registry.promote or result.promotion.failures)
 
 
 @contextmanager

@@ -93,8 +93,10 @@ async def verify_run(run: Run) -> Verification:
 
 async def has_model_copy(run: Run) -> bool:
     """Return whether the registry has made a copy of the model, which may be damaged since."""
-    outcome = run.spec.job.registry and await read_stored_promotion(run)
-    if not outcome or (outcome.failures and not outcome.is_promoted):
+    registry = run.spec.job.registry
+    if registry is None or (outcome := await read_stored_promotion(run)) is None:
+        return False
+    if not outcome.is_promoted and (outcome.failures or not registry.promote):
         return False
     prefix = Location(run.spec.buckets[0], list_model_copies(run)[0].keys.prefix)
     return run.spec.has_all_copies or bool(await run.client.list_objects(prefix))

@@ -6,6 +6,7 @@ from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import promote_run
+from scatterfit.nightly.retention import apply_retention
 from scatterfit.nightly.verdicts import (
     Promotion,
     read_stored_promotion,
@@ -25,6 +26,13 @@ async def repair_and_promote(
 
     Raises `RepairError` if that is impossible, which leaves the outcome open.
     """
+    outcome = await _repair_and_decide(launcher, run, must_decide)
+    if outcome.is_promoted:
+        await apply_retention(run)
+    return outcome
+
+
+async def _repair_and_decide(launcher: WorkerLauncher, run: Run, must_decide: bool) -> Promotion:
     if await read_stored_promotion(run) is None:
         await restore_missing_entries(run.client, run.spec.buckets, run.spec.job.name)
     try:

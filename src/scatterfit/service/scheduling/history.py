@@ -187,7 +187,9 @@ async def find_superseding_run(
         if has_other_input and not await run.client.head(run.keys.manual_request):
             return None
         is_promoted = status.promotion is not None and status.promotion.is_promoted
-        return status if is_promoted or not registry.require_approval else None
+        return (
+            status if is_promoted or (registry.promote and not registry.require_approval) else None
+        )
 
     runs = await _map_job_runs(connection, job.name, due_time, read_candidate)
     lineage = (await _read_lineage(connection, job, math.inf))[0] if runs else {}
@@ -292,9 +294,15 @@ async def _read_job_runs(
             stored = await read_intact_copy(connection.client, keys.submission, Submission)
             if stored is None or stored.record.run_id != run.spec.run_id:
                 return None
-        return await read_listed_status(connection, run)
+        status = await read_listed_status(connection, run)
+        is_promoted = status.promotion is not None and status.promotion.is_promoted
+        return None if _is_trial(other) and not (_is_trial(job) or is_promoted) else status
 
     return await _map_job_runs(connection, job.name, min_submit_time, read_job_run)
+
+
+def _is_trial(job: Job) -> bool:
+    return job.registry is not None and not job.registry.promote
 
 
 async def _map_job_runs(

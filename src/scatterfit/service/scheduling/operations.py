@@ -10,7 +10,9 @@ from scatterfit.config.overrides import Overrides
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.nightly.manual_entries import promote_manually, roll_back_registry
+from scatterfit.nightly.model_pins import open_retained_model
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
+from scatterfit.nightly.retention import apply_retention
 from scatterfit.nightly.schedules import (
     Schedule,
     get_schedule_location,
@@ -21,7 +23,7 @@ from scatterfit.nightly.schedules import (
 )
 from scatterfit.platforms.local.external import ExternalStorePlatform
 from scatterfit.platforms.selection import PlatformSource, find_platform
-from scatterfit.protocol.model_copies import open_promoted_model, read_model
+from scatterfit.protocol.model_copies import read_model
 from scatterfit.protocol.run import Run
 from scatterfit.service.connection import Connection, open_connection
 from scatterfit.service.operations import operate_on_run
@@ -134,7 +136,7 @@ def export_promoted(
 
     async def export_entry(connection: Connection) -> RegistryEntry:
         entry = await _open_registry(connection, name).select_entry(number)
-        model = await open_promoted_model(connection.client, connection.buckets, entry.run_id)
+        model = await open_retained_model(connection.client, connection.buckets, entry.run_id)
         async with open_output(connection, output_directory) as directory:
             await read_model(model, lambda run: export_final_version(run, directory))
         return entry
@@ -176,7 +178,9 @@ def promote(name: str, run_id: str, *, platform: PlatformSource = None) -> Regis
         outcome = await repair_and_promote(
             connection.platform.create_launcher(), run, must_decide=True
         )
-        return await promote_manually(run, outcome, time.time())
+        entry = await promote_manually(run, outcome, time.time())
+        await apply_retention(run)
+        return entry
 
     return operate_on_run(run_id, platform, promote_model, invokes_functions=True)
 

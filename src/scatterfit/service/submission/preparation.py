@@ -38,8 +38,11 @@ async def submit_job(connection: Connection, job: Job, watcher: DeathWatcher | N
 
 async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     """Freeze the input and every open setting under a new run id, and upload local files."""
+    last_model_number = None
     if job.registry is not None:
-        await restore_missing_entries(connection.client, connection.buckets, job.name)
+        last_model_number = await restore_missing_entries(
+            connection.client, connection.buckets, job.name
+        )
     listing_time = time.time()
     job, inputs, base_chain = await freeze_job(job, connection)
     environment = connection.platform.describe_environment(job.emulator)
@@ -64,5 +67,6 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     return replace(
         create_spec(run_id, job, copies, connection.buckets),
         listing_time=listing_time,
+        last_model_number=last_model_number,
         larger_memory_sizes_mb=larger_sizes,
     )

@@ -1,0 +1,131 @@
+"""Deletes the models and runs beyond `registry.keep_count`. Entries and their numbers stay."""
+
+import logging
+import re
+from collections.abc import Sequence
+from contextlib import suppress
+
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.errors import CorruptObjectError, InvalidJobError, StoreError
+from scatterfit.fleet.watchdog import list_active_runs
+from scatterfit.nightly.model_pins import expire_model, get_marker_prefix
+from scatterfit.nightly.registry import Registry, RegistryEntry
+from scatterfit.protocol.keys import MODEL_ROOT, RUN_ID_PATTERN, RUN_ROOT, KeyLayout
+from scatterfit.protocol.run import Run, read_run
+from scatterfit.protocol.spec import RunSpec
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location, confirm_listings
+
+RUN_CONCURRENCY = 4
+
+_logger = logging.getLogger(__name__)
+
+
+async def apply_retention(run: Run) -> None:
+    """Apply the `registry.keep_count` of `run` if its model is served. A failure is only noted."""
+    spec = run.spec
+    if spec.job.registry is None or (keep_count := spec.job.registry.keep_count) is None:
+        return
+    try:
+        served = await Registry(run.client, spec.buckets, spec.job.name).select_entry(None)
+        if served.run_id == spec.run_id:  # A later job may keep more.
+            await delete_expired_runs(run.client, spec.buckets, spec.job.name, keep_count)
+    except (CorruptObjectError, InvalidJobError, StoreError) as error:
+        _logger.warning("note: registry.keep_count waits for the next promotion: %s", error)
+
+
+async def delete_expired_runs(
+    client: StoreClient, buckets: Sequence[str], name: str, keep_count: int
+) -> None:
+    """Delete the runs of job `name` that its registry no longer needs, with their models.
+
+    Callers may race and die. The next call deletes what is left.
+    """
+    # First, because a run stays active until it has its entry.
+    with confirm_listings():
+        active_ids = await list_active_runs(client, buckets)
+    specs = await map_concurrently(lambda id_: _read_spec(client, buckets, id_), active_ids)
+    base_ids = {spec.job.warm_start_run for spec in specs if spec}
+    registry = Registry(client, buckets, name)
+    last_number = await registry.find_last_number()
+    if not (kept_ids := await _list_kept_runs(registry, last_number, keep_count)):
+        return
+
+    async def delete_if_expired(run_id: str) -> None:
+        spec = await _read_spec(client, buckets, run_id)
+        is_own = run_id in promoted_ids or (spec is not None and spec.job.registry is not None)
+        if is_own and await expire_model(client, buckets[0], run_id, last_number):
+            all_buckets = dict.fromkeys([*buckets, *(spec.buckets if spec else ())])
+            await _delete_run(client, list(all_buckets), run_id)
+
+    promoted_ids = registry.list_marked_run_ids()
+    unused_ids = await _list_stored_runs(client, buckets, name) - {
+        *kept_ids,
+        *active_ids,
+        *base_ids,
+    }
+    # The ids of one job's runs sort by their time of submission.
+    run_ids = sorted(id_ for id_ in unused_ids if id_ in promoted_ids or id_ < min(kept_ids))
+    await map_concurrently(delete_if_expired, run_ids, RUN_CONCURRENCY)
+
+
+async def _list_kept_runs(registry: Registry, last_number: int, keep_count: int) -> set[str]:
+    """Return the runs of the last `keep_count` entries, and of as many of the lineage.
+
+    The lineage continues to the target of a rollback, and to the base for the served date.
+    """
+    kept_ids: set[str | None] = set()
+    entries: list[RegistryEntry] = []
+    async for entry in registry.iterate_lineage(last_number):
+        kept_ids.add(registry.get_run_id(entry))
+        entries += [entry] if isinstance(entry, RegistryEntry) else []
+        has_previous = any(other.model_digest != entries[0].model_digest for other in entries)
+        has_base = any(other.date < entries[0].date for other in entries)
+        if len(kept_ids) >= keep_count and has_previous and has_base:
+            break
+    last_entries = await map_concurrently(
+        registry.read_entry, range(last_number, 0, -1)[:keep_count]
+    )
+    return set(filter(None, [*kept_ids, *map(registry.get_run_id, last_entries)]))
+
+
+async def _list_stored_runs(client: StoreClient, buckets: Sequence[str], name: str) -> set[str]:
+    """Return the runs of job `name` that have objects. The first bucket may have lost its own."""
+    prefixes = [Location(bucket, MODEL_ROOT) for bucket in buckets[:2]]
+    prefixes.append(Location(buckets[0], RUN_ROOT))
+    return {
+        run_id
+        for listing in await map_concurrently(client.list_directories, prefixes)
+        for run_id in listing
+        if re.fullmatch(RUN_ID_PATTERN, run_id) and run_id.rsplit("-", 3)[0] == name
+    }
+
+
+async def _read_spec(client: StoreClient, buckets: Sequence[str], run_id: str) -> RunSpec | None:
+    with suppress(CorruptObjectError):
+        if run := await read_run(client, buckets, run_id):
+            return run.spec
+    return None
+
+
+async def _delete_run(client: StoreClient, buckets: Sequence[str], run_id: str) -> None:
+    """Readers lose the run and its model first, and a repeated deletion loses them last."""
+    run_keys = KeyLayout(run_id, buckets)
+    model_keys = KeyLayout(run_id, buckets, root=MODEL_ROOT)
+    prefixes = [
+        Location(bucket, keys.prefix) for keys in (run_keys, model_keys) for bucket in buckets
+    ]
+    listings = await map_concurrently(client.list_objects, prefixes)
+    model_spec_keys = {location.key for location in model_keys.spec_copies}
+    first = [run_keys.index_marker, run_keys.manual_request]
+    middle: list[Location] = []
+    last: list[Location] = []
+    for prefix, listing in zip(prefixes, listings, strict=True):
+        for info in listing:
+            location = Location(prefix.bucket, info.key)
+            if location in run_keys.spec_copies or info.key.startswith(get_marker_prefix(run_id)):
+                last.append(location)
+            else:
+                (first if info.key in model_spec_keys else middle).append(location)
+    for locations in (first, middle, last):
+        await client.delete(locations)
