@@ -49,8 +49,8 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     """Whether a model that passes the gate waits for `scatterfit registry promote`. It is off so
     that nights need nobody. Turn it on if a person or another test must check each model."""
     promote: bool = True
-    """With false, as in `train --no-promote`, the run is a trial. It has the usual base and verdict,
-    but leaves the registry and the outcome of its date unchanged."""
+    """With false, as in `train --no-promote`, the run is a trial. It has the usual base and
+    verdict, but leaves the registry and the outcome of its date unchanged."""
     keep_count: Annotated[int, msgspec.Meta(ge=1, le=999_999)] | None = None
     """Each promotion deletes the models and runs before this many last models. The default keeps
     all, since a deleted model cannot be served again."""

@@ -66,6 +66,5 @@ async def _restore_model(
     client: StoreClient, buckets: Sequence[str], name: str, run_id: str
 ) -> None:
     """Raise `CorruptObjectError` for a damaged model, so that no entry names it."""
-    model = await open_retained_model(client, buckets, run_id)
     await pin_model(client, buckets[0], Registry(client, buckets, name), run_id)
-    await read_model(model, copy_model, [])
+    await read_model(await open_retained_model(client, buckets, run_id), copy_model, [])

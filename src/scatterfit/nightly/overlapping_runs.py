@@ -16,7 +16,7 @@ from scatterfit.protocol.spec import RunSpec
 
 
 async def list_overlap_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
-    """Check the incumbent and its ancestors, as far as the submission of `run` has not seen them."""
+    """Check the incumbent and its ancestors that the submission of `run` has not seen."""
     spec = run.spec
     if spec.job.warm_start_run is None or spec.last_model_number in (None, last_number):
         return []
