@@ -15,6 +15,8 @@ WORKING_MEMORY_MB = 1800
 FIXED_SECONDS = 9.0
 """The cold start, and the requests that follow each other."""
 SLOW_IMPORT_SECONDS = 4.0
+TRANSFER_TIME_FACTOR = 1.5
+"""The link is idle while a table is filled, hashed and scored."""
 FIXED_REQUESTS = RequestCounts(put=35, get=450, list=130)
 """With 8 buckets and a long registry."""
 
@@ -27,6 +29,18 @@ def get_gate_memory_mb(job: PlannedJob, attempt_index: int = 0) -> int:
     return min(memory_mb << attempt_index, MAX_MEMORY_MB)
 
 
+def predict_gate_seconds(job: PlannedJob, bucket_count: int) -> float:
+    """Both models are loaded, and the copies are uploaded while the candidate is downloaded."""
+    family = load_family(job.model)
+    sizes = family.estimate_sizes(job.model, job.training)
+    row_size = 2 * sizes.stored_value_size + min(2, bucket_count) * sizes.version_size
+    transfer_seconds = sizes.hash_bucket_count * row_size / WORKER_BYTES_PER_SECOND
+    import_count = 0 if family.has_fast_import else 1 + bool(job.model.builder)
+    return (
+        FIXED_SECONDS + TRANSFER_TIME_FACTOR * transfer_seconds + import_count * SLOW_IMPORT_SECONDS
+    )
+
+
 def predict_gate_usage(job: PlannedJob, bucket_count: int, memory_mb: int | None = None) -> Usage:
     """Return what one invocation of the gate is billed for, if it promotes the model.
 
@@ -34,15 +48,10 @@ def predict_gate_usage(job: PlannedJob, bucket_count: int, memory_mb: int | None
     """
     if job.registry is None:
         return Usage()
-    family = load_family(job.model)
-    sizes = family.estimate_sizes(job.model, job.training)
+    sizes = load_family(job.model).estimate_sizes(job.model, job.training)
     version_bytes = sizes.hash_bucket_count * sizes.version_size
-    parameter_bytes = sizes.hash_bucket_count * sizes.stored_value_size
     copy_count = min(2, bucket_count)
-    # Both models are loaded. The copies are uploaded while the candidate is downloaded.
-    transferred_bytes = 2 * parameter_bytes + copy_count * version_bytes
-    seconds = FIXED_SECONDS + 1.5 * transferred_bytes / WORKER_BYTES_PER_SECOND
-    seconds += 0 if family.has_fast_import else SLOW_IMPORT_SECONDS * (1 + bool(job.model.builder))
+    seconds = predict_gate_seconds(job, bucket_count)
     shard_count = job.training.shard_count
     requests = RequestCounts(
         put=FIXED_REQUESTS.put + copy_count * shard_count,

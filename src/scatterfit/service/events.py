@@ -19,6 +19,7 @@ from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.nightly.attempts import claim_attempt
 from scatterfit.nightly.schedules import SubmissionKeys, list_schedule_names, read_schedule
 from scatterfit.nightly.verdicts import read_promotion
+from scatterfit.planner.gate import predict_gate_seconds
 from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.outcome import has_succeeded, read_success
 from scatterfit.protocol.replay import read_replay_view
@@ -132,7 +133,9 @@ async def request_promotion(connection: Connection, run_id: str, now: float) -> 
     if not await read_success(run) or await read_promotion(run):
         return
     prefix = run.keys.promotion_attempt_prefix
-    if await claim_attempt(run.client, prefix, now, MAX_PROMOTION_RETRY_SECONDS):
+    # The delay before a retry counts from the predicted end of the last attempt.
+    start_time = now - predict_gate_seconds(run.spec.job, len(run.spec.buckets))
+    if await claim_attempt(run.client, prefix, start_time, MAX_PROMOTION_RETRY_SECONDS):
         from scatterfit.service.runs.gate_attempts import plan_gate_attempt
 
         if memory_mb := await plan_gate_attempt(run, connection.platform.function, now):
