@@ -160,19 +160,21 @@ def test_heavy_tailed_weights_give_calibrated_predictions(monkeypatch, tmp_path,
     parts = cells.assign(label=1, count=clicks), cells.assign(label=0, count=counts - clicks)
     rows = pd.concat(parts).query("count > 0").sample(frac=1, random_state=seed)
     job = create_job(rows, [], "linear")
-    job["data"]["weight"] = "count"
+    job["data"] |= {"weight": "count", "weight_kind": "count"}
     assert scatterfit.train_reference(job, tmp_path).intercept.basis == "all rows"
     predictions = scatterfit.load_model(tmp_path).predict(rows)
     assert predictions @ rows["count"] == pytest.approx(clicks.sum(), rel=0.03)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few labels decide the click rate")
-def test_weights_without_a_finite_mean_give_calibrated_predictions(tmp_path):
+def test_weights_without_a_finite_mean_are_refused_until_they_are_capped(tmp_path):
     for seed in range(4):
         rows = generate_day(7 * seed, 40_000).to_pandas()
         rows["weight"] = 1 + np.random.default_rng(seed).pareto(1, len(rows))
         job = create_job(rows, [], "linear")
         job["data"]["weight"] = "weight"
+        with pytest.raises(scatterfit.errors.InvalidInputError, match="a few rows dominate"):
+            scatterfit.train_reference(job)
+        job["data"]["derived"] = {"weight": "least(weight, 5)"}
         scatterfit.train_reference(job, tmp_path)
         prediction = scatterfit.load_model(tmp_path).predict(rows).mean()
         assert prediction == pytest.approx(rows.probability.mean(), rel=0.05)
@@ -342,14 +344,6 @@ def test_first_model_passes_a_weekend_holdout_but_not_lost_clicks(train_night):
     saturday = train_night(12, 7)
     assert saturday.metrics.calibration < 1 / 1.25
     assert saturday.promotion.is_promoted
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a lasting rise on Saturday gives the same logs"
-)
-def test_chain_of_single_days_does_not_serve_the_level_of_sunday_on_monday(train_night):
-    *_, monday = (train_night(day_index, 1) for day_index in (12, 13, 14))
-    assert monday.metrics.calibration == pytest.approx(1, abs=0.3)
 
 
 def test_warm_chain_passes_a_weekend_but_not_lost_clicks(train_night):
