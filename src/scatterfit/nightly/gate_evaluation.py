@@ -13,6 +13,7 @@ from scatterfit.errors import (
     InputUnavailableError,
     InvalidInputError,
     InvalidJobError,
+    MemoryLimitError,
     ModelError,
     ObjectMissingError,
     WorkerImageError,
@@ -24,6 +25,7 @@ from scatterfit.nightly.input_checks import (
     list_input_failures,
 )
 from scatterfit.nightly.levels import compare_levels, remove_forecast
+from scatterfit.nightly.overlapping_runs import list_overlap_failures
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
 from scatterfit.protocol.inputs import Inputs
@@ -48,6 +50,7 @@ COMPARISON_ERRORS = (
     CorruptObjectError,
     InvalidInputError,
     InvalidJobError,
+    MemoryLimitError,
     ModelError,
     ObjectMissingError,
     WorkerImageError,
@@ -64,6 +67,7 @@ async def evaluate_gate(
     last_number = await registry.find_last_number()
     failures = await _list_date_failures(run, registry, last_number)
     failures += await _list_base_failures(run, registry, last_number)
+    failures = failures or await list_overlap_failures(run, registry, last_number)
     comparison = None
     level_change = None
     comparison_error = None
@@ -96,9 +100,11 @@ async def evaluate_gate(
     failures = failures or list_gate_failures(config, evaluation, history, comparison, has_holdout)
     recent_inputs = await _adopt_recent_models(run, registry, last_number)
     failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
-    is_promoted = not failures and not config.require_approval
-    await _check_slices(run)  # Any outcome deletes the inputs that a repair needs.
-    if not failures:
+    is_promoted = not failures and config.promote and not config.require_approval
+    # Both branches read every slice, because any outcome deletes the inputs that a repair needs.
+    if failures or not config.promote:
+        await _check_slices(run)
+    else:
         await copy_model(run)  # No entry may name an absent model.
     return Promotion(
         is_promoted=is_promoted,
