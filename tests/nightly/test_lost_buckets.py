@@ -130,7 +130,7 @@ def test_reported_entry_of_a_killed_writer_outlasts_the_first_bucket(write_count
     async def kill_rollback():
         for _ in range(2):
             await deployment.promote_night()
-        store.write_limit = len(store.snapshots) + write_count
+        store.write_limit = len(store.snapshots) + 1 + write_count  # The model's pin is first.
         with pytest.raises(StoreError, match="killed"):
             await deployment.roll_back(1)
         store.write_limit = None

@@ -299,7 +299,7 @@ def test_trial_leaves_the_registry_and_its_date_unchanged(tmp_path, platform):
     first = scatterfit.train(create_job(tmp_path, 0), platform=platform)
     job = create_job(tmp_path, 1)
     job["data"] |= {key: str(job["data"][key]) for key in ("train", "holdout")}
-    (tmp_path / "job.toml").write_text(tomli_w.dumps(job))
+    (tmp_path / "job.toml").write_text(tomli_w.dumps(job | {"emulator": INSTANT_EMULATOR}))
     options = ("--no-promote", "--check", "--output", "trial")
     trial = run_json_command(tmp_path, "train", "job.toml", *options)
     assert (trial["warm_start_run"], trial["promotion"]["is_compared"]) == (first.run_id, True)
