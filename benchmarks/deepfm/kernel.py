@@ -8,6 +8,7 @@ progressive loss, none of which the PyTorch step has.
 
 import argparse
 import time
+from collections.abc import Iterator
 from functools import partial
 from itertools import pairwise
 
@@ -18,6 +19,7 @@ from benchmarks.deepfm.rows import FIELD_COUNT, RowGenerator
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.data.batches import select_rows
 from scatterfit.models.factory import create_model
 from scatterfit.models.families.deepfm.learner import ROWS_PER_KERNEL_CALL
 from scatterfit.models.interface.composite import InterceptLearner
@@ -28,27 +30,30 @@ ROW_COUNT = 2**20
 TORCH_ROW_COUNT = 2**16
 
 
-def time_training(learner: InterceptLearner, rows: RowBatch) -> float:
-    """Return the seconds per row, without the encoding of the contribution."""
-    times = []
-
-    def iterate_batches():
-        times.append(time.thread_time())
-        yield rows
-        times.append(time.thread_time())
-
-    learner.train_shard(iterate_batches(), 0, [])
-    # The learner holds back the rows of one call until the input ends.
-    return (times[1] - times[0]) / (rows.row_count - ROWS_PER_KERNEL_CALL)
+def iterate_timed_blocks(rows: RowBatch, durations: list[float]) -> Iterator[RowBatch]:
+    """Append the consumer's CPU seconds per row of each block to `durations`."""
+    for start in range(0, rows.row_count, ROWS_PER_KERNEL_CALL):
+        block = select_rows(rows, slice(start, start + ROWS_PER_KERNEL_CALL))
+        start_time = time.thread_time()
+        yield block
+        durations.append((time.thread_time() - start_time) / block.row_count)
 
 
-def time_prediction(learner: InterceptLearner, rows: RowBatch) -> float:
-    start_time = time.thread_time()
-    learner.compute_logits(rows)
-    return (time.thread_time() - start_time) / rows.row_count
+def time_training(learner: InterceptLearner, rows: RowBatch) -> list[float]:
+    """Excludes the encoding of the contribution."""
+    durations = []
+    learner.train_shard(iterate_timed_blocks(rows, durations), 0, [])
+    return durations[1:]  # The learner trains on each block when it gets the next one.
 
 
-def time_pytorch(widths: list[int], batch_size: int, rows: RowBatch) -> float:
+def time_prediction(learner: InterceptLearner, rows: RowBatch) -> list[float]:
+    durations = []
+    for block in iterate_timed_blocks(rows, durations):
+        learner.compute_logits(block)
+    return durations
+
+
+def time_pytorch(widths: list[int], batch_size: int, rows: RowBatch) -> np.ndarray:
     indices = torch.tensor(rows.hashes[:TORCH_ROW_COUNT].astype(np.int64) * HASH_BUCKET_COUNT >> 32)
     labels = torch.tensor(rows.labels[:TORCH_ROW_COUNT])
     table, accumulators = 0.01 * torch.randn(HASH_BUCKET_COUNT, 8), torch.ones(HASH_BUCKET_COUNT)
@@ -56,7 +61,7 @@ def time_pytorch(widths: list[int], batch_size: int, rows: RowBatch) -> float:
     network = torch.nn.Sequential(*(m for layer in layers for m in (layer, torch.nn.ReLU())))[:-1]
     optimizer = torch.optim.Adam(network.parameters(), 3e-4, betas=(0.0, 0.999), fused=True)
     compute_loss = torch.nn.BCEWithLogitsLoss(reduction="sum")
-    start_time = time.thread_time()
+    times = []
     for start in range(0, TORCH_ROW_COUNT, batch_size):
         flat = indices[start : start + batch_size].flatten()
         embeddings = table.index_select(0, flat).requires_grad_()
@@ -70,7 +75,8 @@ def time_pytorch(widths: list[int], batch_size: int, rows: RowBatch) -> float:
         accumulators.index_add_(0, flat, embeddings.grad.square().mean(1))
         step_sizes = -0.03 * accumulators.index_select(0, flat).rsqrt()
         table.scatter_add_(0, flat[:, None].expand(-1, 8), embeddings.grad * step_sizes[:, None])
-    return (time.thread_time() - start_time) / TORCH_ROW_COUNT
+        times.append(time.thread_time())
+    return np.diff(times[:: ROWS_PER_KERNEL_CALL // batch_size]) / ROWS_PER_KERNEL_CALL
 
 
 def main() -> None:
@@ -93,9 +99,10 @@ def main() -> None:
         "PyTorch, batch size 64": partial(time_pytorch, widths, 64, rows),
         "PyTorch, batch size 256": partial(time_pytorch, widths, 256, rows),
     }
-    times = [[timer() for timer in timers.values()] for _ in range(1 + arguments.repeat_count)]
-    for name, seconds in zip(timers, np.transpose(times[1:]), strict=True):
-        print(f"{name}: {', '.join(f'{1e6 * value:.2f}' for value in seconds)} µs per row")
+    for _ in range(arguments.repeat_count):
+        for name, timer in timers.items():
+            fastest, median = 1e6 * np.quantile(timer(), [0, 0.5])
+            print(f"{name}: {median:.2f} µs per row in the median block, at best {fastest:.2f}")
 
 
 if __name__ == "__main__":

@@ -135,7 +135,8 @@ def _inspect_selection(
     if train.is_exact:
         summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
-    if job.model.type == "fm" and not base and has_partition_copies(train, sampler.source):
+    has_factors = job.model.type in ("fm", "deepfm")
+    if has_factors and not base and has_partition_copies(train, sampler.source):
         train = replace(train, summary=replace(train.summary, has_partition_copies=True))
     if job.data.holdout_fraction:
         features = get_features(train.config)

@@ -1,5 +1,6 @@
 """The keys and defaults of type `deepfm`. Imports no kernel. See journal/deepfm.md."""
 
+import math
 from typing import Annotated, Any
 
 import msgspec
@@ -14,7 +15,10 @@ from scatterfit.models.families.fm.shape import FM_WIDTH
 
 HEAD_COUNT = 1
 DEFAULT_BATCH_SIZE = 64
-DEFAULT_DENSE_LEARNING_RATE = 0.0007
+MAX_DEFAULT_DENSE_RATE = 0.0007
+MIN_DEFAULT_DENSE_RATE = 0.0003
+MAX_DENSE_RATE_ROW_COUNT = 50_000_000
+"""Beyond this, the default falls with the square root of the row count."""
 MAX_EPOCH_ROUND_COUNT = 128
 MIN_ROWS_PER_CONTRIBUTION = 1000
 
@@ -56,9 +60,12 @@ def apply_network_defaults(
     training: TrainingConfig, summary: InputSummary, shard_count: int
 ) -> TrainingConfig:
     """Fill the open keys whose defaults differ from those of type `fm`."""
+    dense_rate = MAX_DEFAULT_DENSE_RATE / math.sqrt(
+        max(summary.row_count / MAX_DENSE_RATE_ROW_COUNT, 1)
+    )
     defaults: dict[str, Any] = {
         "batch_size": DEFAULT_BATCH_SIZE,
-        "dense_learning_rate": DEFAULT_DENSE_LEARNING_RATE,
+        "dense_learning_rate": round(max(dense_rate, MIN_DEFAULT_DENSE_RATE), 5),
     }
     if shard_count > 1:
         round_count = summary.row_count // (shard_count * MIN_ROWS_PER_CONTRIBUTION)
