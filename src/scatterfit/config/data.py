@@ -55,7 +55,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     weight: str | None = None
     """The column with each row's weight in training and in every metric. A missing weight is 1."""
     weight_kind: Literal["count", "importance"] | None = None
-    """`count` if a row stands for `weight` impressions, or `importance` if it is a sampled one."""
+    """`count` if a row stands for `weight` impressions, or `importance` if it is a sampled one.
+    Rows that are grouped by their features and label need it."""
     filter: str | None = None
     """A SQL expression, which may have `{date}`. Only rows for which it is true are used."""
     max_search_mb: Annotated[int, msgspec.Meta(ge=0, le=10**9)] = 1024
