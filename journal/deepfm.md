@@ -1,0 +1,104 @@
+# A deep model in Numba
+
+`dcn` takes 8 to 18 µs a row, loses much of its gain on shards, and is reproducible on one CPU type only. `deepfm` is
+the factorization machine plus a ReLU network on the same table. All figures are measured, unless marked.
+
+## The kernel
+
+Each element of a matrix product is one chain of fused multiply-adds in index order, so the register tile (6 × 16 with
+AVX2, 8 × 32 with AVX-512) does not change the bits. A prototype compiled one kernel per field count and width, which a
+worker image cannot cache. Here all sizes are run-time values, and widths are padded to 16 with units that stay 0. The
+output is an ordinary layer with 15 unused columns, which further heads can take.
+
+`python -m benchmarks.deepfm.kernel`, with 39 fields, widths 64 and 32, 5.6 million hash buckets and AVX2 code. The
+figures are CPU microseconds per row in blocks of 8,192 rows, for three alternating runs. **The machine was saturated by
+other work,** so repeat this on an idle one.
+
+| | Median block | Fastest block |
+| --- | --- | --- |
+| Training | 2.79, 2.60, 2.94 | 2.15, 2.17, 2.15 |
+| Prediction | 0.87, 0.90, 1.49 | 0.81, 0.75, 0.71 |
+| PyTorch, minibatches of 64 | 40, 48, 97 | 34, 33, 83 |
+| PyTorch, minibatches of 256 | 29, 32, 55 | 25, 30, 45 |
+
+The prototype takes 2.13 µs on the idle machine, and PyTorch 17.2 and 9.7. Under similar load the prototype took 3.48,
+right after means of 2.99 to 4.08 for this kernel. At best, the forward pass takes 0.44 µs, the derivatives 0.52, the
+weights' gradients 0.46 and RMSProp 0.17.
+
+## The merge rule
+
+The rule and its constants come from a simulation with 65,000 frequent ids, an exact exchange and 48 to 384 million
+rows. There, 64 shards and 128 rounds retained 72% to 86% of the gain over `fm`, and 300 shards with 47 rounds 50%.
+Summed embeddings diverged, averaged ones were far worse than `fm`, and without dense momentum 63% fell to 29%. The
+amplified and linearized steps of `fm` did not help. A dense rate of 0.0003 mostly beat 0.0007 at 384 million rows, so
+the default falls with the row count. That was not repeated with this code.
+
+`EmbeddingRule` does not fit: it has one accumulator of squared gradients per row, and constant momentum.
+
+`python -m benchmarks.deepfm.retained_gain`, with 8 million rows, the default settings and the quantized exchange. The
+table has 2 million parameters, or 16 million for the 2 million ids of `--max-cardinality 500000`. Each figure is the
+loss above the truth's in millinats, with the retained share of the gain.
+
+| Truth, seed | `fm`, 1 shard | `deepfm`, 1 shard | 8 shards | 32 shards | `fm`, 32 shards |
+| --- | --- | --- | --- | --- | --- |
+| `cubic`, 0 | 14.503 | 12.598 | 12.763 (91%) | 13.083 (75%) | 14.393 |
+| `cubic`, 1 | 14.370 | 12.685 | 12.825 (92%) | 13.115 (74%) | |
+| `mlp`, 0 | 7.349 | 7.014 | 7.121 (68%) | 7.193 (47%) | 7.236 |
+| `mlp`, 1 | 7.480 | 7.068 | 6.983 (121%) | 7.114 (89%) | |
+| `mlp` with 2 million ids, 0 | 10.786 | 10.097 | 10.177 (88%) | 10.176 (89%) | 10.643 |
+
+At this size, the gain on `mlp` is only about three times the difference between seeds. One change at a time, seed 0:
+
+| Shards | Change | `cubic` | `mlp` |
+| --- | --- | --- | --- |
+| 1 | `fm` with a factor rate of 0.016; 0.036 (default 0.024) | 14.890; 14.530 | 7.678; 7.573 |
+| 1 | Factor rate 0.016; 0.04 | 12.829; 12.704 | 7.246; 7.451 |
+| 1 | Linear rate 0.035; 0.08 (default 0.053) | 12.586; 13.063 | 7.265; 7.042 |
+| 1 | Dense rate 0.0003; 0.0015 | 12.581; 12.990 | 7.102; 7.197 |
+| 1 | Widths 32 and 16 | 12.844 | 6.956 |
+| 8 | Dense rate times the shard count to the power 0.5 (default 0.3) | 12.944 | 7.126 |
+| 32 | That power 0.5; 0.7 | 12.741; 13.156 | 7.125; 7.286 |
+| 32 | 32 rounds; 64 (default 128) | 14.144; 13.230 | 7.331 |
+| 32 | Momentum 0.6 (default 0.8) | 13.528 | |
+| 32 | Collinearity of 0.6 per field (default 1) | 13.021 | 7.203 |
+| 32 | The `equal` schedule | 13.038 | 7.171 |
+| 32 | `float32` exchange | 13.160 | 7.176, and 10.097 with 2 million ids |
+
+Rounds and momentum matter, and quantization little. The power 0.5 looked like a gain of 18 points on `cubic`, but seed 1
+gave 13.094 against 13.115, and it lost on 8 shards. So no constant changed.
+
+## Other data
+
+Holdout log loss with one shard and the defaults:
+
+| | Criteo | Frappe | MovieLens-1M | iPinYou |
+| --- | --- | --- | --- | --- |
+| `fm` without tuning | 0.4688 | 0.285 | 0.548 | 0.005593 |
+| `fm`, tuned by default | 0.4674 | 0.141 | 0.515 | 0.005593 |
+| `deepfm` | 0.4682 | 0.266 | 0.530 | 0.005575 |
+| `deepfm` with the rates and crosses that `fm`'s trials choose for one epoch | 0.4673 | 0.115 | 0.533 | |
+
+The last row is not adopted yet: it loses on MovieLens, and with 8 shards Frappe gives 0.199, where `fm` has 0.147.
+
+On 8 million joined rows of the [stream generator](stream-generator.md), which decided nothing:
+
+| Shards | 1 | 8 | 32 |
+| --- | --- | --- | --- |
+| `fm` | 0.10445 | 0.10444 | 0.10462 |
+| `deepfm` | 0.10398 | 0.10399 (98%) | 0.10399 (98%) |
+| Seconds of `reference` for `deepfm`, on one core | 35 | 235 | 310 |
+
+Each is one run, and `dcn` has 0.10395 on one shard. The sharded runs are slow, probably because each of 128 merges
+visits all 6.25 million hash buckets.
+
+## Several epochs
+
+With more than one epoch, the network learns to read the labels from the embeddings of rare values, as
+[`dcn` did](bugs/dcn-overfits-in-several-epochs.md). So the dense layers train in the first epoch only. That gives up
+a gain on Frappe, but was better than `fm` in all four cases. This is the only choice that real data decided.
+
+| 2 epochs; 4 epochs | Criteo | Frappe |
+| --- | --- | --- |
+| `fm` without tuning | 0.471; 0.501 | 0.280; 0.272 |
+| Dense layers train in every epoch | 0.521; 0.871 | 0.222; 0.186 |
+| In the first epoch only | 0.470; 0.499 | 0.246; 0.236 |
