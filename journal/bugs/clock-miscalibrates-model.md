@@ -15,4 +15,6 @@ different offsets. So only a timestamp with a later holdout counts. Both offsets
 the last bin is used if it lowers the Poisson deviance of the holdout's positives by 9, or three standard errors.
 Such a job scores and transfers its sample twice (up to 6.8 MB more without weights, computed).
 
-**Test:** in `tests/service/test_calibration.py`, `test_real_effect_of_the_last_bin_is_kept` and the next two.
+**Status:** fixed by [new bins](../timestamp-bins.md), which replace the fit for the last bin.
+
+**Test:** `tests/service/test_calibration.py`.

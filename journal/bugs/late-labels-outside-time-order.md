@@ -15,8 +15,9 @@ regions, the calibration went from 0.93 to 1.00 with a mean delay of a day, from
 where the last day's decline was not significant, it was 0.90 (measured). Such an input has the cost of a mixed order.
 A model that tested the fix found that it also sorted `2026-01/day_01` by the day's number, so only full dates count.
 
-**Status:** open for `shuffle = true`. A fit in file order raised 0.93 to 0.99. But logs that are shuffled because
+**At a154f47:** open for `shuffle = true`. A fit in file order raised 0.93 to 0.99. But logs that are shuffled because
 their last source has fewer clicks went from 1.00 to 1.08. The error is at most the share of all clicks that are missing.
 
-**Test:** `tests/data/inspection/test_recurring_dates.py`, and in `tests/service/test_calibration.py`,
-`test_fit_sees_late_labels_in_a_directory_for_each_region`. `test_shuffled_fit_sees_late_labels` is expected to fail.
+**Status:** fixed by the [fit in time order](../label-maturity.md), if the rows have a time.
+
+**Test:** `tests/service/test_calibration.py`.

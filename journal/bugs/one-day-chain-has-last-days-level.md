@@ -6,7 +6,7 @@
 
 **Cause:** The fit sees only the rows of its own run.
 
-**Status:** open. Five weekdays and a weekend that is 25% higher give the same seven nights as a lasting rise
+**At a154f47:** open. Five weekdays and a weekend that is 25% higher give the same seven nights as a lasting rise
 on Saturday. The week's mean would give the second a calibration of 0.86. A date range of seven days avoids it.
 
 **Attempts:** A prototype shifted the logits of each night's export by the click rates of earlier nights. The table has the
@@ -20,6 +20,6 @@ harms logs that are calibrated today. The second needs eight nights, and so leav
 | A daily fall of 3% | 1.01 to 1.05 | 1.12 to 1.15 | 0.96 to 1.05 |
 | A sale on one day | 0.98 to 1.02 | 0.99 to 1.04 | 0.81 to 1.20 |
 
-**Test:**
-`tests/service/test_calibration.py::test_chain_of_single_days_does_not_serve_the_level_of_sunday_on_monday`.
-It is expected to fail.
+**Status:** fixed by a [forecast](../chain-level.md), from the third week on.
+
+**Test:** `tests/nightly/test_level_forecast.py`.

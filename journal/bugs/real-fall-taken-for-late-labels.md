@@ -6,12 +6,13 @@
 
 **Cause:** The test for incomplete labels precedes the one that reads the holdout.
 
-**Status:** open. Two inputs have the same distribution and need different answers. In one, the rate falls to
+**At a154f47:** open. Two inputs have the same distribution and need different answers. In one, the rate falls to
 40% on day 14. In the other, the rate is constant, but 60% of the conversions come from a partner's report
 that is two days late, so day 14 and the holdout both have 40%. Letting the holdout decide would give the
 second a calibration of 0.4 that no metric shows. As it is, the holdout's calibration of 2.5 is reported.
 An attempt let a holdout decide if its level is within 20% of the last cell's. The first input went from 2.46 to 1.19,
 and the second from 1.00 to 0.48 (measured on generated logits).
 
-**Test:** `tests/models/evaluation/test_intercept.py::test_offset_follows_a_lasting_step_in_the_last_days`. It is
-expected to fail.
+**Status:** fixed by [`data.label_delay_seconds`](../label-maturity.md), without which the step is refused.
+
+**Test:** `tests/models/evaluation/test_plateau.py`.

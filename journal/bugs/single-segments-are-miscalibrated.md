@@ -7,8 +7,9 @@ time order had 1.02 to 1.08.
 
 **Cause:** The fitted intercept corrects only the mean of all rows.
 
-**Status:** open. No fix was tried, and those benchmarks were not repeated. Eight generated campaigns of 20,000
+**At a154f47:** open. No fix was tried, and those benchmarks were not repeated. Eight generated campaigns of 20,000
 rows had only 0.97 to 1.05 (measured). Check the calibration of each segment.
 
-**Test:** `tests/models/evaluation/test_segment_calibration.py`, expected to fail. Its largest campaign has 0.955 on 14,000 clicks,
-which is five standard deviations of that count.
+**Status:** fixed by [averaging](../segment-calibration.md), for shuffled runs only.
+
+**Test:** `tests/models/evaluation/test_segment_calibration.py`.

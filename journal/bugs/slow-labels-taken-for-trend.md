@@ -8,10 +8,11 @@ The holdout is as incomplete, so no metric shows it.
 
 **Cause:** The last cell has more than 70% of the last quarter's level, so the labels count as complete.
 
-**Status:** open. A click rate that really falls along the same curve gives the same rows and needs the last level.
+**At a154f47:** open. A click rate that really falls along the same curve gives the same rows and needs the last level.
 An attempt counted every significant shortfall of the last cell as late labels. It took both delays to between 0.96 and
 1.00, but a real fall along the curve of three days from 1.1 to 3.4 in the four of six seeds that had followed it
 (measured on generated logits). Train only on days whose labels are complete.
 
-**Test:** `tests/models/evaluation/test_intercept.py::test_offset_ignores_labels_that_mature_over_several_days`, which is
-expected to fail.
+**Status:** fixed by [`data.label_delay_seconds`](../label-maturity.md).
+
+**Test:** `tests/data/labels/test_maturity.py`.

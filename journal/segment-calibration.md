@@ -1,0 +1,38 @@
+# The calibration of single campaigns
+
+## The cause
+
+The largest campaigns were up to 10% off. The guess was that their files are mixed badly, but rows in random order on one
+shard have the same error. It has two parts. Root mean square errors of the five largest campaigns, on 32 shards and 8 seeds (measured):
+
+| Rows | Sampling noise of the labels | The learner's own | With the second half damped by 1 |
+| --- | --- | --- | --- |
+| 400,000 | 4.3% | 3.8% | 2.0% |
+| 3,200,000 | 1.0% | 2.3% | 1.0% |
+
+No learner avoids the first. The second is the noise of the last steps: a frequent feature's weights remember only its last rows.
+
+## Options
+
+A refit of frequent weights after training would need a second evaluation round, and was not built. Longer averaging costs
+quality under drift. `benchmarks/quality/segment_noise.py` gives the gain relative to one shard (measured, 3 seeds for the generator):
+
+| Logs | 1 shard, decay over half | 32 shards | Second half damped by 0.5 | By 1 |
+| --- | --- | --- | --- | --- |
+| Crosses | 100.1% | 99.7% | 100.3% | 99.8% |
+| Crosses with full drift | 89.0% | 101.1% | 96.6% | 91.9% |
+| Frappe | 102.9% | 96.4% | 97.2% | 97.1% |
+| MovieLens | 100.2% | 97.7% | 98.9% | 99.4% |
+
+A steady click rate does not rule out drift, but a shuffled order does, and logs that are grouped by campaign are shuffled.
+So only those runs average their second half, with a damping of 0.75. Holdout log loss with `shuffle = true` (measured, one run each):
+
+| Data | 1 shard | 8 shards |
+| --- | --- | --- |
+| Criteo | 0.4681 to 0.4681 | 0.4689 to 0.4678 |
+| iPinYou | 0.00560 to 0.00564 | 0.00560 to 0.00561 |
+| Frappe | 0.1369 to 0.1262 | 0.1482 to 0.1461 |
+| MovieLens | 0.5151 to 0.5148 | 0.5278 to 0.5248 |
+
+Untuned on 8 shards, the shuffled workloads of `benchmarks/order/daily_logs.py` without drift lose up to 0.00016. Runs in time order
+are unchanged, and keep their error.
