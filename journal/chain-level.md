@@ -27,3 +27,12 @@ day's level (`benchmarks/order/level_rules.py`, simulated, root mean square and 
 | Independent days | 14.7%, 33.3% | 15.2%, 34.3% |
 
 With 3.5% noise, or about 800 clicks a day, the largest error under weekends is 11%.
+
+Real chains of 21 nights with 20,000 rows each, from the third week on (`benchmarks/order/chain_levels.py`, measured, no night refused):
+
+| Levels | Calibration on the next day |
+| --- | --- |
+| Weekends or a sine of 25%, 3 seeds each | 0.96 to 1.05 |
+| Weekends, with a weekday, a timestamp or neither as a feature, and three kinds of holdout | 0.96 to 1.09 |
+| A daily fall of 3%, 3 seeds | 0.97 to 1.06 |
+| A step of 25%, which one of 3 seeds has in that week | 0.81 to 1.02 |

@@ -23,14 +23,21 @@ from scatterfit.data.formats.interface import Cursor
 from scatterfit.data.order.plan import split_range
 from scatterfit.data.row_order import LabelCounting
 
-MIN_ODDS_RATIO = 6
-MIN_RUN_RATE = 1 / 8
+MIN_ODDS_RATIO = 4
+LOW_RUN_RATE = 1 / 8
+MIN_LOW_RATE_RATIO = 8
+"""Low rates vary more, as in a sale. A run below `LOW_RUN_RATE` needs this multiple of the mean."""
+MIN_MEAN_RATE = 0.001
+"""A sample cannot measure a lower one."""
 MIN_EXCESS_COUNT = 16
-"""The rows of the rarer label that a run has beyond its minimum rate. Chance gives under 1e-19."""
+"""The rows of the rarer label that a run has beyond its minimum rate. Chance gives under 1e-16."""
 MAX_EDGE_COUNT = 8
 """A run extends to the edge of its block if it would have fewer rows of the rarer label there."""
-BLOCK_COUNT = 1024
-MIN_BLOCK_ROW_COUNT = 1 << 14
+BLOCK_COUNT = 256
+MIN_BLOCK_ROW_COUNT = 1 << 16
+"""The end of a block divides a batch, which costs up to a millisecond."""
+COMPRESSED_BLOCK_RATIO = 4
+"""The offsets of a compressed file are less proportional to its rows."""
 FINE_BLOCK_COUNT = 8192
 """For a pass that only counts. A file with clicks alone is small, so files get blocks too."""
 MAX_FILE_BLOCK_COUNT = 256
@@ -60,7 +67,8 @@ def get_rarer_label(positive_rate: float) -> int:
 
 def compute_min_run_rate(rate: float) -> float:
     """Return the rate from which a label that usually has `rate` forms a run."""
-    return max(MIN_RUN_RATE, MIN_ODDS_RATIO * rate / (1 + (MIN_ODDS_RATIO - 1) * rate))
+    low_rate = min(LOW_RUN_RATE, MIN_LOW_RATE_RATIO * max(rate, MIN_MEAN_RATE))
+    return max(low_rate, MIN_ODDS_RATIO * rate / (1 + (MIN_ODDS_RATIO - 1) * rate))
 
 
 def count_block(
@@ -177,6 +185,8 @@ def _list_field_indices(dataset: Dataset, names: Sequence[str]) -> list[int]:
 def _count_blocks(dataset: Dataset, counting: LabelCounting, whole: FileRange) -> int:
     row_size = dataset.layout.row_size
     row_count = max(dataset.summary.row_count / BLOCK_COUNT, MIN_BLOCK_ROW_COUNT)
+    if dataset.layout.expansion != 1:
+        row_count /= COMPRESSED_BLOCK_RATIO
     if counting.skips_training:
         file_block_count = min(MAX_FILE_BLOCK_COUNT, 2 * FINE_BLOCK_COUNT / len(dataset.files))
         row_count = dataset.files[whole.file_index].size / row_size / file_block_count
