@@ -33,6 +33,8 @@ Of 400,000 rows, 5% of the clicks at the end left 99.0 to 99.4%, and 15% left 95
 
 ## The design
 
+[Counts by the workers](counted-labels.md) have since replaced the client's measurement.
+
 - **The client measures a run that a sample has hit.** It reads 65,536 rows on either side, and four times as many until
   the run is at most a quarter of them. Up to 1,024 clicks and 5% of all clicks keep file order. A longer run is read beside
   the other rows. The cases with 10.4% and 29.6% then had 100.0%.

@@ -6,7 +6,7 @@
 
 **Cause:** Each row gets one AdaGrad step, however many impressions it stands for.
 
-**Status:** open, as in 64e03f7. A default of up to 32 epochs was built and undone. On five generated logs of counts, it
+**Status:** Fixed by [`data.weight_kind = "count"`](../weight-kinds.md). Before that key, a default of up to 32 epochs was built and undone. On five generated logs of counts, it
 raised 43% to 80% of the gain to 82% to 100%. But a weight of 300 can be 300 impressions, which need the epochs, or one
 sampled impression, which they overfit. 1,999 rows also took 384 rounds and 109 s.
 
@@ -24,5 +24,5 @@ Above 64 MiB, a sample seldom has both rows of a combination, so even less is kn
 and 32 epochs reached 87%, 94% and 98% of the gain. A lower unit weight reached 92% there, and was worse than a constant on
 a smaller input (measured).
 
-**Test:** The expected failures in `tests/service/submission/test_repeated_features.py` and `test_aggregated_rows.py`, and
+**Test:** Those in `tests/service/submission/test_repeated_features.py` and `test_aggregated_rows.py`, and
 `test_counts_in_a_large_input_give_most_of_the_gain_of_single_rows` in `tests/models/test_default_quality.py`.

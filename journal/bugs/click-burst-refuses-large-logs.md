@@ -11,4 +11,4 @@ order, and a long one is read beside the other rows. A first fix ignored only im
 whose last 128 rows were all clicks.
 
 **Test:**
-`tests/data/sampling/test_sample_coverage.py::test_a_final_burst_of_clicks_does_not_cause_a_refusal`.
+`tests/data/order/test_runs.py::test_a_final_burst_of_clicks_does_not_cause_a_refusal`.

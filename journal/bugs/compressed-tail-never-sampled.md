@@ -8,4 +8,4 @@
 
 **Fix:** Offsets follow the decompressor's progress, so no ratio is stored. The sample includes the input's last rows.
 
-**Test:** `tests/data/sampling/test_sample_coverage.py::test_late_clicks_are_spread_over_the_rounds`.
+**Test:** `tests/data/order/test_runs.py::test_late_clicks_are_spread_over_the_rounds`.

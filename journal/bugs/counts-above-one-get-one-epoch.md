@@ -6,8 +6,8 @@
 
 **Cause:** Counts had to be multiples of the smallest one.
 
-**Status:** open for all counts. Accepting any integers lowered the mean loss of 162 seeded jobs by 0.004 (measured).
+**Status:** Fixed by [`data.weight_kind = "count"`](../weight-kinds.md). Accepting any integers lowered the mean loss of 162 seeded jobs by 0.004 (measured).
 [The further epochs of aggregated rows were undone](aggregated-rows-learn-less.md).
 
-**Test:** The expected failure `test_counts_with_a_minimum_above_one_get_further_epochs` in
+**Test:** `test_counts_with_a_minimum_above_one_get_further_epochs` in
 `tests/service/submission/test_aggregated_rows.py`.

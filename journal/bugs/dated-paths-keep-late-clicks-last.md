@@ -20,11 +20,12 @@ are a placement with a high click rate changed by -0.6% to +1.4%.
 | 15% | -3% to 0% | +1% to +6% |
 | 30% | 0% to +6% | +5% to +9% |
 
-**Status:** open above 64 MiB if the periods cannot be merged. Every period would have to enter the run's file, which
+**Status:** Fixed. [The workers' counts](../counted-labels.md) make such a run one stream beside all periods.
+It had been open above 64 MiB if the periods could not be merged. Every period would have to enter the run's file, which
 means decoding a compressed file up to there. A prototype gave each period a share of the run, in proportion to its size. On
 320,000 drifting rows in five dates and two regions, read as a large input, it changed the gain by -2.7% to +1.4%, and
 lowered it in 10 of 12 cases (measured: three seeds, 15% and 30% late clicks, 1 and 8 shards). It was not kept.
 
-**Test:** `tests/data/inspection/test_large_input_order.py::test_final_run_is_spread_over_all_dates`.
+**Test:** `tests/data/order/test_runs.py::test_final_run_is_spread_over_all_dates`.
 
-The large cases of `test_final_run_is_spread_over_dates_that_recur` are expected to fail.
+`test_final_run_is_spread_over_dates_that_recur` has the large cases.

@@ -10,4 +10,4 @@
 label's stream. If the runs are shorter than a scanned range, the windows are permuted. A late file in which clicks
 remain the minority is [another case](impure-late-clicks-trained-last.md).
 
-**Test:** `tests/data/sampling/test_sample_coverage.py::test_late_clicks_are_spread_over_the_rounds`.
+**Test:** `tests/data/order/test_runs.py::test_late_clicks_are_spread_over_the_rounds`.

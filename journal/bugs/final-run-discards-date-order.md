@@ -10,4 +10,4 @@ partitions were then read side by side.
 
 **Fix:** The dates are merged only if no partitions are read side by side.
 
-**Test:** `tests/data/inspection/test_large_input_order.py::test_final_run_keeps_the_dates_of_short_lived_partitions`.
+**Test:** `tests/data/order/test_runs.py::test_final_run_keeps_the_dates_of_short_lived_partitions`.

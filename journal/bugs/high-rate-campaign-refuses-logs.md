@@ -12,4 +12,4 @@ clicks.
 runs of one label alone. That can cost a second scan, and leaves an impure file of late clicks unmixed there.
 
 **Test:**
-`tests/data/sampling/test_sample_coverage.py::test_an_ad_with_a_high_click_rate_does_not_cause_a_refusal`.
+`tests/data/order/test_runs.py::test_an_ad_with_a_high_click_rate_does_not_cause_a_refusal`.

@@ -8,8 +8,6 @@
 
 **Fix:** Such last rows are [measured and read beside the others](../late-clicks.md).
 
-**Status:** Open if clicks are their minority and they do not end the input. At 90% of the input, 15% of the clicks
-left 96 to 97% of the gain.
+**Status:** Fixed. [The workers' counts](../counted-labels.md) find such rows anywhere.
 
-**Test:** `tests/data/inspection/test_large_input_order.py`, where `test_impure_clicks_before_the_end_are_mixed` is
-expected to fail.
+**Test:** `tests/data/order/test_runs.py::test_impure_clicks_before_the_end_are_mixed`.

@@ -10,7 +10,7 @@
 the smallest and the last ones. Concentrated rows with under 1% of the rarer label are ignored unless they end the
 input, so that one burst does not cause a refusal.
 
-**Test:** `tests/data/sampling/test_sample_coverage.py::test_late_clicks_are_spread_over_the_rounds`.
+**Test:** `tests/data/order/test_runs.py::test_late_clicks_are_spread_over_the_rounds`.
 
-**Status:** Open above 1 GiB for clicks in the middle of a file. A [count by the workers](../late-clicks.md) was built, and
-removed because it also failed healthy jobs. `test_clicks_in_the_middle_of_a_very_large_file_are_found` is expected to fail.
+**Status:** Fixed at any size. [The workers' counts](../counted-labels.md) have replaced those of the client: see
+`test_clicks_in_the_middle_of_a_very_large_file_are_found`.

@@ -9,7 +9,7 @@ constant. 64e03f7 had 0.3224.
 
 **Fix:** Aggregated rows with monotonic weights are shuffled. Other monotonic weights can be a decay, and keep their
 order. In 20 seeded jobs of both directions, the loss is within 0.0007 of that of shuffled rows, instead of 0.083
-(measured). Only an input of up to 64 MiB is recognized as aggregated.
+(measured). [`data.weight_kind = "count"`](../weight-kinds.md) now selects this, at any size.
 
 **Test:** `test_rows_sorted_by_count_give_the_loss_of_shuffled_rows` in
 `tests/service/submission/test_aggregated_rows.py`.

@@ -9,4 +9,4 @@
 **Fix:** The first and the last rows of the input are probed, so the documented refusal comes before the run.
 
 **Test:**
-`tests/data/sampling/test_sample_coverage.py::test_rare_sorted_labels_are_refused_if_they_cannot_be_scanned`.
+`tests/data/order/test_runs.py::test_rare_sorted_labels_are_interleaved`.
