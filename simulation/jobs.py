@@ -16,6 +16,7 @@ from simulation.logs import LIST_COLUMN, TIME_COLUMN, Compression, LogSettings
 
 TORCH_TYPES = ("dcn", "torch")
 DEEPFM_PROBABILITY = 0.25
+TIME_PROBABILITY = 0.4
 ROW_DIGEST = "md5(concat(c0, c1, c2, c3, c4))"
 """A SQL expression that varies in every file, whereas one column can be constant in a small one."""
 Table = dict[str, Any]
@@ -36,7 +37,7 @@ def draw_job(
     # A generator of its own keeps the other draws of recorded seeds.
     time_random = Random(hash(random.getstate()[1]))
     logs = dataclasses.replace(
-        logs, has_time=logs.format != "criteo" and time_random.random() < 0.4
+        logs, has_time=logs.format != "criteo" and time_random.random() < TIME_PROBABILITY
     )
     model = _draw_model(random)
     epoch_count = random.choice([1, random.randint(1, round_count)])

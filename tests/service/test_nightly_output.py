@@ -18,18 +18,15 @@ def test_settings_column_omits_the_fraction_of_the_divergence_check(capsys):
     assert capsys.readouterr().out.splitlines()[1].split() == ["a", "fm", "seed=1"]
 
 
-def test_note_names_the_shared_bin_of_a_timestamp_that_varies(tmp_path, caplog):
+def test_note_names_the_shared_bin_of_a_counter_that_varies(tmp_path, caplog):
     run_id = None
     with open_local_emulator(tmp_path / "emulator", EMULATOR) as platform:
-        for day in (1, 2):
+        for day in (1, 2, 3):  # The third night recognizes the counter and adds no bins.
             job = create_job(tmp_path, day, registry=None) | {"warm_start_run": run_id}
             rows = pd.read_csv(job["data"]["train"])
-            span = 10**8 if day == 1 else 86_000  # Years of values leave the last bin undivided.
-            rows["timestamp"] = (
-                1_700_000_000 + 86_400 * day - np.linspace(span, 0, len(rows), dtype=int)
-            )
+            rows["counter"] = len(rows) * day + np.arange(len(rows))
             rows.to_csv(job["data"]["train"], index=False)
             del job["data"]["holdout"]
-            job["data"]["numeric"] = ["timestamp"]
+            job["data"]["numeric"] = ["counter"]
             run_id = scatterfit.train(job, platform=platform).run_id
-    assert "'timestamp' (after binning: its values share one bin)" in caplog.text
+    assert "'counter' (after binning: its values share one bin)" in caplog.text

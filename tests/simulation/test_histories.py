@@ -43,11 +43,14 @@ def check_seed(seed):
 
 
 STAGE_DRAWS = ["RESTART", "EXCHANGE"]
+JOB_DRAWS = ["TIME", "DEEPFM"]
 
 
 @pytest.fixture(autouse=True)
-def basic_stages(monkeypatch):
-    """Further stages would change the histories of the recorded seeds."""
+def basic_workloads(monkeypatch):
+    """Further stages and job keys would change the histories of the recorded seeds."""
+    for draw in JOB_DRAWS:
+        monkeypatch.setattr(f"simulation.jobs.{draw}_PROBABILITY", 0)
     for draw in STAGE_DRAWS:
         monkeypatch.setattr(f"simulation.chaos.{draw}_PROBABILITY", 0)
 
@@ -77,6 +80,14 @@ def test_the_rarer_draws_violate_no_promise(draw, seed, monkeypatch):
 def test_further_stages_violate_no_promise(draw, seed, monkeypatch, basic_draws):
     monkeypatch.setattr(f"simulation.chaos.{draw}_PROBABILITY", 1)
     monkeypatch.setattr("simulation.chaos.REAL_JOB_PROBABILITY", 0)
+    check_seed(seed)
+
+
+@pytest.mark.parametrize("seed", range(232, 248))
+@pytest.mark.parametrize("draw", JOB_DRAWS)
+def test_further_job_keys_violate_no_promise(draw, seed, monkeypatch, basic_draws):
+    monkeypatch.setattr(f"simulation.jobs.{draw}_PROBABILITY", 1)
+    monkeypatch.setattr("simulation.chaos.REAL_JOB_PROBABILITY", 1)
     check_seed(seed)
 
 

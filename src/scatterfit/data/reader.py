@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
+from scatterfit.core.labels import OpenRows
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import Interval
 from scatterfit.data.dataset import Dataset, describe_files
@@ -283,7 +284,9 @@ def _remove_rows(batch: RowBatch) -> RowBatch:
 
     from scatterfit.data.batches import select_rows
 
-    return replace(select_rows(batch, np.arange(0)), observations=batch.observations)
+    # `OpenRows` is a part of `excluded_row_count`, which the copy lacks.
+    observations = tuple(item for item in batch.observations if not isinstance(item, OpenRows))
+    return replace(select_rows(batch, np.arange(0)), observations=observations)
 
 
 def _read_step(

@@ -206,7 +206,9 @@ def test_holdout_without_the_time_column_is_evaluated_whole(tmp_path, suffix):
     path = tmp_path / f"holdout.{suffix}"
     (holdout.to_csv if suffix == "csv" else holdout.to_parquet)(path, index=False)
     train = write_days(generate_rows(), tmp_path / "train", "parquet")
+    job = create_job(train, holdout=path, label_delay_seconds=3600)
 
-    result = scatterfit.train_reference(create_job(train, holdout=path, label_delay_seconds=3600))
+    result = scatterfit.train_reference(job, output_directory=tmp_path / "model")
 
-    assert result.metrics.row_count == 3000
+    predictions = scatterfit.load_model(tmp_path / "model").predict(holdout)
+    assert result.metrics.log_loss == pytest.approx(log_loss(holdout.label, predictions), rel=1e-5)
