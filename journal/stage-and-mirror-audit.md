@@ -51,3 +51,12 @@ that of the earlier `stalled`, and a new rule requires a control record for each
 - Which rows a night trained on. I compared only their count.
 - A restart with more than 8 real workers, or on Parquet or compressed input.
 - The keyed exchange outside the simulation, the quality of models, and AWS.
+
+## Changes after the audit
+
+- The label cutoff no longer applies to a holdout file without instants.
+- The recorded seeds draw neither a time column nor `deepfm`, so they have their original jobs. Seeds 232 to 247 force each draw.
+- Of those, seed 237 failed with "all 0 training rows have the label 0". A round that only counts labels dropped
+  `excluded_row_count` but kept `OpenRows`, so its filtered count was negative, and it was taken for a trained round. It now drops both.
+- The outage test asserts the exact state for each timeout. The guides state the stall's delay and the wider limit on late rows.
+- Still open: late rows after a rewrite, which need row ids, and the error of `iterate_versions` beyond the last version.
