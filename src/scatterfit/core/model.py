@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import Protocol, runtime_checkable
 
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
@@ -39,14 +40,8 @@ class SliceState:
     """What only the slice's owner needs, such as momentum and quantization residuals."""
 
 
-class Replica(Protocol):
-    """A full copy of one version. Used by one thread at a time."""
-
-    def load_slice(self, slice_index: int, parameters: Buffer) -> None:
-        """Overwrite a slice with `SliceState.parameters`."""
-
-    def apply_delta(self, slice_index: int, delta: Buffer) -> None:
-        """Advance a slice by one version, to exactly the `parameters` that its owner stored."""
+class WorkingSet(Protocol):
+    """The part of one version that some rows use. Used by one thread at a time."""
 
     def train_shard(
         self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
@@ -59,6 +54,16 @@ class Replica(Protocol):
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
         """Return compact sums from which `Model.compute_metrics` derives the metrics."""
+
+
+class Replica(WorkingSet, Protocol):
+    """A full copy of one version, which accepts any rows."""
+
+    def load_slice(self, slice_index: int, parameters: Buffer) -> None:
+        """Overwrite a slice with `SliceState.parameters`."""
+
+    def apply_delta(self, slice_index: int, delta: Buffer) -> None:
+        """Advance a slice by one version, to exactly the `parameters` that its owner stored."""
 
     def compute_digest(self) -> str:
         """Return a digest of the parameter values only."""
@@ -86,7 +91,58 @@ class Model(Protocol):
         contribution sections otherwise. `history` ends with the totals of this round.
 
         The call consumes `parent`: it may overwrite its writable buffers, also if it raises.
+        The delta determines every changed parameter, so a chain of the deltas' digests identifies
+        a slice's parameters without a pass over them.
         """
 
     def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
         """Combine the results of `Replica.evaluate_shard`, given in shard order."""
+
+
+@runtime_checkable
+class WorkingSetModel(Model, Protocol):
+    """A `Model` that needs no replica, and computes the same bits without one.
+
+    A *request* lists keys, which are rows of the table. A *response* has the keys of a request,
+    their values, and the dense parameters of the same slices.
+    """
+
+    def list_keys(self, batches: Iterable[RowBatch]) -> Sequence[Buffer]:
+        """Return one request per slice group for the keys that `batches` use. Keeps no batch."""
+
+    def unite_requests(
+        self, slice_group_index: int, requests: Sequence[Buffer]
+    ) -> Sequence[Buffer]:
+        """Return the union of `requests` to one slice group, as one request per slice of it."""
+
+    def gather_rows(
+        self, slice_index: int, parameters: Buffer | None, requests: Sequence[Buffer]
+    ) -> Sequence[Buffer]:
+        """Return the response to each request to one slice. None shares memory with `parameters`.
+
+        `parameters` is `SliceState.parameters`, or None for version 0. `requests` come from
+        `unite_requests`, or from `list_keys` if the grid has one level.
+        """
+
+    def split_responses(
+        self, slice_group_index: int, responses: Sequence[Buffer], requests: Sequence[Buffer]
+    ) -> Sequence[Buffer]:
+        """Return the response to each of `requests`, given each slice's response to their union."""
+
+    def create_working_set(self, responses: Sequence[Buffer]) -> WorkingSet:
+        """`responses` cover all slices in order: one per slice group, or one per slice.
+
+        The working set raises `ModelError` for a row with a key that `responses` lack.
+        """
+
+    def pack_state(self, slice_index: int, state: SliceState) -> SliceState:
+        """Return `state` without the rows that are still initial, if that makes it smaller.
+
+        The result may share memory with `state`. Every method accepts it in place of `state`.
+        """
+
+    def summarize_slice(self, slice_index: int, parameters: Buffer) -> Buffer:
+        """Return what `compute_digest` needs of a slice. It omits the rows of a large table."""
+
+    def compute_digest(self, summaries: Sequence[Buffer], intercept: InterceptFit | None) -> str:
+        """Return `Replica.compute_digest` of the version with these slices and this intercept."""

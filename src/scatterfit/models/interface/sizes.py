@@ -7,6 +7,10 @@ from scatterfit.exchange.columns import EncodingSettings
 MB = 2**20
 PACKED_FRACTION = 0.7
 """What entropy coding leaves of quantized values, with the padding of their slots."""
+KEY_SIZE = 1.5
+"""The bytes of a key in a request or a response, if at least 1 of 500 hash buckets has one."""
+KEY_INDEX_SIZE = 0.25
+"""The bytes per hash bucket of the whole table that `list_keys` or a working set needs."""
 
 
 @dataclass(frozen=True)
@@ -25,10 +29,25 @@ class ModelSizes:
     """Whether a version stores its values as bfloat16."""
     has_dense_parameters: bool = False
     """If so, a merge copies its slice instead of overwriting it."""
+    has_working_sets: bool = False
+    """Whether the model is a `WorkingSetModel`."""
+    has_sparse_merge: bool = False
+    """If so, a merge visits only the updated rows, and its delta has their stored values."""
 
     @property
     def stored_value_size(self) -> int:
         return self.value_count * (2 if self.is_bfloat16 else 4)
+
+    @property
+    def response_size(self) -> float:
+        """The bytes of one key in a response. A key whose row is initial takes `KEY_SIZE`."""
+        return KEY_SIZE + self.stored_value_size
+
+    def estimate_working_set_size(self, key_count: float) -> int:
+        """Return the peak bytes of a working set during training, without its responses."""
+        undo_size = 4 * self.value_count
+        key_size = self.resident_size + undo_size + 8
+        return int(KEY_INDEX_SIZE * self.hash_bucket_count + key_size * key_count)
 
     @property
     def version_size(self) -> int:
@@ -66,6 +85,8 @@ class ModelProfile(ModelSizes):
 
     @property
     def delta_size(self) -> float:
+        if self.has_sparse_merge:
+            return self.response_size
         return self._get_entry_size(self.quantized_delta_size, self.value_count)
 
     def _get_entry_size(self, quantized_size: int, value_count: int) -> float:
