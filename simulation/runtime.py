@@ -28,6 +28,7 @@ from simulation.models import MODEL_TYPES
 from simulation.real_job import RealRowSource
 from simulation.resources import Link, SharedResource
 from simulation.store import EPOCH_SECONDS, StoreConnection
+from simulation.working_sets import SizedWorkingSetModel, ToyWorkingSetModel
 
 if TYPE_CHECKING:
     from simulation.world import World
@@ -38,15 +39,20 @@ REAL_BATCH_FRACTION = 0.1
 """The part of `Workload.train_seconds` that each batch of a real job takes."""
 _UNKNOWN_TASK = Task(0, Step.MANIFEST, 0)
 _ROW_TASK: ContextVar[Task] = ContextVar("row_task", default=_UNKNOWN_TASK)
+_IS_PREVIEW: ContextVar[bool] = ContextVar("is_preview", default=False)
+_ATTEMPT_INDEX: ContextVar[int | None] = ContextVar("attempt_index", default=None)
 
 
 def track_row_tasks() -> AbstractContextManager[object]:
     """Tell `run_on_rows` its task, which the `Runtime` interface does not pass."""
     scan_rows = TaskOperations.scan_rows
 
-    async def scan_tracked_rows(operations: TaskOperations, task: Task, *arguments: Any) -> Any:
+    async def scan_tracked_rows(operations: TaskOperations, task: Task, *arguments: Any, **options: Any) -> Any:
+        _IS_PREVIEW.set("previewed_key" in options)
+        if not _IS_PREVIEW.get() or _ROW_TASK.get() != task:  # Otherwise the attempt continues.
+            _ATTEMPT_INDEX.set(None)
         _ROW_TASK.set(task)
-        return await scan_rows(operations, task, *arguments)
+        return await scan_rows(operations, task, *arguments, **options)
 
     return patch.object(TaskOperations, "scan_rows", scan_tracked_rows)
 
@@ -138,7 +144,9 @@ class SimulatedRuntime(Process):
         if self.world.real_job is not None:
             return self.world.real_job.create_model(run, stage)
         # The protocol passes batches through unread, so a toy model takes `Batch` for `RowBatch`.
-        return cast(Model, MODEL_TYPES[scenario.model](run.topology.grid, scenario.workload, self))
+        model = MODEL_TYPES[scenario.model](run.topology.grid, scenario.workload, self)
+        wrapper = SizedWorkingSetModel if scenario.model == "sized" else ToyWorkingSetModel
+        return cast(Model, wrapper(model) if scenario.has_working_sets else model)
 
     async def open_rows(self, run: Run) -> RowSource:
         if self.world.real_job is not None:
@@ -162,15 +170,16 @@ class SimulatedRuntime(Process):
         workload = self.world.scenario.workload
         limits = self.world.limits
         task = _ROW_TASK.get()
+        seconds = workload.list_seconds if _IS_PREVIEW.get() else workload.train_seconds
         received: list[Item] = []
         async with self._serial_lock:
             is_prompt = self.loop.now < self.handler_start_time + MAX_STARTUP_SECONDS
             async for batch in batches:
                 fraction = batch.round_fraction if isinstance(batch, Batch) else REAL_BATCH_FRACTION
-                if not received:
-                    attempt_index = limits.count_attempt(task, self)
+                if (attempt_index := _ATTEMPT_INDEX.get()) is None:
+                    _ATTEMPT_INDEX.set(attempt_index := limits.count_attempt(task, self))
                 limits.observe_rows(task, attempt_index, start_time := self.loop.now)
-                await self.processor.consume(workload.train_seconds * fraction)
+                await self.processor.consume(seconds * fraction)
                 limits.observe_rows(task, attempt_index, start_time)
                 if is_prompt and self.get_remaining_seconds() < 1:
                     self.lifelong_task = task

@@ -25,6 +25,11 @@ class Workload:
     partial_sum_bytes: float = 0
     slice_bytes: float = 0
     delta_bytes: float = 0
+    request_bytes: float = 0
+    """Per shard and round, as is `response_bytes`."""
+    response_bytes: float = 0
+    union_factor: float = 1
+    """The distinct keys of a shard group, relative to those of a shard."""
     parameter_count: int = 1000
     import_seconds: float = 0.3
     create_replica_seconds: float = 0.05
@@ -37,7 +42,11 @@ class Workload:
     sum_seconds: float = 0.01
     merge_seconds: float = 0.01
     apply_seconds: float = 0.01
-    """Applying the deltas of all slices, or loading all slices."""
+    """Applying the deltas of all slices, loading all slices, or creating a working set."""
+    list_seconds: float = 0.005
+    """Listing the keys of `input_bytes`."""
+    gather_seconds: float = 0.0
+    relay_seconds: float = 0.0
 
 
 class HeldBucket(NamedTuple):
@@ -66,6 +75,7 @@ class Scenario:
     """If set, a toy model's rows depend on a keyed exchange, which is the first stage."""
     restarts_training: bool = False
     """Whether the first evaluation of a toy model revises the input. A real job counts labels."""
+    has_working_sets: bool = False
     max_one_level_shard_count: int = MAX_ONE_LEVEL_SHARD_COUNT
     memory_mb: int = 3008
     lifetime_seconds: int = 900

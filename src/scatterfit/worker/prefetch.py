@@ -33,11 +33,14 @@ class _Queue:
 class Prefetcher:
     """Reads the rows of a plan in order. The rows that training waits for come first."""
 
-    def __init__(self, source: RowSource, buffer_bytes: int) -> None:
+    def __init__(self, source: RowSource, buffer_bytes: int, retained_bytes: int = 0) -> None:
         self.source = source
         self.first_row_time: float | None = None
         """The monotonic time at which the consumer had finished the first batch."""
         self._buffer_bytes = buffer_bytes
+        self._max_retained_bytes = retained_bytes
+        self._retained: dict[RowKey, deque[RowBatch]] = {}
+        """All rows of the keys that were consumed once, and will be again."""
         self._plan: list[RowKey] = []
         self._queues: dict[RowKey, _Queue] = {}
         self._consumed_key: RowKey | None = None
@@ -48,10 +51,15 @@ class Prefetcher:
         kept_keys = {*plan, self._consumed_key}
         for key in [key for key in self._queues if key not in kept_keys]:
             self._discard_queue(key)
+        self._retained = {key: rows for key, rows in self._retained.items() if key in kept_keys}
         self._start_read()
 
     async def iterate_batches(self, key: RowKey) -> AsyncIterator[RowBatch]:
         """Yield the rows of `key`. Call `release` afterwards, also after an interruption."""
+        if (retained := self._retained.get(key)) is not None:
+            while retained:
+                yield retained.popleft()
+            return
         self._consumed_key = key
         queue = self._get_queue(key)
         self._start_read()
@@ -62,11 +70,30 @@ class Prefetcher:
             yield batch
             self.first_row_time = self.first_row_time or get_monotonic_time()
 
-    def release(self, key: RowKey) -> None:
+    async def preview_batches(self, key: RowKey) -> AsyncIterator[RowBatch]:
+        """Like `iterate_batches`, and retain the rows for that method if they fit."""
+        if key in self._retained:
+            for batch in list(self._retained[key]):
+                yield batch
+            return
+        free_bytes = self._max_retained_bytes
+        free_bytes -= sum(batch.size for rows in self._retained.values() for batch in rows)
+        batches: deque[RowBatch] = deque()
+        async for batch in self.iterate_batches(key):
+            batches.append(batch)
+            free_bytes -= batch.size
+            if free_bytes < 0:
+                batches.clear()
+            yield batch
+        if free_bytes >= 0:
+            self._retained[key] = batches
+
+    def release(self, key: RowKey, is_preview: bool = False) -> None:
+        """After a preview, `key` stays in the plan, so rows that did not fit are read again."""
         if self._consumed_key == key:
             self._consumed_key = None
         self._discard_queue(key)
-        self.set_plan([other for other in self._plan if other != key])
+        self.set_plan([other for other in self._plan if is_preview or other != key])
 
     def _get_queue(self, key: RowKey) -> _Queue:
         if key not in self._queues:
@@ -82,6 +109,8 @@ class Prefetcher:
         """Advance the first unfinished key. A later one may continue its cursors."""
         buffered_bytes = sum(queue.buffered_bytes for queue in self._queues.values())
         for key in ([self._consumed_key] if self._consumed_key else []) + self._plan:
+            if key in self._retained:
+                continue
             queue = self._get_queue(key)
             if queue.has_ended:
                 continue

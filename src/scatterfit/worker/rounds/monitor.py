@@ -188,12 +188,12 @@ class TakeoverMonitor:
 
     def _describe_task(self, task: Task, depth: int) -> MissingTask:
         worker = self._worker
-        reads_rows = task.step is self._outputs.graph.first_step
+        graph = self._outputs.graph
         first_seen_time = self._first_seen_times.setdefault(task, get_monotonic_time())
         index = worker.get_worker_index(task.shard_index)
         return MissingTask(
-            reads_rows=reads_rows,
-            ready_time=self._start_time if reads_rows else first_seen_time,
+            reads_rows=task.step in graph.row_steps,
+            ready_time=self._start_time if task.step is graph.first_step else first_seen_time,
             depth=depth,
             is_owner_launch_root=has_descendants(index, worker.supervisor.control.launched_count),
         )

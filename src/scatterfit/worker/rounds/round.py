@@ -3,10 +3,14 @@
 import asyncio
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from functools import partial
 from typing import Any
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
+from scatterfit.core.dropped_rows import DroppedRowCounter
+from scatterfit.core.model import WorkingSet
+from scatterfit.core.rows import RowBatch
 from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.topology import Step, Task
@@ -15,7 +19,7 @@ from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundInterrupted
 from scatterfit.worker.rounds.monitor import TakeoverMonitor
 from scatterfit.worker.rounds.scheduler import ShardScheduler
-from scatterfit.worker.rounds.tasks import TaskOperations
+from scatterfit.worker.rounds.tasks import Item, Result, RowFunction, TaskOperations
 from scatterfit.worker.rounds.waiting import Waiter, is_polling_eager
 from scatterfit.worker.timing import ROUND
 
@@ -74,9 +78,25 @@ class Round(ABC):
         self._scheduler.plan_prefetch()
         if needs_replica:
             with worker.progress.mark_busy():
-                await worker.replica.get_replica(self._index - 1)
+                await self._load_parent_version()
         await self._check_for_changes()
         await worker.claim_manager.join(is_ready=True)
+
+    async def _load_parent_version(self) -> None:
+        await self._worker.replica.get_replica(self._index - 1)
+
+    async def _consume_rows(
+        self,
+        task: Task,
+        function: Callable[[WorkingSet, Iterable[RowBatch | Item]], Result],
+        first_items: AsyncIterator[Item] | None = None,
+    ) -> tuple[Result, DroppedRowCounter]:
+        """Return `function` of the parent version and of the shard's rows, after `first_items`."""
+
+        async def bind_replica() -> RowFunction[Item, Result]:
+            return partial(function, await self._worker.replica.get_replica(self._index - 1))
+
+        return await self._operations.scan_rows(task, bind_replica, first_items)
 
     async def _wait_for_commit(self, commit_read: Coroutine[Any, Any, object]) -> None:
         """Await `commit_read`, and read the claims and control records for the next round."""

@@ -74,7 +74,7 @@ def _list_round_indices(spec: RunSpec, stage: Stage, shard_index: int) -> range:
 
 
 async def _get_payload(worker: WorkerContext, key: RowKey) -> Buffer | None:
-    return worker.last_set_aside.pop(key, None) or await read_set_aside(worker.run, *key)
+    return worker.last_set_aside.get(key) or await read_set_aside(worker.run, *key)
 
 
 async def _recompute_rows(

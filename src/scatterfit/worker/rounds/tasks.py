@@ -60,36 +60,30 @@ class TaskOperations:
         self._own_sections: dict[Task, Section] = {}
         """What the only shard of a job has stored for its next task, which needs no download."""
 
-    async def consume_rows(
-        self,
-        task: Task,
-        function: Callable[[Replica, Iterable[RowBatch | Item]], Result],
-        first_items: AsyncIterator[Item] | None = None,
-    ) -> tuple[Result, DroppedRowCounter]:
-        """Return `function` of the parent version and of the shard's rows, after `first_items`."""
-
-        async def bind_replica() -> RowFunction[Item, Result]:
-            return partial(function, await self._worker.replica.get_replica(task.round_index - 1))
-
-        return await self.scan_rows(task, bind_replica, first_items)
-
     async def scan_rows(
         self,
         task: Task,
         get_function: Callable[[], Awaitable[RowFunction[Item, Result]]],
         first_items: AsyncIterator[Item] | None = None,
+        previewed_key: RowKey | None = None,
     ) -> tuple[Result, DroppedRowCounter]:
-        """Like `consume_rows`, without a replica. `get_function` is awaited under the row lock."""
+        """Return a function of the shard's rows, after `first_items`.
+
+        `get_function` is awaited under the row lock. `previewed_key` selects rows that a later task
+        consumes again, instead of the rows of `task`.
+        """
         dropped = DroppedRowCounter()
         worker = self._worker
-        key = RowKey(task.round_index, task.shard_index)
+        key = previewed_key or RowKey(task.round_index, task.shard_index)
+        prefetcher = worker.prefetcher
+        read_batches = prefetcher.preview_batches if previewed_key else prefetcher.iterate_batches
 
         async def iterate_items() -> AsyncIterator[RowBatch | Item]:
             if first_items is not None:
                 async for item in first_items:
                     worker.progress.record_rows(task)
                     yield item
-            async for batch in worker.prefetcher.iterate_batches(key):
+            async for batch in read_batches(key):
                 worker.progress.record_rows(task)
                 yield batch
 
@@ -106,7 +100,7 @@ class TaskOperations:
                     with self.record_work(f"compute {task.step}"), worker.utilization.mark_active():
                         result = await worker.runtime.run_on_rows(function, iterate_items())
                 finally:
-                    worker.prefetcher.release(key)
+                    prefetcher.release(key, is_preview=previewed_key is not None)
         return result, dropped
 
     async def read_inputs(self, task: Task) -> tuple[list[Header], list[Buffer]]:
@@ -141,12 +135,16 @@ class TaskOperations:
                 return await self.compute_in_thread(task, lambda: function(replica))
 
     async def write_shard_output(
-        self, task: Task, sections: Sequence[Buffer], statistics: Statistics
+        self,
+        task: Task,
+        sections: Sequence[Buffer],
+        statistics: Statistics,
+        response_size: int = 0,
     ) -> None:
         """Create an output that covers only the shard of `task`."""
         payloads = Payloads(sections)
         coverage = create_coverage(task.shard_index, payloads.digest, statistics)
-        sizes = PayloadSizes(get_max_size(sections))
+        sizes = PayloadSizes(get_max_size(sections), response=response_size)
         is_stored = await self.write_output(task, payloads, coverage, sizes)
         if is_stored and len(self._outputs.graph.shards) == 1:
             (view,) = payloads.views
