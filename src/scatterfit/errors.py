@@ -55,13 +55,17 @@ class CorruptObjectError(ScatterfitError):
 
 
 class DamagedVersionError(CorruptObjectError):
-    """A slice of a committed version is corrupt or missing. `resume` computes it again."""
+    """An object of a committed version is corrupt or missing. `resume` computes it again."""
 
-    def __init__(self, run_id: str, version: int, cause: str) -> None:
-        super().__init__(run_id, version, cause)
+    def __init__(
+        self, run_id: str, version: int, cause: str, round_index: int | None = None
+    ) -> None:
+        super().__init__(run_id, version, cause, round_index)
         self.run_id = run_id
         self.version = version
         self.cause = cause
+        self.round_index = version if round_index is None else round_index
+        """The round that wrote the object: any from the version's checkpoint on."""
 
     def __str__(self) -> str:
         return (

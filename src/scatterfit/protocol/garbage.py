@@ -28,12 +28,14 @@ async def collect_garbage(run: Run, commit: Commit) -> None:
     round_index = commit.round_index - RETAINED_ROUND_COUNT
     if round_index < 0:
         return
-    graph = run.topology.get_graph(round_index)
+    stage = run.topology.get_stage(round_index)
+    graph = stage.graph
     tasks = [
         task
         for shard_index in graph.shards
         for task in graph.list_tasks(round_index, shard_index)
         if task.step not in (*graph.retained_steps, Step.MANIFEST)
+        and not stage.is_retained_input(task)
     ]
     if tasks:
         generation = (await run.get_commit(round_index)).manifest.generation
@@ -102,16 +104,18 @@ async def remove_active_markers(run: Run, control: Control) -> None:
 async def prune_versions(run: Run, control: Control, kept_count: int) -> list[int]:
     """Delete all versions but the last `kept_count`, and the slices of restarted rounds.
 
-    Returns the versions that this call pruned. The latest version is never pruned, and neither is
-    what a replay writes that starts after the record `control`.
+    Returns the versions that this call pruned. It spares the latest version, those since the
+    checkpoint of a kept one, and what a replay writes that starts after the record `control`.
     """
     latest_version = await run.find_latest_version()
     versions = run.topology.list_versions(latest_version + 1)
-    kept_versions = versions[-max(1, kept_count) :]
-    first_kept_version = min(kept_versions, default=1)
+    first_kept_version = run.topology.get_checkpoint(
+        min(versions[-max(1, kept_count) :], default=1)
+    )
+    kept_versions = [version for version in versions if version >= first_kept_version]
     pruned_versions = [
         version
-        for version in versions[: -max(1, kept_count)]
+        for version in versions[: -len(kept_versions)]
         if await run.client.create(run.keys.get_prune_marker(version), b"")
     ]
     # A reader that finds a slice missing must find the marker, or it reports damage.

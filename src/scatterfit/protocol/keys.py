@@ -139,9 +139,10 @@ class KeyLayout:
     def get_report(self, invocation_id: str) -> Location:
         return self._get_record(f"reports/{invocation_id}.json")
 
-    def get_output(self, task: Task, generation: int) -> Location:
+    def get_output(self, task: Task, generation: int, is_retained_input: bool = False) -> Location:
         """Return the key of any task's output except a manifest."""
-        directory = "versions" if task.step in (Step.SLICE, Step.ANSWER) else "rounds"
+        is_version_part = is_retained_input or task.step in (Step.SLICE, Step.ANSWER)
+        directory = "versions" if is_version_part else "rounds"
         key = f"{directory}/{task.round_index:04}/{generation}/{task.step}-{task.shard_index:04}"
         if task.step is Step.BUNDLE:
             # Many workers read each bundle, so they spread evenly, away from the records.

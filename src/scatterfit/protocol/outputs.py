@@ -62,20 +62,20 @@ class RoundOutputs:
     def get_location(self, task: Task) -> Location:
         if task.step is Step.MANIFEST:
             return self.run.get_manifest_location(task.round_index)
-        return self.run.keys.get_output(task, self.generation)
+        return self.run.keys.get_output(task, self.generation, self.stage.is_retained_input(task))
 
     def get_identity(self, task: Task) -> Identity:
         return Identity(self.run.spec.run_id, task, self.generation, self.parent_digest)
 
     def get_slot_sizes(self, task: Task) -> list[int]:
         """Return the payload capacities. A section that is not read alone gets none."""
+        if task.step is Step.SLICE:
+            return [_add_margin(self._sizes.delta), 0, 0]
         section_count = self.graph.get_node(task).section_count
         if task.step is Step.CONTRIBUTION:
             return [_add_margin(self._sizes.contribution)] * section_count
         if task.step is Step.PARTIAL_SUM:
             return [_add_margin(self._sizes.partial_sum)] * section_count
-        if task.step is Step.SLICE:
-            return [_add_margin(self._sizes.delta), 0, 0]
         if task.step is Step.BUNDLE:
             return [DIGEST_SIZE * (section_count - 1)] + [0] * (section_count - 1)
         if task.step is Step.ANSWER:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.input_files import InputFile
-from scatterfit.errors import CorruptObjectError, ReplayMismatchError
+from scatterfit.errors import CorruptObjectError, DamagedVersionError, ReplayMismatchError
 from scatterfit.protocol.backups import recreate_record, restore_copies
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
@@ -147,15 +147,20 @@ async def plan_replay(run: Run, replay: Replay) -> Replay:
 
 
 async def plan_next_replay(
-    run: Run, previous: Replay | None, damaged_version: int, generation: int
+    run: Run, previous: Replay | None, damage: DamagedVersionError, generation: int
 ) -> Replay:
     """Return the replay that repairs a version, for a fleet that was launched with `previous`."""
+    damaged_version = damage.version
     replay = Replay(
-        first_round_index=damaged_version, last_round_index=damaged_version, generation=generation
+        first_round_index=damage.round_index,
+        last_round_index=damaged_version,
+        generation=generation,
     )
     if previous is not None and await _is_repeated_repair(run, previous, damaged_version):
         # Doubling the distance passes many damaged versions in few launches.
-        first_index = max(damaged_version + 1 - 2**previous.attempt_count, min(damaged_version, 1))
+        first_index = max(
+            damage.round_index + 1 - 2**previous.attempt_count, min(damaged_version, 1)
+        )
         replay = replace(
             previous,
             first_round_index=min(first_index, previous.first_round_index),

@@ -15,6 +15,7 @@ from scatterfit.protocol.topology import (
     EvaluationGraph,
     KeyedExchangeGraph,
     Step,
+    Task,
     TaskGraph,
     TrainingGraph,
 )
@@ -44,11 +45,13 @@ class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     """A stage without a replica may have more shards than the model, which bounds their memory."""
     output_sizes: dict[Step, int] = {}
     """The expected bytes of one shard's `KEYS` and `REPLIES`, which size the slots."""
+    checkpoint_interval: int = 1
+    """The rounds from one checkpoint to the next: see `Stage.get_checkpoint`."""
 
 
-def list_training_stages(round_count: int) -> tuple[StageSpec, ...]:
+def list_training_stages(round_count: int, checkpoint_interval: int = 1) -> tuple[StageSpec, ...]:
     """Return the stages of a run that only trains and evaluates."""
-    training = StageSpec(StageKind.TRAINING, round_count)
+    training = StageSpec(StageKind.TRAINING, round_count, checkpoint_interval=checkpoint_interval)
     return StageSpec(StageKind.INITIAL), training, StageSpec(StageKind.EVALUATION)
 
 
@@ -67,6 +70,29 @@ class Stage(NamedTuple):
     def get_schedule_index(self, round_index: int) -> int:
         """Return the index by which `core.schedule` knows a round."""
         return round_index - self.base_round_index
+
+    def get_checkpoint(self, version: int) -> int:
+        """Return the last version up to `version` whose slices are stored whole.
+
+        The first and the last version are checkpoints, so no version needs a warm start's base.
+        """
+        if version == self.rounds[-1]:
+            return version
+        return version - (version - self.rounds.start) % self.spec.checkpoint_interval
+
+    def is_checkpoint(self, version: int) -> bool:
+        return self.get_checkpoint(version) == version
+
+    def list_retained_inputs(self, version: int) -> list[Task]:
+        tasks = (t for shard in self.graph.shards for t in self.graph.list_tasks(version, shard))
+        return list(filter(self.is_retained_input, tasks))
+
+    def is_retained_input(self, task: Task) -> bool:
+        """Return whether the output of `task` is kept in order to repeat the merges of its round."""
+        if not isinstance(self.graph, TrainingGraph) or self.is_checkpoint(task.round_index):
+            return False
+        merge = Task(task.round_index, self.graph.merge_step, 0)
+        return task.step is self.graph.get_node(merge).input_step
 
 
 class Topology:
@@ -102,6 +128,9 @@ class Topology:
 
     def get_graph(self, round_index: int) -> TaskGraph:
         return self.get_stage(round_index).graph
+
+    def get_checkpoint(self, version: int) -> int:
+        return self.get_stage(version).get_checkpoint(version)
 
     def get_training_graph(self, version: int) -> TrainingGraph:
         graph = self.get_graph(version)

@@ -3,6 +3,7 @@
 from enum import StrEnum
 from typing import NamedTuple
 
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.grid import Grid, split_evenly
 
 DELTA_SECTION, PARAMETER_SECTION, OPTIMIZER_SECTION = range(3)
@@ -120,6 +121,8 @@ class TrainingGraph(TaskGraph):
 
     retained_steps = (Step.SLICE, Step.BUNDLE)
     """Bundles are the fastest way for a cold worker to catch up."""
+    merge_step = Step.SLICE
+    """The step whose tasks merge the slices."""
 
     def __init__(self, grid: Grid) -> None:
         super().__init__(grid)
@@ -137,6 +140,10 @@ class TrainingGraph(TaskGraph):
                 owner: Node(1 + len(slices), Step.SLICE, slices, DELTA_SECTION)
                 for owner, slices in self._update_groups.items()
             }
+
+    def extract_update(self, section: Buffer) -> Buffer:
+        """Return the part of a merge task's input that `Model.merge_slice` takes."""
+        return section
 
     def get_updated_slices(self, task: Task) -> range:
         """Return the slices whose deltas are in the output of one of `list_update_inputs`."""

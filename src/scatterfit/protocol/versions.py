@@ -1,17 +1,19 @@
 """Reading committed versions. Readers go through a manifest, never through a listing."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import gather
 from scatterfit.core.model import SliceState
 from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
 from scatterfit.protocol.backups import read_intact_copy
+from scatterfit.protocol.coverage import sum_coverage
 from scatterfit.protocol.manifest import Commit, Manifest
 from scatterfit.protocol.outputs import MAX_READ_SIZE, RoundOutputs, check_digest
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.sections import Section
+from scatterfit.protocol.sections import Header, Section
 from scatterfit.protocol.topology import (
     ANSWER_SECTION,
     OPTIMIZER_SECTION,
@@ -29,8 +31,9 @@ SLICE_BYTES_PER_PARAMETER_BYTE = 3
 
 
 class Version:
-    """A committed version. The slices of version 0 are the answers of a keyed exchange, if any.
+    """The objects of a committed round. restoration.py joins them into a whole version.
 
+    The slices of version 0 are the answers of a keyed exchange, if any.
     A read returns the committed bytes, or raises `VersionPrunedError` or `DamagedVersionError`.
     """
 
@@ -51,11 +54,9 @@ class Version:
     async def read_section(
         self, slice_index: int, section_index: int, waits_if_missing: bool = True
     ) -> Buffer:
-        async def read_sections(outputs: RoundOutputs, task: Task) -> list[Section] | None:
-            section = await outputs.read_section(task, section_index)
-            return None if section is None else [section]
-
-        return (await self._read_committed(slice_index, read_sections, waits_if_missing))[0].payload
+        """Only a checkpoint has other sections than the delta."""
+        read = partial(_read_section, section_index)
+        return (await self._read_committed(slice_index, read, waits_if_missing))[0].payload
 
     async def read_state(self, slice_index: int) -> SliceState:
         """Return buffers that belong to the caller. A small slice takes a single request."""
@@ -72,23 +73,51 @@ class Version:
             slice_index, lambda outputs, task: outputs.read_object(task, expected_size)
         )
 
+    async def read_merge_inputs(self, slice_index: int) -> list[Section]:
+        """Return the sections that a slice has merged in this round, which is no checkpoint."""
+        graph = self._run.topology.get_training_graph(self.manifest.round_index)
+        merge = Task(self.manifest.round_index, graph.merge_step, slice_index)
+        read = partial(_read_section, graph.get_node(merge).input_section_index)
+        inputs = await gather(self._read_any_copy(task, read) for task in graph.list_inputs(merge))
+        self.check_merge_inputs([section.header for (section,) in inputs])
+        return [section for (section,) in inputs]
+
+    async def read_retained_input(self, task: Task) -> list[Section]:
+        """Return all sections of one of `Stage.list_retained_inputs`."""
+        return await self._read_any_copy(task, RoundOutputs.read_object)
+
+    def check_merge_inputs(self, headers: Sequence[Header]) -> None:
+        """Raise `DamagedVersionError` unless the inputs sum the committed contributions."""
+        manifest = self.manifest
+        if sum_coverage(headers).contribution_hash != manifest.contribution_hash:
+            cause = "its retained inputs sum other contributions than its manifest names"
+            raise DamagedVersionError(manifest.run_id, manifest.round_index, cause)
+
     async def _read_committed(
         self, slice_index: int, read: SliceRead, waits_if_missing: bool = True
     ) -> list[Section]:
-        """Read the slice that the manifest names, or else a copy that a replay has written."""
+        """Read the slice that the manifest names."""
         version = self.manifest.round_index
         task = Task(version, Step.SLICE if version else Step.ANSWER, slice_index)
         digest = (self.manifest.slice_digests or self.manifest.answer_digests)[slice_index]
 
-        async def read_generation(outputs: RoundOutputs) -> list[Section] | None:
+        async def read_and_check(outputs: RoundOutputs, task: Task) -> list[Section] | None:
             sections = await read(outputs, task)
             return sections and [check_digest(section, digest) for section in sections]
+
+        return await self._read_any_copy(task, read_and_check, waits_if_missing)
+
+    async def _read_any_copy(
+        self, task: Task, read: SliceRead, waits_if_missing: bool = True
+    ) -> list[Section]:
+        """Read the output of the committed generation, or else one that a replay has written."""
+        version = self.manifest.round_index
 
         async def read_any_generation() -> list[Section] | None:
             corruption = None
             for outputs in self._stored_outputs:
                 try:
-                    if sections := await read_generation(outputs):
+                    if sections := await read(outputs, task):
                         self._run.has_read_other_copy |= outputs is not self.outputs
                         return sections
                 except CorruptObjectError as error:
@@ -98,7 +127,7 @@ class Version:
             for generation in await list_replayed_generations(self._run, version):
                 with suppress(CorruptObjectError):
                     outputs = RoundOutputs(self._run, self._parent, generation)
-                    if sections := await read_generation(outputs):
+                    if sections := await read(outputs, task):
                         return sections
             if corruption is not None:
                 raise DamagedVersionError(self.manifest.run_id, version, corruption)
@@ -109,6 +138,11 @@ class Version:
             return sections
         cause = f"{self.outputs.get_location(task).key} is missing"
         raise DamagedVersionError(self.manifest.run_id, version, cause)
+
+
+async def _read_section(index: int, outputs: RoundOutputs, task: Task) -> list[Section] | None:
+    section = await outputs.read_section(task, index)
+    return None if section is None else [section]
 
 
 async def list_replayed_generations(run: Run, version: int) -> list[int]:

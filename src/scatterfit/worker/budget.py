@@ -29,7 +29,9 @@ class MemoryBudget(NamedTuple):
     merge_count: int
     """The number of slices that are read, merged or written at a time."""
     cached_count: int
-    """The number of slices that are kept for the next round. The others are downloaded again."""
+    """The number of slices that are kept for the next round. The others are restored again."""
+    takeover_cached_count: int = 0
+    """How many slices of other workers fit in addition."""
 
 
 def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> MemoryBudget:
@@ -53,7 +55,11 @@ def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> Me
     share_bytes = int(PREFETCH_FRACTION * ((memory_mb << 20) - replica_bytes - RESERVED_BYTES))
     unused_bytes = spare_bytes - cached_count * slice_bytes
     prefetch_bytes = min(share_bytes, max_bytes, min(share_bytes, max_bytes // 2) + unused_bytes)
-    return MemoryBudget(max(prefetch_bytes, MIN_BUFFER_BYTES), merge_count, cached_count)
+    unused_bytes -= max(0, prefetch_bytes - max_bytes // 2)
+    takeover_count = max(unused_bytes, 0) // slice_bytes
+    return MemoryBudget(
+        max(prefetch_bytes, MIN_BUFFER_BYTES), merge_count, cached_count, takeover_count
+    )
 
 
 def estimate_model_sizes(job: ResolvedJob) -> tuple[int, int, int]:

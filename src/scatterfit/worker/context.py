@@ -1,7 +1,9 @@
 """The state of an invocation that outlives a round."""
 
 import asyncio
+from collections import defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from scatterfit.core.concurrency import TaskScope
 from scatterfit.core.model import Model, SliceState
@@ -17,6 +19,20 @@ from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Durations, Progress, Timeline
+
+
+class SliceIdentity(NamedTuple):
+    """What a manifest must state for a cached slice to be part of its version."""
+
+    version: int
+    parent_digest: str
+    contribution_hash: int
+    slice_digest: str
+
+
+class CachedSlice(NamedTuple):
+    identity: SliceIdentity
+    state: SliceState
 
 
 @dataclass(kw_only=True)
@@ -41,8 +57,9 @@ class WorkerContext:
     durations: Durations
     row_lock: asyncio.Lock
     """Held by the task that consumes rows."""
-    slice_states: dict[int, tuple[str, SliceState]] = field(default_factory=dict)
-    """The digest and the state of the slices that this worker merged last."""
+    slice_states: dict[int, CachedSlice] = field(default_factory=dict)
+    """The slices that this worker merged or restored last: see slices.py."""
+    slice_locks: dict[int, asyncio.Lock] = field(default_factory=lambda: defaultdict(asyncio.Lock))
     confirmation: asyncio.Task[None] | None = None
     """Ends once the store holds the manifest that this worker derived last."""
     last_set_aside: dict[RowKey, bytes] = field(default_factory=dict)

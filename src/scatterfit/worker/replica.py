@@ -9,6 +9,7 @@ from scatterfit.core.model import Model, Replica
 from scatterfit.errors import CorruptObjectError, DamagedVersionError, VersionPrunedError
 from scatterfit.models.interface.warm_start import remove_warm_start
 from scatterfit.protocol.outputs import Deltas
+from scatterfit.protocol.restoration import attribute_damage
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import DELTA_SECTION, PARAMETER_SECTION, Task
 from scatterfit.protocol.versions import Version, is_superseded, open_version
@@ -73,29 +74,40 @@ class ReplicaLoader:
     async def _advance_toward(self, target: int) -> None:
         version = self._version
         self._version = None
+        checkpoint = self._run.topology.get_checkpoint(target)
         try:
             if self._replica is None:
-                is_replayed = await self._is_replay_faster(target)
+                is_replayed = await self._is_replay_faster(checkpoint)
                 self._replica = self._scope.start(self._create_replica(target, is_replayed))
                 if is_replayed:
                     await self._replica
                     self._version = self.base_round_index
                     return
-            if version is None:
-                await self._load_version(self._replica, await open_version(self._run, target))
-                self._version = target
-            else:
-                next_version = await open_version(self._run, version + 1)
-                # Without these deltas, the next step loads the parameters of the target. Only that
-                # step waits for a missing slice, since two waits could outlast a short lifetime.
-                with suppress(DamagedVersionError):
-                    await self._apply_deltas(self._replica.result(), next_version)
-                    self._version = version + 1
+            async with attribute_damage(self._run, target):
+                self._version = await self._load_next_version(self._replica, version, checkpoint)
         except VersionPrunedError:
             await self._run.find_latest_commit()
         except DamagedVersionError as error:
             if not await is_superseded(self._run, error):
                 raise
+
+    async def _load_next_version(
+        self, creation: asyncio.Task[Replica], version: int | None, checkpoint: int
+    ) -> int | None:
+        """Return the version that the replica has after `version`, or None if it has none."""
+        if version is None:
+            await self._load_version(creation, await open_version(self._run, checkpoint))
+            return checkpoint
+        next_version = await open_version(self._run, version + 1)
+        if version >= checkpoint:
+            await self._apply_deltas(creation.result(), next_version, waits_if_missing=True)
+            return version + 1
+        # Without these deltas, the next step loads the checkpoint. Only that step waits for a
+        # missing slice, since two waits could outlast a short lifetime.
+        with suppress(DamagedVersionError, VersionPrunedError):
+            await self._apply_deltas(creation.result(), next_version, waits_if_missing=False)
+            return version + 1
+        return None
 
     async def _is_replay_faster(self, target: int) -> bool:
         """Return whether applying all deltas to version 0 beats loading version `target`."""
@@ -126,7 +138,9 @@ class ReplicaLoader:
         with self._timeline.record_span(version.manifest.round_index + 1, "load version"):
             await gather(map(load_slice, self._run.topology.shards))
 
-    async def _apply_deltas(self, replica: Replica, version: Version) -> None:
+    async def _apply_deltas(
+        self, replica: Replica, version: Version, waits_if_missing: bool
+    ) -> None:
         round_index = version.manifest.round_index
         graph = self._run.topology.get_training_graph(round_index)
         prefetched = self.prefetched_deltas
@@ -143,9 +157,7 @@ class ReplicaLoader:
                 deltas = group.payloads
             else:  # The bundle is collected or corrupt, and the slices hold the same deltas.
                 deltas = await map_concurrently(
-                    lambda index: version.read_section(
-                        index, DELTA_SECTION, waits_if_missing=False
-                    ),
+                    lambda index: version.read_section(index, DELTA_SECTION, waits_if_missing),
                     slices,
                 )
 

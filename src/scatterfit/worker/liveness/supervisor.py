@@ -82,7 +82,7 @@ class Supervisor:
         while True:
             control = self.control
             generation = control.generation + 1
-            replay = await plan_next_replay(self._run, control.replay, error.version, generation)
+            replay = await plan_next_replay(self._run, control.replay, error, generation)
             if replay.attempt_count > MAX_REPLAY_ATTEMPT_COUNT:
                 reason = f"{reason}, also after {MAX_REPLAY_ATTEMPT_COUNT} repairs"
                 await self.end_run("stalled", reason)

@@ -6,9 +6,9 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
+from scatterfit.core.concurrency import gather, get_monotonic_time
 from scatterfit.core.label_counts import check_trained_labels
-from scatterfit.core.model import Contribution, Replica, SliceState
+from scatterfit.core.model import Contribution, Replica
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.protocol.coverage import (
@@ -19,15 +19,16 @@ from scatterfit.protocol.coverage import (
 )
 from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
 from scatterfit.protocol.outputs import Deltas, join_digests, predict_payload_sizes
-from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
+from scatterfit.protocol.sections import Payloads
 from scatterfit.protocol.topology import Step, Task
-from scatterfit.protocol.versions import open_version
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.prefetch import RowKey
+from scatterfit.worker.rounds.merging import merge_slice
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskRunner
 from scatterfit.worker.rounds.set_aside import create_splitter, save_set_aside
 from scatterfit.worker.rounds.tasks import get_max_size, translate_corruption
+from scatterfit.worker.slices import start_restoration
 from scatterfit.worker.timing import MERGE_PHASE, ROUND
 
 COMMIT_TIMEOUT_SECONDS = (1.5, 3.0)
@@ -39,6 +40,7 @@ class TrainingRound(Round):
 
     async def run_steps(self) -> None:
         """Run one round of scatter-reduce. Each task waits until its inputs are in the store."""
+        await self._restore_own_slices()
         await self._claim_own_index(needs_replica=True)
 
         async def serve_shard(run_task: TaskRunner) -> None:
@@ -87,51 +89,17 @@ class TrainingRound(Round):
         await self._operations.write_output(task, Payloads(sums), coverage, sizes)
 
     async def _merge_slice(self, task: Task) -> None:
-        """The next merge overwrites the cached state, so it is cached only once its key exists.
+        async with merge_slice(self._worker, self._operations, task):
+            pass  # The stored slice is the task's output.
 
-        Until then, an abandoned attempt of the upload could still store those buffers.
-        """
+    async def _restore_own_slices(self) -> None:
+        """A successor waits for its slices before it claims its index. A holder trains meanwhile."""
         worker = self._worker
-        index = task.shard_index
-        state, payloads, coverage, sizes = await self._compute_slice(task)
-        await self._operations.write_output(task, payloads, coverage, sizes)
-        if index in worker.get_shards(worker.claim_manager.own_index)[: worker.budget.cached_count]:
-            worker.slice_states[index] = payloads.digest, state
-
-    async def _compute_slice(
-        self, task: Task
-    ) -> tuple[SliceState, Payloads, Coverage, PayloadSizes]:
-        """Returning releases the sections before the upload."""
-        index = task.shard_index
-        async with TaskScope() as scope:
-            parent_read = scope.start(self._take_parent_state(index))
-            headers, sections = await self._operations.read_inputs(task)
-            parent = await parent_read
-        coverage = self._operations.sum_complete_coverage(headers)
-        history = (*self._history, coverage.statistics)
-        state, delta = await self._operations.compute_in_thread(
-            task, lambda: self._worker.model.merge_slice(index, parent, sections, history)
-        )
-        payloads = Payloads([delta, state.parameters, state.optimizer_state])
-        sizes = replace(
-            get_max_payload_sizes(headers),
-            delta=len(payloads.views[0]),
-            parameters=len(payloads.views[1]),
-        )
-        return state, payloads, coverage, sizes
-
-    async def _take_parent_state(self, slice_index: int) -> SliceState | None:
-        """Remove the state from the cache, which must never hold a half-merged one."""
-        parent = self._parent
-        if parent is None or parent.round_index == self._stage.base_round_index:
-            return None  # The model creates the slices of version 0.
-        digest, state = self._worker.slice_states.pop(slice_index, (None, None))
-        if digest == parent.slice_digests[slice_index]:
-            return state
-        del state  # The download needs its memory.
-        version = await open_version(self._worker.run, parent.round_index)
-        with self._worker.progress.mark_busy_on_slow_transfer():
-            return await version.read_state(slice_index)
+        if self._stage.spec.checkpoint_interval == 1:
+            return
+        restoration = start_restoration(worker, self._index - 1)
+        if not worker.claim_manager.has_joined:
+            await asyncio.shield(restoration)
 
     async def _bundle_deltas(self, task: Task) -> None:
         headers, deltas = await self._operations.read_inputs(task)

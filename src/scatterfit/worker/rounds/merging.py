@@ -1,0 +1,87 @@
+"""The merge of a slice, which every kind of training round shares."""
+
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import TaskScope
+from scatterfit.core.model import SliceState
+from scatterfit.protocol.coverage import get_max_payload_sizes
+from scatterfit.protocol.restoration import create_slice_payloads
+from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
+from scatterfit.protocol.topology import Step, Task
+from scatterfit.worker.context import CachedSlice, SliceIdentity, WorkerContext
+from scatterfit.worker.rounds.tasks import TaskOperations, get_max_size
+from scatterfit.worker.slices import load_state, lock_slice
+
+
+class MergedSlice(NamedTuple):
+    state: SliceState
+    payloads: Payloads
+    coverage: Coverage
+    sizes: PayloadSizes
+    inputs: list[Buffer]
+    """The sections that the task has read. Empty if its output is the stored slice."""
+
+    @property
+    def digest(self) -> str:
+        """For `Manifest.slice_digests`."""
+        return self.payloads.digest
+
+
+@asynccontextmanager
+async def merge_slice(
+    worker: WorkerContext, operations: TaskOperations, task: Task
+) -> AsyncIterator[MergedSlice]:
+    """Yield the next version of the slice of `task`, whose state the block may read.
+
+    The slice is stored before, if the version is a checkpoint or if it is the output of `task`.
+    """
+    version, _, index = task
+    async with lock_slice(worker, index):
+        merged = await _compute_slice(worker, operations, task)
+        parent = await worker.run.get_commit(version - 1)
+        contribution_hash = merged.coverage.contribution_hash
+        identity = SliceIdentity(version, parent.digest, contribution_hash, merged.digest)
+        is_checkpoint = worker.stage.is_checkpoint(version)
+        # The next merge overwrites the cached state. Until the key of a checkpoint exists, an
+        # abandoned attempt of its upload could still store those buffers.
+        if not is_checkpoint:
+            worker.slice_states[index] = CachedSlice(identity, merged.state)
+        if task.step is Step.SLICE:
+            merged.inputs.clear()  # The upload needs their memory.
+        if is_checkpoint or task.step is Step.SLICE:
+            output = Task(version, Step.SLICE, index)
+            await operations.write_output(output, merged.payloads, merged.coverage, merged.sizes)
+        worker.slice_states[index] = CachedSlice(identity, merged.state)
+        yield merged
+
+
+async def _compute_slice(
+    worker: WorkerContext, operations: TaskOperations, task: Task
+) -> MergedSlice:
+    version, _, index = task
+    async with TaskScope() as scope:
+        parent_load = scope.start(load_state(worker, index, version - 1))
+        headers, sections = await operations.read_inputs(task)
+        parent = await parent_load
+    coverage = operations.sum_complete_coverage(headers)
+    history = (*(await worker.run.get_commit(version - 1)).manifest.history, coverage.statistics)
+    updates = list(map(worker.run.topology.get_training_graph(version).extract_update, sections))
+    worker.slice_states.pop(index, None)  # The cache must never hold a half-merged state.
+    state, delta = await operations.compute_in_thread(
+        task, lambda: worker.model.merge_slice(index, parent, updates, history)
+    )
+    if worker.stage.is_checkpoint(version):
+        payloads = create_slice_payloads(delta, state)
+    else:  # A delta may be a view of the state.
+        payloads = create_slice_payloads(bytes(delta))
+    sizes = replace(
+        get_max_payload_sizes(headers),
+        delta=get_max_size([delta]),
+        parameters=get_max_size([state.parameters]),
+    )
+    return MergedSlice(state, payloads, coverage, sizes, sections)
