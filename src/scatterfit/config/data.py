@@ -6,10 +6,12 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from scatterfit.config.events import ColumnName, EventsConfig, Format, Quoting, SkippedRowCount
 from scatterfit.config.features import ColumnType, FeatureSpec
 from scatterfit.config.section import ConfigSection
 
 MAX_FIELD_COUNT = 500
+MAX_LABEL_COUNT = 4
 MAX_SEGMENT_COLUMN_COUNT = 8
 CRITEO_FIELD_COUNTS = (13, 26)
 
@@ -17,8 +19,7 @@ _DELIMITER = re.compile(r'(?![A-Za-z0-9 "\\\r\n])[\x01-\x7f]')
 
 FieldCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_FIELD_COUNT)]
 ColumnNames = Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)]
-Format = Literal["criteo", "csv", "tsv", "jsonl", "parquet"]
-Quoting = Literal["standard", "backslash", "none"]
+LabelNames = Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=MAX_LABEL_COUNT)]
 Spellings = Literal["distinct", "equal"]
 TimeRange = tuple[str, str]
 
@@ -45,13 +46,23 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """The names of all columns, in order, for text without a header."""
     delimiter: str | None = None
     """The character between the values of text. The default follows from each file's first line."""
-    label: str = "label"
-    """The name of the label column."""
+    row_id: ColumnName | None = None
+    """The column or derived column that identifies a row. Of the records with one id, the one with
+    the lowest `time` counts, and then the first in the listing."""
+    label: str | LabelNames = "label"
+    """The name of the label, or a list of up to four. Each is a column or a table of `events`."""
+    events: dict[str, EventsConfig] = msgspec.field(default_factory=dict)
+    """By label, the stream of events that is joined with the rows on `row_id`."""
+    conditional_labels: dict[str, str] = msgspec.field(default_factory=dict)
+    """By label, its condition: another label, without which it is 0. Its head predicts the
+    probability among the rows whose condition is 1."""
+    serving_values: dict[str, bool | int | float | str] = msgspec.field(default_factory=dict)
+    """By column that requests lack, such as the position, the value to predict with then."""
     label_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e10)] | None = None
     """The time after which a row's label is complete. 0 declares that all labels are."""
     label_cutoff: str | None = None
     """The instant up to which labels are known, which may have `{date}`. The default is the 99.9th
-    percentile of the rows' times."""
+    percentile of each event stream's times, or for label columns of the rows' times."""
     weight: str | None = None
     """The column with each row's weight in training and in every metric. A missing weight is 1."""
     weight_kind: Literal["count", "importance"] | None = None
@@ -87,7 +98,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     quoting: Quoting | None = None
     """How CSV and TSV write a quote inside quotes: doubled, after a backslash, or no quoting. The
     default is `standard`, but refuses a file whose quoted lines may also be rows."""
-    max_skipped_row_count: Annotated[int, msgspec.Meta(ge=0, le=10**15)] = 0
+    max_skipped_row_count: SkippedRowCount = 0
     """The number of malformed rows that `train` and `holdout` may each contain."""
     shuffle: bool | None = None
     """`true` trains in a seeded random order, and `false` in file order. The default keeps file
@@ -117,8 +128,9 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         for names in (self.numeric, self.categorical):
             if repeated := [name for name in names if names.count(name) > 1]:
                 raise ValueError(f"the column {repeated[0]!r} is listed more than once")
-            if self.label in names:
-                raise ValueError(f"the label column {self.label!r} is also listed as a feature")
+            if labels := [name for name in self.label_names if name in names]:
+                raise ValueError(f"the label column {labels[0]!r} is also listed as a feature")
+        self._check_labels()
         self._check_crosses()
         categorical_names = {*self.list_feature_columns(), *self.segments} - {*self.numeric}
         if unknown := self.spellings.keys() - categorical_names - {*self.categorical}:
@@ -131,15 +143,48 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
                 'letter, digit, space, quote, backslash or line break, such as "\\t" or "\\u0001"'
             )
 
+    def _check_labels(self) -> None:
+        if len({name.casefold() for name in self.label_names}) < len(self.label_names):
+            raise ValueError("label lists a name more than once")
+        for name in self.events:
+            if missing_keys := [key for key in ("row_id", "time") if not getattr(self, key)]:
+                raise ValueError(f"events.{name} needs data.{missing_keys[0]}")
+            if name in self.derived:
+                raise ValueError(f"{name!r} is both a table of events and a derived column")
+        for name, condition in self.conditional_labels.items():
+            if condition in self.conditional_labels:
+                raise ValueError(f"conditional_labels.{name}: {condition!r} is itself conditional")
+
     def _check_crosses(self) -> None:
         member_sets = [frozenset(name.casefold() for name in cross) for cross in self.crosses]
         for cross, members in zip(self.crosses, member_sets, strict=True):
             if len(cross) < 2 or len(members) < len(cross):
                 raise ValueError(f"the cross {list(cross)} needs two or more distinct columns")
-            if self.label.casefold() in members:
+            if members.intersection(map(str.casefold, self.label_names)):
                 raise ValueError(f"the cross {list(cross)} has the label column as a member")
             if member_sets.count(members) > 1:
                 raise ValueError(f"the cross {list(cross)} is listed more than once")
+
+    @property
+    def label_names(self) -> tuple[str, ...]:
+        """The labels in the order of the model's heads."""
+        return (self.label,) if isinstance(self.label, str) else self.label
+
+    @property
+    def first_label(self) -> str:
+        """The label that `metrics` describes."""
+        return self.label_names[0]
+
+    @property
+    def label_columns(self) -> tuple[str, ...]:
+        """The labels that are columns of the rows, as opposed to results of the join."""
+        return tuple(name for name in self.label_names if name not in self.events)
+
+    def create_stream_config(self, name: str) -> "DataConfig":
+        """Return the table that reads `events[name]`: as `train`, with the key as `row_id`."""
+        keys = msgspec.structs.asdict(self.events[name])
+        del keys["window_seconds"]
+        return DataConfig(train=keys.pop("input"), row_id=keys.pop("key"), **keys)
 
     @property
     def has_only_plain_columns(self) -> bool:

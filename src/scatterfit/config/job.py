@@ -134,6 +134,12 @@ def list_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
     return (patterns,) if isinstance(patterns, str) else patterns
 
 
+def list_input_patterns(config: DataConfig) -> tuple[str, ...]:
+    """Return the paths of everything that a job reads: `train`, `holdout` and the events."""
+    values = [config.train, config.holdout, *(events.input for events in config.events.values())]
+    return tuple(pattern for value in values for pattern in list_patterns(value))
+
+
 def describe_settings(job: Job) -> dict[str, Any]:
     """Return `job` as JSON values, without the feature spec and the keys that its type ignores."""
     job = replace(job, data=replace(job.data, features=None))
@@ -235,6 +241,20 @@ def _convert_to_tables(value: object, source: str) -> Any:
     return msgspec.to_builtins(value, enc_hook=_convert_to_text)
 
 
+def _select_label_keys(config: DataConfig) -> DataConfig:
+    """Return `config` without the event streams that `label` does not name."""
+    names = config.label_names
+    events = {name: config.events[name] for name in names if name in config.events}
+    if config.events and not events:
+        raise InvalidJobError(f"data.label names no table of data.events: {list(config.events)}")
+    unused_names = config.events.keys() - events.keys()
+    conditions = {k: v for k, v in config.conditional_labels.items() if k not in unused_names}
+    if unknown := {*conditions, *conditions.values()} - {*names}:
+        raise InvalidJobError(f"data.conditional_labels has {min(unknown)!r}: add it to data.label")
+    label = names if len(names) > 1 else names[0]
+    return replace(config, label=label, events=events, conditional_labels=conditions)
+
+
 def load_job_template(
     source: JobSource, overrides: Overrides | None = None, date: datetime.date | None = None
 ) -> Job:
@@ -258,7 +278,10 @@ def load_job_template(
     if isinstance(tables, dict) and isinstance(values := tables.get("data"), dict):
         values |= {key: msgspec.to_builtins(values[key]) for key in INSTANT_KEYS if key in values}
     job = convert_table(tables, Job, name)
+    job = replace(job, data=_select_label_keys(job.data))
     check_type_keys(job.model, job.training)
+    if job.model.task != "binary" and (job.data.events or len(job.data.label_names) > 1):
+        raise InvalidJobError('data.events and a list in data.label need model.task = "binary"')
     if job.model.pinned is not msgspec.UNSET:
         raise InvalidJobError("model.pinned is set at submission: remove it from the job")
     if job.training.tuned is not None:
@@ -279,7 +302,9 @@ def load_job_template(
 
     def resolve_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
         if "" in list_patterns(patterns):
-            raise InvalidJobError("data.train and data.holdout must not contain an empty path")
+            raise InvalidJobError(
+                "data.train, data.holdout and events must not contain an empty path"
+            )
         for pattern in filter(OTHER_URL.match, list_patterns(patterns)):
             raise InvalidJobError(
                 f"{pattern}: input must be a local path or an s3:// URL, or iceberg://CATALOG/TABLE"
@@ -295,5 +320,12 @@ def load_job_template(
     holdout = resolve_patterns(job.data.holdout)
     if not train:
         raise InvalidJobError("data.train must name at least one path")
+    events = {
+        label: replace(table, input=resolve_patterns(table.input))
+        for label, table in job.data.events.items()
+    }
+    if labels := [label for label, table in events.items() if not table.input]:
+        raise InvalidJobError(f"data.events.{labels[0]}.input must name at least one path")
     model = load_model_type(job.model.type).prepare_model_table(job.model, directory)
-    return replace(job, model=model, data=replace(job.data, train=train, holdout=holdout))
+    data = replace(job.data, train=train, holdout=holdout, events=events)
+    return replace(job, model=model, data=data)

@@ -3,13 +3,17 @@
 import datetime
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig, TimeRange
+from scatterfit.config.events import EventsConfig
 from scatterfit.config.nightly import expand_date_ranges, has_date_template, index_expanded_days
 from scatterfit.config.times import parse_instant, parse_time_range
 from scatterfit.errors import InvalidJobError
+
+Table = TypeVar("Table", DataConfig, EventsConfig)
 
 INSTANT_KEYS = ("train_range", "holdout_range", "label_cutoff")
 """The keys of `[data]` that take TOML's dates and instants as well as text."""
@@ -19,7 +23,8 @@ def uses_date(config: DataConfig) -> bool:
     """Return whether `config`, whose paths are tuples, has a `{date}` template."""
     texts = [*config.train, *config.holdout, config.filter, *config.derived.values()]
     texts += [*(config.train_range or ()), *(config.holdout_range or ()), config.label_cutoff]
-    return any(map(has_date_template, filter(None, texts)))
+    streams = map(config.create_stream_config, config.events)
+    return any(map(has_date_template, filter(None, texts))) or any(map(uses_date, streams))
 
 
 def expand_dates(config: DataConfig, date: datetime.date) -> DataConfig:
@@ -29,8 +34,13 @@ def expand_dates(config: DataConfig, date: datetime.date) -> DataConfig:
         for pattern in filter(has_date_template, (*config.train, *config.holdout))
         for path, day in index_expanded_days(pattern, date).items()
     }
+    config = expand_value_dates(config, date)
     return replace(
-        expand_value_dates(config, date),
+        config,
+        events={
+            name: replace(events, input=expand_date_ranges(events.input, date))
+            for name, events in config.events.items()
+        },
         train=expand_date_ranges(config.train, date),
         holdout=expand_date_ranges(config.holdout, date),
         path_templates=config.path_templates | templates,
@@ -49,10 +59,13 @@ def expand_value_dates(config: DataConfig, date: datetime.date) -> DataConfig:
     def expand_range(bounds: TimeRange | None) -> TimeRange | None:
         return bounds and (expand_text(bounds[0]), expand_text(bounds[1]))
 
+    def expand_expressions(table: Table) -> Table:
+        derived = {name: expand_text(text) for name, text in table.derived.items()}
+        return replace(table, filter=table.filter and expand_text(table.filter), derived=derived)
+
     config = replace(
-        config,
-        filter=config.filter and expand_text(config.filter),
-        derived={name: expand_text(text) for name, text in config.derived.items()},
+        expand_expressions(config),
+        events={name: expand_expressions(events) for name, events in config.events.items()},
         train_range=expand_range(config.train_range),
         holdout_range=expand_range(config.holdout_range),
         label_cutoff=config.label_cutoff and expand_text(config.label_cutoff),

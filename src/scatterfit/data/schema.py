@@ -126,7 +126,7 @@ def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
     names = config.list_feature_columns()
     if has_label:
         names = [
-            config.label,
+            config.first_label,
             *names,
             *filter(None, [config.weight, config.time]),
             *config.segments,
@@ -191,7 +191,7 @@ def resolve_sources(
             f"{format_names(names)}; the job selects from them with data.label, data.numeric and "
             "data.categorical. If only some files lack a column, list it in data.optional_columns"
         )
-    label = sources.get(config.label)
+    label = sources.get(config.first_label)
     if isinstance(label, ColumnPath) and label in map(sources.get, config.list_field_names()):
         raise InvalidInputError(
             f"{file_name}: the label column {names[label.column_index]!r} is also listed as a "
@@ -220,7 +220,7 @@ def match_columns(
     """
     sources = resolve_columns(names, list_source_names(config, has_label), config, file_name)
     fields = tuple(sources[name] for name in config.list_field_names() if name in sources)
-    return (sources.get(config.label, "") if has_label else None), fields
+    return (sources.get(config.first_label, "") if has_label else None), fields
 
 
 def fold_name(name: str) -> str:

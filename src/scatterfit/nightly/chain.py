@@ -110,7 +110,7 @@ def add_run(chain: Chain, spec: RunSpec) -> Chain:
     def describe_rows(excluded: Intervals, max_fraction: float) -> TrainedRows:
         fraction = min(held_out_fraction, max_fraction)
         split_digest = compute_split_digest(config, config, excluded) if fraction else ""
-        reading = Reading(config.label, row_filter, split_digest, fraction)
+        reading = Reading(config.first_label, row_filter, split_digest, fraction)
         intervals = subtract_intervals(get_closed_times(config), excluded)
         return TrainedRows(intervals, (readings.setdefault(reading, len(readings)),))
 
@@ -123,19 +123,19 @@ def add_run(chain: Chain, spec: RunSpec) -> Chain:
     times = [get_range_times(config)]
     if not config.train_range:
         times = [file.intervals for file in added if file.time_kind == "instant"]
-    intervals = merge_intervals(chain.intervals.get(config.label, ()), *times)
+    intervals = merge_intervals(chain.intervals.get(config.first_label, ()), *times)
     merged = merge_files([*chain.files, *added])
     old_count = max(0, len(merged) - len(added) - chain.listed_count - MAX_OLD_FILE_COUNT)
     return Chain(
         readings=tuple(readings),
         files=(*_merge_by_day(merged[:old_count]), *merged[old_count:]),
-        intervals=chain.intervals | {config.label: intervals},
+        intervals=chain.intervals | {config.first_label: intervals},
     )
 
 
 def measure_new_duration(chain: Chain, config: DataConfig) -> float:
     """Return the microseconds of `data.train_range` that `chain` lacks, or 0 without that key."""
-    times = subtract_intervals(get_range_times(config), chain.intervals.get(config.label, ()))
+    times = subtract_intervals(get_range_times(config), chain.intervals.get(config.first_label, ()))
     return float(sum(end - start for start, end in times))
 
 

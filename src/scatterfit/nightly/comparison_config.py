@@ -58,7 +58,7 @@ def combine_configs(candidate: DataConfig, incumbent: DataConfig) -> DataConfig:
 
 def _list_row_steps(config: DataConfig) -> list[Step]:
     return list_steps(
-        config, filter(None, [config.label, config.weight, config.time]), has_filter=True
+        config, filter(None, [config.first_label, config.weight, config.time]), has_filter=True
     )
 
 

@@ -192,7 +192,9 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
             (control.time if has_ended_early else end_time) - run.spec.submit_time, 3
         ),
     )
-    return add_labels(result, run.spec.job.data.label, evaluation.profile if evaluation else {})
+    return add_labels(
+        result, run.spec.job.data.first_label, evaluation.profile if evaluation else {}
+    )
 
 
 def describe_damaged_run(run_id: str, reason: str) -> RunResult:

@@ -73,8 +73,9 @@ def check_expressions(config: DataConfig) -> None:
         if name not in input_names:
             raise ValueError(f"data.column_types: no expression reads {name!r}")
     for step in list_steps(config, config.list_feature_columns(), has_filter=False):
-        if config.label.casefold() in map(str.casefold, step.expression.column_names):
-            raise ValueError(f"{step.key}: a feature must not read the label {config.label!r}")
+        for label in config.label_names:
+            if label.casefold() in map(str.casefold, step.expression.column_names):
+                raise ValueError(f"{step.key}: a feature must not read the label {label!r}")
 
 
 def check_new_job(config: DataConfig) -> None:
@@ -82,18 +83,31 @@ def check_new_job(config: DataConfig) -> None:
     check_expressions(config)
     _check_column_names(config)
     check_label_sources(config)
+    _check_serving_values(config)
     for step in list_steps(config, config.derived, has_filter=True):
         from scatterfit.config.sql.size_arguments import check_size_arguments
 
         check_size_arguments(step.expression.sql, step.key)
+    for name in config.events:
+        try:
+            check_new_job(config.create_stream_config(name))
+        except ValueError as error:
+            raise ValueError(f"data.events.{name}.{str(error).removeprefix('data.')}") from None
+
+
+def _check_serving_values(config: DataConfig) -> None:
+    names = config.list_feature_columns()
+    names += list_input_names(list_steps(config, names, has_filter=False))
+    if unknown := config.serving_values.keys() - {*names}:
+        raise ValueError(f"data.serving_values has {min(unknown)!r}, which no feature reads")
 
 
 def _check_column_names(config: DataConfig) -> None:
     """Raise `ValueError` for a name that is empty, or may mean a stored or a derived column."""
     if config.weight == "":
         raise ValueError("data.weight is empty; remove the key to train without weights")
-    names = [config.label, *config.list_feature_columns(), *config.segments]
-    names += filter(None, [config.weight])
+    names = [*config.label_names, *config.list_feature_columns(), *config.segments]
+    names += filter(None, [config.weight, config.row_id])
     for name in names:
         if (derived := _find_derived(name, None, config.derived)) and derived not in names:
             raise ValueError(
@@ -108,37 +122,40 @@ def check_label_sources(config: DataConfig) -> None:
     Of columns that the label only relates to each other, such as `ad_id = clicked_ad_id`, the
     features may read all but one.
     """
-    if config.label not in config.derived:
-        _check_label_parents(config)
-        return
+    for label in config.label_columns:
+        check = _check_derived_label if label in config.derived else _check_label_parents
+        check(config, label)
+
+
+def _check_derived_label(config: DataConfig, label: str) -> None:
     feature_names = config.list_feature_columns()
     names = [name for name in feature_names if name not in config.derived]
     names += list_input_names(list_steps(config, feature_names, has_filter=False))
-    steps = {step.name: step for step in list_steps(config, [config.label], has_filter=False)}
-    for sources in _list_source_groups(steps[config.label], steps):
+    steps = {step.name: step for step in list_steps(config, [label], has_filter=False)}
+    for sources in _list_source_groups(steps[label], steps):
         if all(any(_is_overlapping(source, name) for name in names) for source in sources):
             raise ValueError(
-                f"{steps[config.label].key}: the label is derived from "
+                f"{steps[label].key}: the label is derived from "
                 f"{' and '.join(map(repr, sources))}, which the features must not read"
             )
 
 
-def _check_label_parents(config: DataConfig) -> None:
+def _check_label_parents(config: DataConfig, label: str) -> None:
     """Of a struct or map that contains the label, a feature may read only other fields, by name."""
-    if "." not in config.label:
+    if "." not in label:
         return
     feature_names = config.list_feature_columns()
-    if config.label.casefold() in map(str.casefold, feature_names):
-        raise ValueError(f"the label column {config.label!r} is also listed as a feature")
+    if label.casefold() in map(str.casefold, feature_names):
+        raise ValueError(f"the label column {label!r} is also listed as a feature")
     for step in list_steps(config, feature_names, has_filter=False):
         from scatterfit.config.sql.analysis import list_field_reads
 
         for index, suffix in list_field_reads(step.expression.sql):
             name = step.expression.column_names[index] + suffix
-            if not step.derived_names[index] and _is_overlapping(name, config.label):
+            if not step.derived_names[index] and _is_overlapping(name, label):
                 raise ValueError(
                     f"{step.key}: a feature must not read {name!r}, which has the label "
-                    f"{config.label!r}; name the other fields one by one"
+                    f"{label!r}; name the other fields one by one"
                 )
 
 

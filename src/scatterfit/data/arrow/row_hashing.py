@@ -165,7 +165,7 @@ class RowHasher:
         if not self._context.has_label:
             return np.full(self._row_count, np.nan, np.float32)
         columns = self._context.columns
-        name = self._context.config.label
+        name = self._context.config.first_label
 
         def convert(array: pa.Array) -> tuple[NDArray[np.float32], Validity]:
             numbers = self._parse_numbers(array)[0]

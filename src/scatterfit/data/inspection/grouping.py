@@ -64,7 +64,7 @@ def detect_grouping(
     hashes = np.stack([compute_field_hashes(block.rows) for block in blocks])
     if dataset.options.has_real_labels:  # Such a label is a sort key like any other.
         hashes = np.dstack((hashes, [block.rows.labels.view(np.uint32) for block in blocks]))
-        names.append(dataset.config.label)
+        names.append(dataset.config.first_label)
         is_time = np.append(is_time, False)
     if is_label_sorted:  # That splits each group of a sort key, so then short groups matter too.
         hashes = np.hstack([hashes[:, ::2], hashes[:, 1::2]])

@@ -93,7 +93,9 @@ def _mix_groups(
             list(zip([0] * len(dataset.files), *map(partitions.__getitem__, keys), strict=True))
         )
 
-    label_keys = [k for k in partitions if is_binary and fold_name(k) == fold_name(config.label)]
+    label_keys = [
+        k for k in partitions if is_binary and fold_name(k) == fold_name(config.first_label)
+    ]
     other_keys = [key for key in partitions if key not in label_keys]
     is_label_sorted = bool(label_keys) or (is_binary and _has_sorted_labels(samples))
     ranks = None if config.shuffle else rank_periods(dataset.files)
@@ -181,7 +183,7 @@ def _plan_label_counting(
             f"{describe_files(dataset.files)}: the rows are sorted by the label and by another "
             f"column, which can be undone only for up to {MAX_RESIDENT_SIZE >> 20:,} MiB; write "
             "the logs in time order, if necessary under one directory for each label, such as "
-            f"{dataset.config.label}=1/"
+            f"{dataset.config.first_label}=1/"
         )
     if indices and _has_several_times(dataset, indices, source):
         fields = dataset.columns.features.fields

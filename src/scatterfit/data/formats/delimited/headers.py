@@ -71,7 +71,7 @@ def apply_column_names(
         for row in candidates:
             if used_names.issubset(map(fold_name, row.names)):
                 return row
-    unlabeled_names = [key for key in names if fold_name(key) != fold_name(config.label)]
+    unlabeled_names = [key for key in names if fold_name(key) != fold_name(config.first_label)]
     for layout in [names, unlabeled_names] if is_prediction else [names]:
         rows = [row for row in candidates if len(row.names) == len(layout)]
         delimiters = [row.delimiter for row in rows]

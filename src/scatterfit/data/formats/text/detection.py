@@ -132,7 +132,7 @@ def _create_headerless_schema(config: DataConfig, has_label: bool) -> Schema:
     """Return the schema of the Criteo layout."""
     names = _list_criteo_fields(config)
     schema = create_criteo_schema(len(names), has_label)
-    return replace(schema, column_names=(*[config.label] * has_label, *names))
+    return replace(schema, column_names=(*[config.first_label] * has_label, *names))
 
 
 def _create_delimited_schema(
@@ -156,7 +156,7 @@ def _create_delimited_schema(
         column_count=len(header.names),
         column_names=tuple(header.names),
         label=label,
-        label_index=indices.get(fold_name(config.label), -1),
+        label_index=indices.get(fold_name(config.first_label), -1),
         fields=fields,
     )
 

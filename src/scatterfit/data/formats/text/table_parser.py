@@ -188,7 +188,9 @@ def _create_stages(
             {key: 2 * index for index, key in enumerate(keys)},
         ),
         schema.usual_keys,
-        {config.label, config.weight or config.label, *config.numeric}.difference(config.derived),
+        {config.first_label, config.weight or config.first_label, *config.numeric}.difference(
+            config.derived
+        ),
         lists_keys=has_label,
         rename_detector=None if has_label else RenameDetector(name, config),
     )
