@@ -6,12 +6,11 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from scatterfit.config.events import ColumnName, EventsConfig, Format, Quoting, SkippedRowCount
 from scatterfit.config.features import ColumnType, FeatureSpec
 from scatterfit.config.section import ConfigSection
 
 MAX_FIELD_COUNT = 500
-MAX_LABEL_COUNT = 4
+MAX_LABEL_COUNT = 8
 MAX_SEGMENT_COLUMN_COUNT = 8
 CRITEO_FIELD_COUNTS = (13, 26)
 
@@ -19,9 +18,52 @@ _DELIMITER = re.compile(r'(?![A-Za-z0-9 "\\\r\n])[\x01-\x7f]')
 
 FieldCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_FIELD_COUNT)]
 ColumnNames = Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)]
+Format = Literal["criteo", "csv", "tsv", "jsonl", "parquet"]
+Quoting = Literal["standard", "backslash", "none"]
+SkippedRowCount = Annotated[int, msgspec.Meta(ge=0, le=10**15)]
+ColumnName = Annotated[str, msgspec.Meta(min_length=1)]
+WindowBound = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]
 LabelNames = Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=MAX_LABEL_COUNT)]
 Spellings = Literal["distinct", "equal"]
 TimeRange = tuple[str, str]
+
+
+class EventsConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True):
+    """A stream of events. The label NAME is 1 for a row that has an event within its window."""
+
+    input: str | tuple[str, ...]
+    """The events, in the notation and any format of `data.train`."""
+    key: ColumnName
+    """The events' column or derived column that matches `data.row_id`."""
+    time: ColumnName
+    """The events' column or derived column with each event's time."""
+    window_seconds: tuple[WindowBound, WindowBound]
+    """The least and the greatest value of the event's time minus the row's, both included."""
+    filter: str | None = None
+    """A SQL expression, which may have `{date}`. Only events for which it is true are used."""
+    derived: dict[str, str] = msgspec.field(default_factory=dict)
+    """Like `data.derived`, for the events."""
+    column_types: dict[str, ColumnType] = msgspec.field(default_factory=dict)
+    """Like `data.column_types`, for the events."""
+    format: Format | None = None
+    """Like `data.format`, for the events."""
+    column_names: tuple[str, ...] = ()
+    """Like `data.column_names`, for the events."""
+    delimiter: str | None = None
+    """Like `data.delimiter`, for the events."""
+    quoting: Quoting | None = None
+    """Like `data.quoting`, for the events."""
+    max_skipped_row_count: SkippedRowCount = 0
+    """The number of malformed records that the events may contain."""
+
+    def __post_init__(self) -> None:
+        if self.window_seconds[0] > self.window_seconds[1]:
+            raise ValueError(f"window_seconds {list(self.window_seconds)} ends before it starts")
+
+    @property
+    def window_microseconds(self) -> tuple[int, int]:
+        """`window_seconds` in the unit of all times."""
+        return round(self.window_seconds[0] * 1e6), round(self.window_seconds[1] * 1e6)
 
 
 class DataConfig(ConfigSection, frozen=True, kw_only=True):
@@ -50,7 +92,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """The column or derived column that identifies a row. Of the records with one id, the one with
     the lowest `time` counts, and then the first in the listing."""
     label: str | LabelNames = "label"
-    """The name of the label, or a list of up to four. Each is a column or a table of `events`."""
+    """The name of the label, or a list of up to eight. Each is a column or a table of `events`."""
     events: dict[str, EventsConfig] = msgspec.field(default_factory=dict)
     """By label, the stream of events that is joined with the rows on `row_id`."""
     conditional_labels: dict[str, str] = msgspec.field(default_factory=dict)
@@ -147,8 +189,6 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         if len({name.casefold() for name in self.label_names}) < len(self.label_names):
             raise ValueError("label lists a name more than once")
         for name in self.events:
-            if missing_keys := [key for key in ("row_id", "time") if not getattr(self, key)]:
-                raise ValueError(f"events.{name} needs data.{missing_keys[0]}")
             if name in self.derived:
                 raise ValueError(f"{name!r} is both a table of events and a derived column")
         for name, condition in self.conditional_labels.items():

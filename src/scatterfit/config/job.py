@@ -247,6 +247,8 @@ def _select_label_keys(config: DataConfig) -> DataConfig:
     events = {name: config.events[name] for name in names if name in config.events}
     if config.events and not events:
         raise InvalidJobError(f"data.label names no table of data.events: {list(config.events)}")
+    if events and (missing_keys := [k for k in ("row_id", "time") if not getattr(config, k)]):
+        raise InvalidJobError(f"data.events needs data.{missing_keys[0]}")
     unused_names = config.events.keys() - events.keys()
     conditions = {k: v for k, v in config.conditional_labels.items() if k not in unused_names}
     if unknown := {*conditions, *conditions.values()} - {*names}:

@@ -7,8 +7,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from scatterfit.config.data import DataConfig, TimeRange
-from scatterfit.config.events import EventsConfig
+from scatterfit.config.data import DataConfig, EventsConfig, TimeRange
 from scatterfit.config.nightly import expand_date_ranges, has_date_template, index_expanded_days
 from scatterfit.config.times import parse_instant, parse_time_range
 from scatterfit.errors import InvalidJobError
