@@ -10,9 +10,14 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
+from simulation import chaos
 from simulation.chaos import create_chaos_scenario
 from simulation.checker import check_history
 from simulation.world import simulate
+
+
+def set_working_set_probability(probability):
+    chaos.WORKING_SET_PROBABILITY = probability
 
 
 def check_seed(seed):
@@ -26,6 +31,7 @@ def check_seed(seed):
         status_reads=len(history.status_reads),
         resumed_stalls=len(history.stall_reasons),
         real_jobs=int(world.real_job is not None),
+        working_set_jobs=int(world.scenario.has_working_sets),
         histories_with_faults=int(bool(world.faults.counts)),
     )
     totals[f"ended as {history.final_state}"] = 1
@@ -57,7 +63,10 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=None, help="default: one per core")
     parser.add_argument("--replay", type=int, metavar="SEED", help="print one history's writes")
+    parser.add_argument("--working-sets", action="store_true", help="in every job that has them")
     options = parser.parse_args()
+    probability = 1 if options.working_sets else chaos.WORKING_SET_PROBABILITY
+    set_working_set_probability(probability)
     if options.replay is not None:
         replay_seed(options.replay)
         return
@@ -66,7 +75,9 @@ def main():
     fault_counts = Counter()
     failed_count = 0
     start_time = time.monotonic()
-    with ProcessPoolExecutor(options.processes) as executor:
+    with ProcessPoolExecutor(
+        options.processes, initializer=set_working_set_probability, initargs=[probability]
+    ) as executor:
         for seed, outcome in zip(seeds, executor.map(check_seed, seeds, chunksize=5), strict=True):
             violations, counts, faults = outcome
             totals.update(counts)

@@ -6,8 +6,9 @@ from random import Random
 from typing import Any
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.protocol.working_set_graphs import PULL_PATH, UPDATE_PATH
 from simulation.faults import READS, STORE_METHODS, WRITES, Fault
-from simulation.jobs import draw_job
+from simulation.jobs import TORCH_TYPES, draw_job
 from simulation.real_job import INPUT_PREFIX
 from simulation.scenario import Scenario, Workload
 
@@ -31,6 +32,8 @@ ORPHANED_OUTPUT_PROBABILITY = 0.1
 RECORD_PARTITION_PROBABILITY = 0.03
 RESTART_PROBABILITY = 0.15
 EXCHANGE_PROBABILITY = 0.25
+WORKING_SET_PROBABILITY = 0.4
+WORKING_SET_KEYS = tuple(f"{step}-*" for step in (*PULL_PATH, *UPDATE_PATH[2:]))
 EXCHANGE_KEYS = ("keys-*", "relayed-keys-*", "replies-*", "relayed-replies-*", "answer-*")
 WRITTEN_KEYS = (
     "contribution-*",
@@ -102,6 +105,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
         may_stall=is_severe,
     )
     scenario = _add_stages(scenario, Random(f"{seed}/stages"))
+    scenario = _add_working_sets(scenario, Random(f"{seed}/working sets"))
     scenario = _add_orphaned_outputs(scenario, Random(f"{seed}/orphaned outputs"))
     scenario = _add_record_partition(scenario, Random(f"{seed}/record partition"))
     return _add_blocked_writes(scenario, Random(f"{seed}/blocked writes"))
@@ -114,6 +118,12 @@ def _add_stages(scenario: Scenario, random: Random) -> Scenario:
     if random.random() >= EXCHANGE_PROBABILITY:
         return scenario
     return replace(scenario, exchange_shard_count=scenario.shard_count + random.choice([0, 1, 5]))
+
+
+def _add_working_sets(scenario: Scenario, random: Random) -> Scenario:
+    if (job := scenario.real_job) and job.tables["model"]["type"] in TORCH_TYPES:
+        return scenario
+    return replace(scenario, has_working_sets=random.random() < WORKING_SET_PROBABILITY)
 
 
 def _add_record_partition(scenario: Scenario, random: Random) -> Scenario:
@@ -147,9 +157,10 @@ def _add_blocked_writes(scenario: Scenario, random: Random) -> Scenario:
         return scenario
     timeout_seconds = scenario.limits.stall_timeout_seconds
     end_seconds = scenario.fault_end_seconds + timeout_seconds + 120
+    keys = WRITTEN_KEYS + EXCHANGE_KEYS * bool(scenario.exchange_shard_count)
     blocked = Fault(
         random.choice(["internal_error", "drop"]),
-        random.choice(WRITTEN_KEYS + (EXCHANGE_KEYS if scenario.exchange_shard_count else ())),
+        random.choice(keys + WORKING_SET_KEYS * scenario.has_working_sets),
         WRITES,
         max_count=math.inf,
         active_seconds=(random.uniform(1, ACTIVE_SECONDS / 3), end_seconds),

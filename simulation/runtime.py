@@ -47,7 +47,9 @@ def track_row_tasks() -> AbstractContextManager[object]:
     """Tell `run_on_rows` its task, which the `Runtime` interface does not pass."""
     scan_rows = TaskOperations.scan_rows
 
-    async def scan_tracked_rows(operations: TaskOperations, task: Task, *arguments: Any, **options: Any) -> Any:
+    async def scan_tracked_rows(
+        operations: TaskOperations, task: Task, *arguments: Any, **options: Any
+    ) -> Any:
         _IS_PREVIEW.set("previewed_key" in options)
         if not _IS_PREVIEW.get() or _ROW_TASK.get() != task:  # Otherwise the attempt continues.
             _ATTEMPT_INDEX.set(None)

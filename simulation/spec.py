@@ -29,6 +29,7 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
         count=scenario.worker_count or scenario.shard_count,
         memory_mb=scenario.memory_mb,
         lifetime_seconds=scenario.lifetime_seconds,
+        update="working-sets" if scenario.has_working_sets else None,
     )
     if world.real_job is not None:
         job = extend_section(
@@ -53,7 +54,7 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
     )
     summary = InputSummary(row_count=1, positive_rate=0.5, field_count=1, numeric_count=0)
     train = Dataset(files=(), config=job.data, options=RowOptions(), summary=summary, is_exact=True)
-    stages = list_training_stages(scenario.round_count)
+    stages = list_training_stages(scenario.round_count, has_working_sets=scenario.has_working_sets)
     if shard_count := scenario.exchange_shard_count:
         stages = (StageSpec(StageKind.KEYED_EXCHANGE, shard_count=shard_count), *stages[1:])
     return RunSpec(

@@ -15,11 +15,10 @@ from simulation.duplicates import DuplicateSearch
 from simulation.scenario import Scenario
 
 
-class RestartingEvaluationRound(EvaluationRound):
-    def _find_revision(self, payloads: list[Buffer]) -> InputRevision | None:
-        train = self._worker.run.get_inputs(self._stage).train
-        is_first = self._stage.base_round_index == 0
-        return InputRevision(train.summary, train.order) if is_first else None
+def _revise_first_training(self: EvaluationRound, payloads: list[Buffer]) -> InputRevision | None:
+    train = self._worker.run.get_inputs(self._stage).train
+    is_first = self._stage.base_round_index == 0
+    return InputRevision(train.summary, train.order) if is_first else None
 
 
 class DuplicateSearchRound(KeyedExchangeRound):
@@ -36,5 +35,5 @@ def install_stages(scenario: Scenario) -> ExitStack:
     if scenario.exchange_shard_count:
         ROUND_CLASSES[StageKind.KEYED_EXCHANGE] = DuplicateSearchRound
     if scenario.restarts_training:
-        ROUND_CLASSES[StageKind.EVALUATION] = RestartingEvaluationRound
+        stack.enter_context(patch.object(EvaluationRound, "_find_revision", _revise_first_training))
     return stack

@@ -38,8 +38,8 @@ ERRORS = {404: ObjectNotFoundError, 409: ObjectExistsError, 503: StoreThrottledE
 REFUSAL_STATUSES = {"conflict": 409, "corrupt_upload": 400}
 """The store compares the body of every write with its checksum."""
 OBJECT_KIND = re.compile(
-    r"contribution|partial-sum|slice|bundle|evaluation|claim|heartbeat"
-    r"|manifest|result|control|report|spec|^input"
+    r"(merged-)?requests|(relayed-)?(next-)?rows|contribution|partial-sum|slice|bundle|evaluation"
+    r"|claim|heartbeat|manifest|result|control|report|spec|^input"
 )
 
 

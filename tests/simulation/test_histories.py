@@ -42,7 +42,7 @@ def check_seed(seed):
     assert check_history(simulate(create_chaos_scenario(seed)).history) == []
 
 
-STAGE_DRAWS = ["RESTART", "EXCHANGE"]
+STAGE_DRAWS = ["RESTART", "EXCHANGE", "WORKING_SET"]
 JOB_DRAWS = ["TIME", "DEEPFM"]
 
 

@@ -5,7 +5,7 @@ import re
 import time
 import tomllib
 from pathlib import Path
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -51,6 +51,12 @@ class WorkersConfig(ConfigSection, frozen=True, kw_only=True):
     """The memory of an invocation. 1,769 MB come with one vCPU."""
     lifetime_seconds: Annotated[int, msgspec.Meta(ge=1, le=900)] = 900
     """The time after which the platform kills an invocation."""
+    update: Literal["broadcast", "working-sets"] | None = None
+    """Whether a worker holds the whole table, or only the rows that its next round touches."""
+
+    @property
+    def has_working_sets(self) -> bool:
+        return self.update == "working-sets"
 
 
 class LimitsConfig(ConfigSection, frozen=True, kw_only=True):

@@ -5,6 +5,9 @@ from contextlib import suppress
 from itertools import accumulate
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.schedule import get_round_fraction, is_pilot_round
@@ -29,6 +32,7 @@ from scatterfit.protocol.sections import (
 )
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import DELTA_SECTION, Step, Task
+from scatterfit.protocol.working_set_graphs import PULL_PATH, WorkingSetGraph
 from scatterfit.storage.interface import Location
 
 DIGEST_SIZE = 32
@@ -55,6 +59,12 @@ class RoundOutputs:
         self.generation = generation
         self.round_index = 0 if parent is None else parent.round_index + 1
         self.stage = run.topology.get_stage(self.round_index)
+        # Rows are sent ahead only within a stage and a generation. So they are part of no version:
+        # if they are damaged or collected, the next generation pulls them again.
+        if isinstance(self.stage.graph, WorkingSetGraph) and parent is not None:
+            is_first_round = self.round_index == self.stage.rounds.start
+            if is_first_round or generation != parent.manifest.generation:
+                self.stage = self.stage._replace(graph=self.stage.graph.with_pull)
         self.graph = self.stage.graph
         self.parent_digest = run.spec_digest if parent is None else parent.digest
         self._sizes = PayloadSizes() if parent is None else parent.manifest.payload_sizes
@@ -76,6 +86,12 @@ class RoundOutputs:
             return [_add_margin(self._sizes.contribution)] * section_count
         if task.step is Step.PARTIAL_SUM:
             return [_add_margin(self._sizes.partial_sum)] * section_count
+        if task.step is Step.NEXT_ROWS:
+            return [_add_margin(self._sizes.delta)] * section_count
+        if task.step is Step.RELAYED_NEXT_ROWS:
+            return [_add_margin(self._sizes.response)] * section_count
+        if task.step in PULL_PATH:
+            return [MIN_SLOT_SIZE] * section_count
         if task.step is Step.BUNDLE:
             return [DIGEST_SIZE * (section_count - 1)] + [0] * (section_count - 1)
         if task.step is Step.ANSWER:
@@ -146,7 +162,7 @@ class RoundOutputs:
         if (sections := await self.read_object(task)) is None:
             return None
         digests, *payloads = (section.payload for section in sections)
-        return Deltas(sections[0].header, _split_digests(digests), payloads)
+        return Deltas(sections[0].header, split_digests(digests), payloads)
 
     async def _read_large_section(
         self, header: Header, slot: Buffer, remainders: list[range]
@@ -197,7 +213,7 @@ def join_digests(digests: list[str]) -> bytes:
     return "".join(digests).encode()
 
 
-def _split_digests(payload: Buffer) -> list[str]:
+def split_digests(payload: Buffer) -> list[str]:
     text = str(payload, "ascii")
     return [text[start : start + DIGEST_SIZE] for start in range(0, len(text), DIGEST_SIZE)]
 
@@ -242,6 +258,25 @@ def predict_payload_sizes(
         # The residuals keep a delta from shrinking.
         delta=max(sizes.delta, predict_size(sizes.delta, previous_sizes.delta)),
         parameters=sizes.parameters,
+    )
+
+
+def predict_response_sizes(
+    predicted: PayloadSizes, sizes: PayloadSizes, training: ResolvedTraining, round_index: int
+) -> PayloadSizes:
+    """Return `predicted` with the responses of the next round, given the `sizes` of a round.
+
+    Those responses are for the rows of the round after the next one.
+    """
+    if round_index + 2 > training.round_count:
+        return replace(predicted, delta=0, response=0)
+    consumed, sent, following = (get_round_fraction(training, round_index + i) for i in range(3))
+    if is_pilot_round(training, round_index):
+        consumed *= training.shard_count
+    return replace(
+        predicted,
+        delta=int(sizes.delta * float(following / sent) ** DEFAULT_GROWTH_EXPONENT),
+        response=int(sizes.response * float(following / consumed) ** DEFAULT_GROWTH_EXPONENT),
     )
 
 

@@ -41,6 +41,8 @@ class PayloadSizes(msgspec.Struct, frozen=True, array_like=True):
     partial_sum: int = 0
     delta: int = 0
     parameters: int = 0
+    response: int = 0
+    """With working sets, what a shard reads of one slice group. `delta` is what an owner sends."""
 
 
 class Coverage(msgspec.Struct, frozen=True, array_like=True):

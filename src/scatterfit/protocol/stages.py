@@ -19,6 +19,10 @@ from scatterfit.protocol.topology import (
     TaskGraph,
     TrainingGraph,
 )
+from scatterfit.protocol.working_set_graphs import (
+    WorkingSetEvaluationGraph,
+    WorkingSetTrainingGraph,
+)
 
 
 class StageKind(StrEnum):
@@ -36,6 +40,10 @@ GRAPH_CLASSES: dict[StageKind, type[TaskGraph]] = {
     StageKind.TRAINING: TrainingGraph,
     StageKind.EVALUATION: EvaluationGraph,
 }
+WORKING_SET_GRAPH_CLASSES: dict[StageKind, type[TaskGraph]] = {
+    StageKind.TRAINING: WorkingSetTrainingGraph,
+    StageKind.EVALUATION: WorkingSetEvaluationGraph,
+}
 
 
 class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -47,12 +55,21 @@ class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     """The expected bytes of one shard's `KEYS` and `REPLIES`, which size the slots."""
     checkpoint_interval: int = 1
     """The rounds from one checkpoint to the next: see `Stage.get_checkpoint`."""
+    has_working_sets: bool = False
 
 
-def list_training_stages(round_count: int, checkpoint_interval: int = 1) -> tuple[StageSpec, ...]:
+def list_training_stages(
+    round_count: int, checkpoint_interval: int = 1, has_working_sets: bool = False
+) -> tuple[StageSpec, ...]:
     """Return the stages of a run that only trains and evaluates."""
-    training = StageSpec(StageKind.TRAINING, round_count, checkpoint_interval=checkpoint_interval)
-    return StageSpec(StageKind.INITIAL), training, StageSpec(StageKind.EVALUATION)
+    training = StageSpec(
+        StageKind.TRAINING,
+        round_count,
+        checkpoint_interval=checkpoint_interval,
+        has_working_sets=has_working_sets,
+    )
+    evaluation = StageSpec(StageKind.EVALUATION, has_working_sets=has_working_sets)
+    return StageSpec(StageKind.INITIAL), training, evaluation
 
 
 class Stage(NamedTuple):
@@ -110,7 +127,8 @@ class Topology:
             if spec.kind is StageKind.TRAINING:
                 base_index = start - 1
             rounds = range(start, start + spec.round_count)
-            graph = GRAPH_CLASSES[spec.kind](
+            classes = WORKING_SET_GRAPH_CLASSES if spec.has_working_sets else GRAPH_CLASSES
+            graph = classes[spec.kind](
                 create_grid(spec.shard_count or shard_count, max_one_level_shard_count)
             )
             self.stages.append(Stage(spec, rounds, graph, base_index))

@@ -20,11 +20,17 @@ class Step(StrEnum):
     REPLIES = "replies"
     RELAYED_REPLIES = "relayed-replies"
     ANSWER = "answer"
+    REQUESTS = "requests"
+    MERGED_REQUESTS = "merged-requests"
+    ROWS = "rows"
+    RELAYED_ROWS = "relayed-rows"
     CONTRIBUTION = "contribution"
     EVALUATION = "evaluation"
     PARTIAL_SUM = "partial-sum"
     SLICE = "slice"
     BUNDLE = "bundle"
+    NEXT_ROWS = "next-rows"
+    RELAYED_NEXT_ROWS = "relayed-next-rows"
     MANIFEST = "manifest"
 
 
@@ -50,7 +56,7 @@ class Node(NamedTuple):
 
 
 class TaskGraph:
-    """The tasks of each round of a stage. Only its first step reads input rows."""
+    """The tasks of each round of a stage."""
 
     retained_steps: tuple[Step, ...] = ()
     """The steps whose outputs later rounds read, so that garbage collection must keep them."""
@@ -64,6 +70,11 @@ class TaskGraph:
     def first_step(self) -> Step:
         return next(iter(self._nodes), Step.MANIFEST)
 
+    @property
+    def row_steps(self) -> tuple[Step, ...]:
+        """The steps that read input rows. The last one consumes them."""
+        return (self.first_step,)
+
     def list_tasks(self, round_index: int, shard_index: int) -> list[Task]:
         """Return the tasks that belong to a shard, each after those that it depends on."""
         steps = (step for step, nodes in self._nodes.items() if shard_index in nodes)
@@ -76,7 +87,7 @@ class TaskGraph:
 
     def get_node(self, task: Task) -> Node:
         if task.step is Step.MANIFEST and task.step not in self._nodes:  # Every worker derives it.
-            return Node(1, self.first_step, self.shards)
+            return Node(1, self.row_steps[-1], self.shards)
         return self._nodes[task.step][task.shard_index]
 
     def _add_row_step(self, step: Step, section_count: int) -> None:

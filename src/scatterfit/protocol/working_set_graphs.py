@@ -4,7 +4,9 @@ A shard sends a *request* with its keys to each slice's owner, along the path of
 The owner's *response* has those rows, and returns along the same path.
 """
 
-from typing import NamedTuple
+import copy
+from functools import cached_property
+from typing import NamedTuple, Self
 
 from scatterfit.core.buffers import Buffer, split_parts
 from scatterfit.core.grid import Grid
@@ -29,6 +31,28 @@ UPDATE_PATH = RowPath(Step.CONTRIBUTION, Step.PARTIAL_SUM, Step.NEXT_ROWS, Step.
 class WorkingSetGraph(TaskGraph):
     has_pull = False
     """Whether the round begins with the steps of `PULL_PATH`."""
+
+    @cached_property
+    def with_pull(self) -> Self:
+        """This graph, preceded by the steps of `PULL_PATH`."""
+        graph = copy.copy(self)
+        graph.has_pull = True
+        graph._nodes = {}
+        graph._add_row_step(PULL_PATH.request, len(self.grid.slice_groups))
+        graph._add_responses(PULL_PATH)
+        graph._nodes |= self._nodes
+        graph._nodes[self.first_step] = {
+            index: self.get_response_node(PULL_PATH, index)._replace(
+                section_count=node.section_count
+            )
+            for index, node in self._nodes[self.first_step].items()
+        }
+        return graph
+
+    @property
+    def row_steps(self) -> tuple[Step, ...]:
+        steps = (Step.REQUESTS, Step.CONTRIBUTION, Step.EVALUATION)
+        return tuple(step for step in steps if step in self._nodes)
 
     def get_response_node(self, path: RowPath, shard_index: int) -> Node:
         """Return the sections from which a shard reads its responses, in slice order."""
@@ -58,28 +82,16 @@ class WorkingSetGraph(TaskGraph):
                 for column, slices in enumerate(grid.slice_groups)
             }
 
-    def _prepend_pull(self) -> None:
-        self.has_pull = True
-        step, later_nodes = self.first_step, self._nodes
-        self._nodes = {}
-        self._add_row_step(PULL_PATH.request, len(self.grid.slice_groups))
-        self._add_responses(PULL_PATH)
-        self._nodes |= later_nodes
-        self._nodes[step] = {
-            index: self.get_response_node(PULL_PATH, index)._replace(section_count=node.section_count)
-            for index, node in later_nodes[step].items()
-        }
-
 
 class WorkingSetTrainingGraph(WorkingSetGraph, TrainingGraph):
     """Each section of the merge phase has an update, and a request."""
 
-    def __init__(self, grid: Grid, has_pull: bool = False) -> None:
+    merge_step = Step.NEXT_ROWS
+
+    def __init__(self, grid: Grid) -> None:
         TaskGraph.__init__(self, grid)
         self._add_row_step(Step.CONTRIBUTION, len(grid.slice_groups))
         self._add_responses(UPDATE_PATH)
-        if has_pull:
-            self._prepend_pull()
 
     def extract_update(self, section: Buffer) -> Buffer:
         return split_parts(section)[0]
@@ -87,7 +99,3 @@ class WorkingSetTrainingGraph(WorkingSetGraph, TrainingGraph):
 
 class WorkingSetEvaluationGraph(WorkingSetGraph, EvaluationGraph):
     """It always pulls, so that the last version does not depend on the holdout."""
-
-    def __init__(self, grid: Grid) -> None:
-        super().__init__(grid)
-        self._prepend_pull()

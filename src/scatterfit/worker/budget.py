@@ -9,6 +9,12 @@ from scatterfit.worker.prefetch import MIN_BUFFER_BYTES
 
 STEP_CONCURRENCY = 8
 """Bounds the memory of a worker with many shards. A task waits only for earlier steps."""
+WORKING_SET_CONCURRENCY = 3
+"""With working sets: one task downloads its rows, one trains and one uploads."""
+WORKING_SET_FRACTION = 0.25
+"""Of the memory beyond `RESERVED_BYTES`, for the working set and the payloads of a round."""
+RETAINED_FRACTION = 0.15
+"""Of that memory, for the rows whose keys were listed. The prefetch buffer gets as much."""
 BARRIER_SECONDS = 4
 """The prefetch buffer holds at most what the link carries during the barriers of a round."""
 RESERVED_BYTES = 400 << 20
@@ -32,6 +38,8 @@ class MemoryBudget(NamedTuple):
     """The number of slices that are kept for the next round. The others are restored again."""
     takeover_cached_count: int = 0
     """How many slices of other workers fit in addition."""
+    retained_bytes: int = 0
+    """The parsed rows that are kept after their keys were listed. Others are read twice."""
 
 
 def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> MemoryBudget:
@@ -45,6 +53,9 @@ def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> Me
         memory_mb * MODEL_BYTES_PER_MEMORY_MB - replica_bytes,
         memory_mb * MIN_SLICE_BYTES_PER_MEMORY_MB,
     )
+    free_bytes = max((memory_mb << 20) - RESERVED_BYTES, 0)
+    if job.workers.has_working_sets:
+        available_bytes = int((1 - WORKING_SET_FRACTION - 2 * RETAINED_FRACTION) * free_bytes)
     is_all_cached = owned_count <= 1 or owned_count * slice_bytes + merge_bytes <= available_bytes
     reserved_bytes = owned_count * slice_bytes if is_all_cached else 0
     task_bytes = merge_bytes if is_all_cached else slice_bytes + merge_bytes
@@ -52,13 +63,24 @@ def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> Me
     spare_bytes = available_bytes - min(merge_count, owned_count) * task_bytes
     cached_count = owned_count if is_all_cached else max(spare_bytes, 0) // slice_bytes
     max_bytes = int(BARRIER_SECONDS * WORKER_BYTES_PER_SECOND)
-    share_bytes = int(PREFETCH_FRACTION * ((memory_mb << 20) - replica_bytes - RESERVED_BYTES))
     unused_bytes = spare_bytes - cached_count * slice_bytes
-    prefetch_bytes = min(share_bytes, max_bytes, min(share_bytes, max_bytes // 2) + unused_bytes)
-    unused_bytes -= max(0, prefetch_bytes - max_bytes // 2)
+    if job.workers.has_working_sets:
+        retained_bytes = int(RETAINED_FRACTION * free_bytes)
+        prefetch_bytes = min(retained_bytes, max_bytes)
+    else:
+        retained_bytes = 0
+        share_bytes = int(PREFETCH_FRACTION * (free_bytes - replica_bytes))
+        prefetch_bytes = min(
+            share_bytes, max_bytes, min(share_bytes, max_bytes // 2) + unused_bytes
+        )
+        unused_bytes -= max(0, prefetch_bytes - max_bytes // 2)
     takeover_count = max(unused_bytes, 0) // slice_bytes
     return MemoryBudget(
-        max(prefetch_bytes, MIN_BUFFER_BYTES), merge_count, cached_count, takeover_count
+        max(prefetch_bytes, MIN_BUFFER_BYTES),
+        merge_count,
+        cached_count,
+        takeover_count,
+        retained_bytes,
     )
 
 

@@ -5,12 +5,14 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import TaskScope
 from scatterfit.core.model import Model, SliceState
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.claims import get_worker_index, get_worker_shards
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.stages import Stage
+from scatterfit.protocol.topology import Task
 from scatterfit.worker.budget import MemoryBudget
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
@@ -60,6 +62,8 @@ class WorkerContext:
     slice_states: dict[int, CachedSlice] = field(default_factory=dict)
     """The slices that this worker merged or restored last: see slices.py."""
     slice_locks: dict[int, asyncio.Lock] = field(default_factory=lambda: defaultdict(asyncio.Lock))
+    prefetched_responses: dict[tuple[Task, int], Buffer] = field(default_factory=dict)
+    """What the last update phase has read for a shard's next working set, by source and shard."""
     confirmation: asyncio.Task[None] | None = None
     """Ends once the store holds the manifest that this worker derived last."""
     last_set_aside: dict[RowKey, bytes] = field(default_factory=dict)

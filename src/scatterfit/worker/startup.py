@@ -19,7 +19,7 @@ from scatterfit.protocol.replay import apply_replay
 from scatterfit.protocol.run import Run, commit_initial_version, read_run
 from scatterfit.protocol.stages import Stage
 from scatterfit.storage.client import StoreClient
-from scatterfit.worker.budget import plan_memory_budget
+from scatterfit.worker.budget import MemoryBudget, plan_memory_budget
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RunComplete, WorkerExit
 from scatterfit.worker.liveness.claims import ClaimManager
@@ -76,7 +76,7 @@ class Startup:
         worker_index = self.invocation.worker_index
         shards = get_worker_shards(worker_index, spec.shard_count, fleet.worker_count)
         budget = plan_memory_budget(spec.job, len(shards), fleet.memory_mb)
-        rows = self.scope.start(self._open_rows(run, shards, budget.prefetch_bytes))
+        rows = self.scope.start(self._open_rows(run, shards, budget))
         durations = Durations(self.invocation.durations)
         supervisor, claim_manager = await self._join_run(run, durations)
         prefetcher = await rows
@@ -88,7 +88,8 @@ class Startup:
             not run.is_finished()
             and run.get_open_stage().base_round_index == stage.base_round_index == 0
         ):
-            replica.start_advance(run.get_open_round_index() - 1)
+            if not run.get_open_stage().spec.has_working_sets:
+                replica.start_advance(run.get_open_round_index() - 1)
             prefetcher.set_plan([RowKey(run.get_open_round_index(), shard) for shard in shards])
         await model
         # An outage of the store says nothing about how long other workers take to start.
@@ -131,10 +132,10 @@ class Startup:
         with self.progress.mark_busy(), self.timeline.record_span(0, "load kernels"):
             return await self.runtime.load_model(run, stage)
 
-    async def _open_rows(self, run: Run, shards: range, prefetch_bytes: int) -> Prefetcher:
+    async def _open_rows(self, run: Run, shards: range, budget: MemoryBudget) -> Prefetcher:
         """A worker of the first launch assumes that round 1 is open, and starts its downloads."""
         source = MeteredRowSource(await self.runtime.open_rows(run), self._utilization)
-        self.prefetcher = Prefetcher(source, prefetch_bytes)
+        self.prefetcher = Prefetcher(source, budget.prefetch_bytes, budget.retained_bytes)
         if self.invocation.is_first_launch and not run.topology.has_first_round_tasks:
             self.prefetcher.set_plan([RowKey(1, shard) for shard in shards])
         return self.prefetcher

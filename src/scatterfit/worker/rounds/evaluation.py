@@ -4,7 +4,8 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.model import Replica
+from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.model import WorkingSet
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.order.revision import InputRevision
@@ -29,40 +30,49 @@ class EvaluationRound(Round):
 
     async def run_steps(self) -> None:
         await self._claim_own_index(needs_replica=True)
-
-        async def serve_shard(run_task: TaskRunner) -> None:
-            await run_task(Step.EVALUATION, self._evaluate_holdout)
-            await run_task(Step.MANIFEST, self._commit_result)
-
-        await self._scheduler.serve_shards(serve_shard)
+        await self._scheduler.serve_shards(self._serve_shard)
         if self._can_exit_early():
             raise RunComplete
         with self._worker.timeline.record_span(self._index, "read manifest"):
             await self._wait_for_commit(self._read_manifest())
 
+    async def _serve_shard(self, run_task: TaskRunner) -> None:
+        await run_task(Step.EVALUATION, self._evaluate_holdout)
+        await run_task(Step.MANIFEST, self._commit_result)
+
     async def _evaluate_holdout(self, task: Task) -> None:
-        def evaluate_shard(replica: Replica, rows: "Iterable[RowBatch | SetAsideRows]") -> bytes:
+        def evaluate_shard(replica: WorkingSet, rows: "Iterable[RowBatch | SetAsideRows]") -> bytes:
             return self._create_evaluator().evaluate_shard(replica, rows)
 
         set_aside = iterate_set_aside(self._worker, self._stage, task.shard_index, self._history)
-        payload, dropped = await self._operations.consume_rows(task, evaluate_shard, set_aside)
+        payload, dropped = await self._consume_rows(task, evaluate_shard, set_aside)
         if name := self._worker.run.unconfirmed_log_name:  # The result was lost during a repair.
             raise InputUnavailableError(f"{name}: the file changed during the run")
-        await self._operations.write_shard_output(task, [payload], dropped.add_counts(Statistics()))
+        sections = [await self._add_summary(task, payload)]
+        await self._operations.write_shard_output(task, sections, dropped.add_counts(Statistics()))
+
+    async def _add_summary(self, task: Task, evaluation: Buffer) -> Buffer:
+        """Add what `_compute_digest` needs of the shard's slice. With a replica, that is nothing."""
+        return evaluation
+
+    def _remove_summary(self, payload: Buffer) -> Buffer:
+        return payload
 
     async def _commit_result(self, task: Task) -> None:
         operations = self._operations
-        headers, payloads = await operations.read_inputs(task)
+        headers, sections = await operations.read_inputs(task)
+        payloads = list(map(self._remove_summary, sections))
         skipped_row_count = operations.sum_complete_coverage(headers).statistics.skipped_row_count
         if revision := await operations.compute_in_thread(
             task, lambda: self._find_revision(payloads)
         ):
             manifest = operations.create_manifest(0, revision=revision)
         else:
-            evaluation = await operations.compute_on_replica(
-                task,
-                lambda replica: self._combine_evaluations(replica, payloads, skipped_row_count),
+            result = await operations.compute_in_thread(
+                task, lambda: self._create_evaluator().combine_shards(self._worker.model, payloads)
             )
+            digest = await self._compute_digest(task, sections, result.intercept)
+            evaluation = Evaluation(digest, skipped_row_count=skipped_row_count, **result._asdict())
             revision = self._parent.revision if self._parent else None
             manifest = operations.create_manifest(
                 skipped_row_count, history=self._history, evaluation=evaluation, revision=revision
@@ -75,14 +85,14 @@ class EvaluationRound(Round):
 
         return find_revision(self._worker.run.get_inputs(self._stage).train, payloads)
 
-    def _combine_evaluations(
-        self, replica: Replica, payloads: list[Buffer], skipped_row_count: int
-    ) -> Evaluation:
+    async def _compute_digest(
+        self, task: Task, payloads: list[Buffer], intercept: InterceptFit | None
+    ) -> str:
         from scatterfit.models.interface.composite import apply_intercept  # Loads Numba.
 
-        result = self._create_evaluator().combine_shards(self._worker.model, payloads)
-        digest = apply_intercept(replica, result.intercept).compute_digest()
-        return Evaluation(digest, skipped_row_count=skipped_row_count, **result._asdict())
+        return await self._operations.compute_on_replica(
+            task, lambda replica: apply_intercept(replica, intercept).compute_digest()
+        )
 
     def _create_evaluator(self) -> "Evaluator":
         from scatterfit.models.evaluation.final_evaluation import Evaluator  # Loads Numba.

@@ -14,11 +14,16 @@ from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.rounds.evaluation import EvaluationRound
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.training import TrainingRound
+from scatterfit.worker.rounds.working_sets import WorkingSetEvaluationRound, WorkingSetTrainingRound
 
 MAX_GENERATIONS_PER_ROUND = 8
 ROUND_CLASSES: dict[StageKind, type[Round]] = {
     StageKind.TRAINING: TrainingRound,
     StageKind.EVALUATION: EvaluationRound,
+}
+WORKING_SET_ROUND_CLASSES: dict[StageKind, type[Round]] = {
+    StageKind.TRAINING: WorkingSetTrainingRound,
+    StageKind.EVALUATION: WorkingSetEvaluationRound,
 }
 
 
@@ -34,7 +39,8 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
             await _replace_model(worker, stage)
             continue
         worker.stage = stage
-        current = ROUND_CLASSES[stage.kind](worker)
+        classes = WORKING_SET_ROUND_CLASSES if stage.spec.has_working_sets else ROUND_CLASSES
+        current = classes[stage.kind](worker)
         try:
             await current.run_until_commit()
             continue
@@ -64,6 +70,7 @@ async def _replace_model(worker: WorkerContext, stage: Stage) -> None:
         await worker.supervisor.restore_fleet(stage.base_round_index)
     worker.replica.cancel_advance()
     worker.slice_states.clear()
+    worker.last_set_aside.clear()
     model = worker.scope.start(worker.runtime.load_model(worker.run, stage))
     worker.replica = ReplicaLoader(
         worker.runtime,

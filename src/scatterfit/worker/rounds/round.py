@@ -106,7 +106,7 @@ class Round(ABC):
 
     async def _read_manifest(self) -> Commit:
         (commit,) = await self._waiter.read_all(
-            f"read manifest after {self._stage.graph.first_step}",
+            f"read manifest after {self._stage.graph.row_steps[-1]}",
             [Task(self._index, Step.MANIFEST, 0)],
             lambda task: self._worker.run.poll_commit(task.round_index),
         )

@@ -52,6 +52,8 @@ class RowExchange:
         self.model = cast(WorkingSetModel, worker.model)
         self._worker = worker
         self._operations = operations
+        self._prefetched_responses = worker.prefetched_responses
+        worker.prefetched_responses = {}
         self._relayed_requests: dict[Task, list[bytes]] = {}
         """What the tasks of this worker have merged, so that their relays need no download."""
 
@@ -142,7 +144,7 @@ class RowExchange:
 
         async def read_section(source_index: int) -> Buffer:
             source = Task(task.round_index - 1, node.input_step, source_index)
-            if section := worker.prefetched_responses.pop((source, task.shard_index), None):
+            if section := self._prefetched_responses.pop((source, task.shard_index), None):
                 return section
             if source.step is UPDATE_PATH.response:
                 return await _read_committed(parent.outputs, source, node.input_section_index)

@@ -53,7 +53,8 @@ class ShardScheduler:
         self._semaphores: dict[Step, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(step_concurrency)
         )
-        self._semaphores[Step.SLICE] = asyncio.Semaphore(worker.budget.merge_count)
+        for step in (Step.SLICE, Step.ROWS, Step.NEXT_ROWS):
+            self._semaphores[step] = asyncio.Semaphore(worker.budget.merge_count)
 
     async def serve_shards(self, serve_shard: ShardFunction) -> None:
         """Run `serve_shard` concurrently for each shard, and return when the worker's own are done.
@@ -116,7 +117,7 @@ class ShardScheduler:
             if not (is_repeat and await self._outputs.has_output(task)):
                 with self._worker.progress.mark_task(task):
                     await function(task)
-        if step is self._stage.graph.first_step:
+        if step is self._stage.graph.row_steps[-1]:
             self._remove_unread_shards([shard_index])
         if step in (Step.KEYS, Step.CONTRIBUTION) and not is_repeat:
             self._record_row_phase()

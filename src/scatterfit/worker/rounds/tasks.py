@@ -93,11 +93,12 @@ class TaskOperations:
             with observe_advances(worker.progress.record_advance):
                 return function(dropped.observe_batches(items))
 
+        activity = "list keys" if previewed_key else f"compute {task.step}"
         with worker.progress.mark_busy():
             async with worker.row_lock:
                 function = partial(compute_result, await get_function())
                 try:
-                    with self.record_work(f"compute {task.step}"), worker.utilization.mark_active():
+                    with self.record_work(activity), worker.utilization.mark_active():
                         result = await worker.runtime.run_on_rows(function, iterate_items())
                 finally:
                     prefetcher.release(key, is_preview=previewed_key is not None)

@@ -1,14 +1,15 @@
 """The round that computes version N from version N - 1."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
 
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import gather, get_monotonic_time
 from scatterfit.core.label_counts import check_trained_labels
-from scatterfit.core.model import Contribution, Replica
+from scatterfit.core.model import Contribution, WorkingSet
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.protocol.coverage import (
@@ -18,7 +19,12 @@ from scatterfit.protocol.coverage import (
     sum_coverage,
 )
 from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
-from scatterfit.protocol.outputs import Deltas, join_digests, predict_payload_sizes
+from scatterfit.protocol.outputs import (
+    Deltas,
+    join_digests,
+    predict_payload_sizes,
+    predict_response_sizes,
+)
 from scatterfit.protocol.sections import Payloads
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.exceptions import WorkerExit
@@ -42,40 +48,46 @@ class TrainingRound(Round):
         """Run one round of scatter-reduce. Each task waits until its inputs are in the store."""
         await self._restore_own_slices()
         await self._claim_own_index(needs_replica=True)
-
-        async def serve_shard(run_task: TaskRunner) -> None:
-            # Compute phase: train the parent version on the shard's rows.
-            await run_task(Step.CONTRIBUTION, self._compute_contribution)
-            # Merge phase: each shard owns one slice of the parameters. Only a two-level grid has
-            # partial sums and bundles, which reduce the number of requests.
-            await run_task(Step.PARTIAL_SUM, self._sum_contributions)
-            await run_task(Step.SLICE, self._merge_slice)
-            await run_task(Step.BUNDLE, self._bundle_deltas)
-
-        await self._scheduler.serve_shards(serve_shard)
+        await self._scheduler.serve_shards(self._serve_shard)
         # Update phase: the deltas determine the manifest. The next round applies them and trains,
         # but stores nothing until that manifest is committed.
         await self._wait_for_commit(self._read_deltas_and_commit())
         self._record_durations()
 
+    async def _serve_shard(self, run_task: TaskRunner) -> None:
+        # Compute phase: train the parent version on the shard's rows.
+        await run_task(Step.CONTRIBUTION, self._compute_contribution)
+        # Merge phase: each shard owns one slice of the parameters. Only a two-level grid has
+        # partial sums and bundles, which reduce the number of requests.
+        await run_task(Step.PARTIAL_SUM, self._sum_contributions)
+        await run_task(Step.SLICE, self._merge_slice)
+        await run_task(Step.BUNDLE, self._bundle_deltas)
+
     async def _compute_contribution(self, task: Task) -> None:
         run = self._worker.run
         shard_index = task.shard_index
 
-        def train_shard(replica: Replica, rows: Iterable[RowBatch]) -> tuple[Contribution, bytes]:
+        def train_shard(
+            replica: WorkingSet, rows: Iterable[RowBatch]
+        ) -> tuple[Contribution, bytes]:
             if run.spec.set_aside is None:
                 return replica.train_shard(rows, shard_index, self._history), b""
             splitter = create_splitter(run.spec, shard_index, self._history)
             result = replica.train_shard(splitter.split_batches(rows), shard_index, self._history)
             return result, splitter.encode_rows() if splitter.is_first_epoch else b""
 
-        (contribution, set_aside), dropped = await self._operations.consume_rows(task, train_shard)
+        (contribution, set_aside), dropped = await self._consume_rows(task, train_shard)
         statistics = dropped.add_counts(contribution.statistics)
-        writes = [self._operations.write_shard_output(task, contribution.sections, statistics)]
+        writes = [self._write_contribution(task, contribution.sections, statistics)]
         if set_aside:
             key = RowKey(self._index, shard_index)
             writes.insert(0, save_set_aside(self._worker, key, set_aside))
         await gather(writes)
+
+    async def _write_contribution(
+        self, task: Task, updates: Sequence[Buffer], statistics: Statistics
+    ) -> None:
+        await self._operations.write_shard_output(task, updates, statistics)
 
     async def _sum_contributions(self, task: Task) -> None:
         headers, sections = await self._operations.read_inputs(task)
@@ -109,16 +121,24 @@ class TrainingRound(Round):
         sizes = get_max_payload_sizes(headers)
         await self._operations.write_output(task, payloads, coverage, sizes)
 
+    def _list_update_inputs(self) -> list[Task]:
+        graph = self._worker.run.topology.get_training_graph(self._index)
+        return graph.list_update_inputs(self._index, self._worker.claim_manager.own_index)
+
+    async def _read_update(self, task: Task) -> Deltas | None:
+        if group := await self.outputs.read_deltas(task):
+            self._worker.replica.prefetched_deltas[task] = group
+        return group
+
     async def _read_deltas_and_commit(self) -> None:
         worker = self._worker
-        graph = worker.run.topology.get_training_graph(self._index)
-        tasks = graph.list_update_inputs(self._index, worker.claim_manager.own_index)
+        tasks = self._list_update_inputs()
         groups: dict[Task, Deltas] = {}
 
         async def read_group(task: Task) -> Task | None:
-            if group := await self.outputs.read_deltas(task):
-                groups[task] = worker.replica.prefetched_deltas[task] = group
-            # A committed round may lack a bundle: the replica then reads the slices.
+            if group := await self._read_update(task):
+                groups[task] = group
+            # A committed round may lack a bundle or a relay: the next one then reads their inputs.
             return task if group or worker.run.get_open_round_index() > self._index else None
 
         with worker.timeline.record_span(self._index, "read deltas"), translate_corruption():
@@ -142,15 +162,18 @@ class TrainingRound(Round):
         check_trained_labels(spec.job.model, spec.job.training, history)
         assert self._parent is not None
         sizes = get_max_payload_sizes(headers)
+        predicted = predict_payload_sizes(sizes, spec, self._parent, self._stage.base_round_index)
+        update_digests = tuple(header.object_digest for header in headers)
+        if self._stage.spec.has_working_sets:
+            predicted = predict_response_sizes(predicted, sizes, spec.job.training, len(history))
+            update_digests = ()  # Each shard group has read other objects.
         return self._operations.create_manifest(
             sum_first_epoch(history, spec.job.training).skipped_row_count,
             slice_digests=tuple(digest for group in groups for digest in group.slice_digests),
-            update_digests=tuple(header.object_digest for header in headers),
+            update_digests=update_digests,
             contribution_hash=coverage.contribution_hash,
             history=history,
-            payload_sizes=predict_payload_sizes(
-                sizes, spec, self._parent, self._stage.base_round_index
-            ),
+            payload_sizes=predicted,
             revision=self._parent.revision,
             measured_sizes=sizes,
         )
