@@ -10,6 +10,7 @@ from simulation.checker.formats import (
     decode_trace,
     get_output_key,
     hash_contribution,
+    remove_request,
 )
 from simulation.checker.ledger import Commit, Ledger
 
@@ -99,7 +100,10 @@ def _check_trace(
     parent: Commit,
 ) -> None:
     """Each slice must be its parent plus the stored attempt of each shard, trained on `parent`."""
-    attempt_ids = [decode_trace(output.payloads[0])[0].attempt_id for output in contributions]
+    updates = [output.payloads[0] for output in contributions]
+    if ledger.get_spec().fields["stages"][1].get("has_working_sets"):
+        updates = list(map(remove_request, updates))
+    attempt_ids = [decode_trace(update)[0].attempt_id for update in updates]
     fingerprint = parent.compute_fingerprint()
     round_number = version % ledger.first_result_index  # A restart counts from 1 again.
     for index, data in enumerate(parameters):

@@ -9,6 +9,7 @@ import xxhash
 
 HEADER_SIZE = 448
 HEADER_PREFIX = struct.Struct("<4sHHQ")
+REQUEST_PREFIX = struct.Struct("<QQQ")
 TRACE_ENTRY = struct.Struct("<iiiQQ")
 OUTPUT_KEY = re.compile(r"(?:rounds|versions)/(\d+)/\d+/([a-z-]+)-\d+")
 
@@ -80,6 +81,12 @@ def decode_output(data: bytes) -> Output:
     return Output(
         identity[3], range(shard_start, shard_end), contribution_hash, statistics, payloads, digest
     )
+
+
+def remove_request(section: bytes) -> bytes:
+    """Return the update in a section of the merge phase of a run with working sets."""
+    _, update_size, _ = REQUEST_PREFIX.unpack_from(section)
+    return section[REQUEST_PREFIX.size :][:update_size]
 
 
 def decode_trace(parameters: bytes) -> list[TraceEntry]:

@@ -14,7 +14,7 @@ from scatterfit.protocol.topology import EvaluationGraph, Node, Step, TaskGraph,
 
 
 class RowPath(NamedTuple):
-    """The steps from a request to its response. Only a two-level grid has the second and the last."""
+    """The steps from a request to its response. One level has no merge and no relay."""
 
     request: Step
     merged_request: Step
@@ -71,7 +71,7 @@ class WorkingSetGraph(TaskGraph):
         return next(group for group in self.grid.shard_groups if shard_index in group)
 
     def _add_responses(self, path: RowPath) -> None:
-        """Let each owner respond once to each of its inputs, and each relay divide its responses."""
+        """Let each owner respond once to each of its inputs, and each relay split that."""
         grid = self.grid
         input_count = len(grid.shard_groups) if grid.is_two_level else grid.shard_count
         self._add_all_to_all(path.request, path.merged_request, path.response, input_count)

@@ -52,7 +52,7 @@ class EvaluationRound(Round):
         await self._operations.write_shard_output(task, sections, dropped.add_counts(Statistics()))
 
     async def _add_summary(self, task: Task, evaluation: Buffer) -> Buffer:
-        """Add what `_compute_digest` needs of the shard's slice. With a replica, that is nothing."""
+        """Add what `_compute_digest` needs of the shard's slice. A replica needs nothing."""
         return evaluation
 
     def _remove_summary(self, payload: Buffer) -> Buffer:

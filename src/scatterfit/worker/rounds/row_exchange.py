@@ -23,6 +23,7 @@ from scatterfit.protocol.topology import Task
 from scatterfit.protocol.versions import open_version
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.protocol.working_set_graphs import PULL_PATH, UPDATE_PATH, RowPath, WorkingSetGraph
+from scatterfit.worker.slices import borrow_state
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.rounds.scheduler import TaskRunner
 from scatterfit.worker.rounds.tasks import TaskOperations, get_max_size, translate_corruption
@@ -128,7 +129,7 @@ class RowExchange:
     async def _respond_to_pull(self, task: Task) -> None:
         operations = self._operations
         index = task.shard_index
-        async with self._worker.slices.borrow_state(index, task.round_index - 1) as state:
+        async with borrow_state(self._worker, index, task.round_index - 1) as state:
             headers, sections = await operations.read_inputs(task)
             parameters = state.parameters if state else None
             payloads = await operations.compute_in_thread(

@@ -10,6 +10,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import gather, get_monotonic_time
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.model import Contribution, WorkingSet
+from scatterfit.core.statistics import Statistics
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.protocol.coverage import (
@@ -105,7 +106,7 @@ class TrainingRound(Round):
             pass  # The stored slice is the task's output.
 
     async def _restore_own_slices(self) -> None:
-        """A successor waits for its slices before it claims its index. A holder trains meanwhile."""
+        """A successor restores its slices before it claims its index. A holder trains meanwhile."""
         worker = self._worker
         if self._stage.spec.checkpoint_interval == 1:
             return
