@@ -35,7 +35,7 @@ class Table:
             GRID,
             SumRule(),
             ENCODINGS,
-            lambda rows, first_row: None,
+            lambda rows, indices, seed: None,
             EncodingSettings(**settings),
         )
         self.rows = np.zeros((ROW_COUNT, 16), np.float32)
@@ -164,5 +164,5 @@ def test_payloads_in_mapped_pages_have_the_same_bytes(monkeypatch, is_quantized)
 
 def test_state_of_another_encoding_is_rejected():
     state, _ = Table(is_quantized=False).exchange.merge_slice(0, None, [], [])
-    with pytest.raises(ModelError, match="4000 bytes are not 1000 x 13 values"):
+    with pytest.raises(ModelError, match="a payload of 4000 bytes is truncated"):
         Table().exchange.merge_slice(0, state, [], [])

@@ -93,6 +93,10 @@ class DenseExchange:
         delta = parameters if parent is None or is_changed.any() else b""
         return SliceState(parameters, view_bytes(velocity)), delta
 
+    def get_initial_slice(self, slice_index: int) -> Buffer:
+        """Return `SliceState.parameters` of version 0."""
+        return view_bytes(self._get_slice(self.initial_values, slice_index))
+
     def load_slice(self, values: NDArray[Any], slice_index: int, parameters: Buffer) -> None:
         self._get_slice(values, slice_index)[:] = np.frombuffer(parameters, self._dtype)
 

@@ -6,8 +6,9 @@ The gaps and the planes are entropy-coded.
 """
 
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -64,9 +65,33 @@ class PayloadReader:
         self._offset += size
         return planes
 
+    @property
+    def is_consumed(self) -> bool:
+        return self._offset == len(self._data)
+
     def check_consumed(self) -> None:
-        if self._offset != len(self._data):
+        if not self.is_consumed:
             raise ModelError(f"a payload has {len(self._data)} bytes, expected {self._offset}")
+
+
+def open_payloads(payloads: Iterable[Buffer]) -> list[PayloadReader]:
+    return list(map(PayloadReader, payloads))
+
+
+def check_consumed(readers: Iterable[PayloadReader]) -> None:
+    for reader in readers:
+        reader.check_consumed()
+
+
+class OpenBlock(NamedTuple):
+    """A block whose row indices are decoded. Its rows are the next bytes of `reader`."""
+
+    indices: Indices
+    reader: PayloadReader
+
+
+def open_block(row_count: int, reader: PayloadReader) -> OpenBlock:
+    return OpenBlock(_read_indices(row_count, reader), reader)
 
 
 class RowCodec:
@@ -129,9 +154,14 @@ class RowCodec:
 
         With `is_bfloat16`, the sums with a quantized block are rounded to that precision.
         """
+        self.add_rows(table, open_block(len(table), reader), is_bfloat16)
+
+    def add_rows(self, table: Floats, block: OpenBlock, is_bfloat16: bool = False) -> None:
+        """Like `add_block`. The caller may have replaced the indices by other rows of `table`."""
+        indices, reader = block
         if not self._is_quantized:
-            scatter_rows(table, *self.read_float32_block(len(table), reader), True)
-        elif len(indices := _read_indices(len(table), reader)):
+            scatter_rows(table, indices, self._read_float32_rows(len(indices), reader), True)
+        elif len(indices):
             maxima = reader.read_bytes(2 * len(self._fields))
             planes = reader.read_planes(self._plane_count, len(indices))
             quantization.add_quantized_rows(
@@ -141,8 +171,11 @@ class RowCodec:
     def read_float32_block(self, row_count: int, reader: PayloadReader) -> tuple[Indices, Floats]:
         """Return the indices and rows of the next block, which is not quantized."""
         indices = _read_indices(row_count, reader)
-        data = reader.read_bytes(4 * len(indices) * self.column_count)
-        return indices, view_rows(data.data, len(indices), self.column_count)
+        return indices, self._read_float32_rows(len(indices), reader)
+
+    def _read_float32_rows(self, row_count: int, reader: PayloadReader) -> Floats:
+        data = reader.read_bytes(4 * row_count * self.column_count)
+        return view_rows(data.data, row_count, self.column_count)
 
 
 def _read_indices(row_count: int, reader: PayloadReader) -> Indices:

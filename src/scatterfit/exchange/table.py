@@ -15,13 +15,26 @@ from scatterfit.core.model import SliceState
 from scatterfit.core.statistics import Statistics
 from scatterfit.exchange.columns import ColumnEncodings, EncodingSettings, count_columns
 from scatterfit.exchange.delta import DeltaCodec
+from scatterfit.exchange.float32_rows import scatter_rows
+from scatterfit.exchange.keys import KeySet
 from scatterfit.exchange.partition import TablePartition, split_into_blocks
 from scatterfit.exchange.sampling import sample_rows
-from scatterfit.exchange.sparse_rows import EMPTY_BLOCK, PayloadReader, RowCodec, derive_seed
-from scatterfit.exchange.stored_matrix import StoredMatrix
-from scatterfit.kernels.arrays import Floats, Indices, check_finite
+from scatterfit.exchange.slice_layout import Initializer, SliceLayout
+from scatterfit.exchange.sparse_rows import (
+    EMPTY_BLOCK,
+    OpenBlock,
+    PayloadReader,
+    RowCodec,
+    check_consumed,
+    derive_seed,
+    open_block,
+    open_payloads,
+)
+from scatterfit.kernels.arrays import Floats, Indices, check_finite, view_read_only
 
 MAX_BLOCK_VALUE_COUNT = 2**19
+MAX_SPARSE_ENTRY_FRACTION = 0.5
+"""A block with fewer entries per row is summed in a matrix of only the rows that have one."""
 
 
 class TableRule(Protocol):
@@ -57,28 +70,34 @@ class TableExchange:
         grid: Grid,
         rule: TableRule,
         value_encodings: ColumnEncodings,
-        initialize_values: Callable[[Floats, int], None],
+        initialize_rows: Initializer,
         settings: EncodingSettings,
+        seed: int = 0,
     ) -> None:
-        """`initialize_values(rows, first_row)` writes version 0 into rows that are 0.
-
-        If `settings.is_bfloat16`, its values must be rounded to bfloat16.
-        """
-        self._partition = partition
+        """If `settings.is_bfloat16`, `initialize_rows` must round its values to bfloat16."""
+        self.partition = partition
         self._grid = grid
         self._rule = rule
         self._settings = settings
-        self._initialize_values = initialize_values
-        self._value_count = count_columns(value_encodings)
+        value_count = count_columns(value_encodings)
+        state_count = rule.state_column_count + value_count * settings.is_quantized
+        self.layout = SliceLayout(
+            value_count,
+            state_count,
+            settings.is_bfloat16,
+            settings.is_quantized,
+            initialize_rows,
+            seed,
+        )
         self.is_bfloat16 = settings.is_bfloat16
         self._update_codec = RowCodec(rule.update_encodings, settings)
         self._delta_codec = DeltaCodec(value_encodings, settings)
-        max_row_count = max(1, MAX_BLOCK_VALUE_COUNT // self._update_codec.column_count)
+        max_row_count = self._choose_block_row_count()
         self._blocks = [split_into_blocks(rows, max_row_count) for rows in partition.slices]
 
     def initialize_rows(self, rows: Floats, first_row: int) -> None:
         """Write version 0 into the first columns of `rows`, which must be 0."""
-        self._initialize_values(rows, first_row)
+        self.layout.initialize_rows(rows, range(first_row, first_row + len(rows)))
 
     def build_sections(
         self, indices: Indices, compute_local_update: Callable[[slice], Floats], shard_index: int
@@ -110,7 +129,8 @@ class TableExchange:
                 return EMPTY_BLOCK
             indices, local_update = entries
             offsets = indices - np.uint32(block.start)
-            return self._encode_update(offsets, local_update, threshold, description)
+            seed = derive_seed(local_update)
+            return self._encode_update(offsets, local_update, threshold, seed, description)
 
         def encode_section(group: range) -> Buffer:
             blocks = [block for index in group for block in self._blocks[index]]
@@ -121,18 +141,18 @@ class TableExchange:
     def sum_sections(self, slice_group_index: int, sections: Sequence[Buffer]) -> Sequence[Buffer]:
         """Return one partial sum per slice of the group."""
         group = self._grid.slice_groups[slice_group_index]
-        readers = _open_payloads(sections)
+        readers = open_payloads(sections)
 
         def encode_slice(index: int) -> Buffer:
             def encode_block(block: range) -> bytes:
-                indices = np.arange(len(block), dtype=np.uint32)
-                totals = self._sum_block(block, readers)
-                return self._encode_update(indices, totals, 0.0, f"a partial sum of slice {index}")
+                offsets, totals, seed = self._sum_partially(block, readers)
+                description = f"a partial sum of slice {index}"
+                return self._encode_update(offsets, totals, 0.0, seed, description)
 
             return self._update_codec.join_blocks(self._blocks[index], encode_block)
 
         partial_sums = list(map(encode_slice, group))
-        _check_consumed(readers)
+        check_consumed(readers)
         return partial_sums
 
     def merge_slice(
@@ -143,33 +163,31 @@ class TableExchange:
         history: Sequence[Statistics],
     ) -> tuple[SliceState, Buffer]:
         """Return the next state of a slice and its delta. Overwrites a writable `parent`."""
-        rows = self._partition.slices[slice_index]
-        readers = _open_payloads(sections)
-        stored_values, stored_state = self._open_slice(len(rows), parent)
+        rows = self.partition.slices[slice_index]
+        readers = open_payloads(sections)
+        stored_values, stored_state = self.layout.open_state(rows, parent)
 
         def advance_block(block: range) -> bytes:
             part = slice(block.start - rows.start, block.stop - rows.start)
             values = stored_values.read_block(part)
             state = stored_state.read_block(part)
-            if parent is None:
-                self.initialize_rows(values, block.start)
-            totals = self._sum_block(block, readers)
+            totals = self._sum_block(block, self._read_entries(block, readers))
             delta = self._merge_block(values, state, totals, history, f"slice {slice_index}")
             stored_values.write_block(part, values)
             stored_state.write_block(part, state)
             return delta
 
         delta = self._delta_codec.row_codec.join_blocks(self._blocks[slice_index], advance_block)
-        _check_consumed(readers)
+        check_consumed(readers)
         return SliceState(stored_values.get_bytes(), stored_state.get_bytes()), delta
 
     def load_slice(self, table: Floats, slice_index: int, parameters: Buffer) -> None:
         """Overwrite the first columns of a slice of `table` with `SliceState.parameters`."""
-        rows = self._partition.slices[slice_index]
-        values = StoredMatrix((len(rows), self._value_count), self.is_bfloat16, parameters)
+        rows = self.partition.slices[slice_index]
+        values = self.layout.open_values(rows, parameters)
         for block in self._blocks[slice_index]:
             part = slice(block.start - rows.start, block.stop - rows.start)
-            table[block.start : block.stop, : self._value_count] = values.read_block(part)
+            table[block.start : block.stop, : self.layout.value_count] = values.read_block(part)
 
     def apply_delta(self, table: Floats, slice_index: int, delta: Buffer) -> None:
         """Advance the first columns of a slice of `table`, which is in C order."""
@@ -178,18 +196,9 @@ class TableExchange:
             self._delta_codec.apply_block(table[block.start : block.stop], reader)
         reader.check_consumed()
 
-    def _open_slice(self, row_count: int, state: SliceState | None) -> list[StoredMatrix]:
-        """Return the writable matrices of `state`, or zeros."""
-        is_quantized = self._settings.is_quantized
-        values = None
-        owner_state = None
-        if state is not None:
-            values, owner_state = map(_ensure_writable, (state.parameters, state.optimizer_state))
-        widths = self._value_count, self._rule.state_column_count + self._value_count * is_quantized
-        return [
-            StoredMatrix((row_count, widths[0]), self.is_bfloat16, values),
-            StoredMatrix((row_count, widths[1]), is_quantized, owner_state),
-        ]
+    def _choose_block_row_count(self) -> int:
+        """The boundaries of the blocks determine the bits."""
+        return max(1, MAX_BLOCK_VALUE_COUNT // self._update_codec.column_count)
 
     def _merge_block(
         self,
@@ -214,32 +223,43 @@ class TableExchange:
         check_finite(state, f"the optimizer state of {description}")
         return delta
 
-    def _sum_block(self, block: range, readers: Iterable[PayloadReader]) -> Floats:
+    def _read_entries(self, block: range, readers: Iterable[PayloadReader]) -> list[OpenBlock]:
+        return [open_block(len(block), reader) for reader in readers]
+
+    def _sum_block(self, block: range, entries: Iterable[OpenBlock]) -> Floats:
         totals = np.zeros((len(block), self._update_codec.column_count), np.float32)
-        for reader in readers:
-            self._update_codec.add_block(totals, reader)
+        for item in entries:
+            self._update_codec.add_rows(totals, item)
         return totals
 
+    def _sum_sparse_block(self, block: range, entries: list[OpenBlock]) -> tuple[Indices, Floats]:
+        """Return the offsets of the rows that have an entry, and those rows of `_sum_block`."""
+        key_set = KeySet(len(block))
+        for indices, _ in entries:
+            key_set.add_keys(indices)
+        offsets = key_set.sort_keys()
+        moved = (OpenBlock(key_set.find_keys(indices), reader) for indices, reader in entries)
+        return offsets, self._sum_block(range(len(offsets)), moved)
+
+    def _sum_partially(
+        self, block: range, readers: Iterable[PayloadReader]
+    ) -> tuple[Indices, Floats, int]:
+        """Return offsets that cover all entries, their sums, and the seed of the dense sums."""
+        entries = self._read_entries(block, readers)
+        if sum(len(item.indices) for item in entries) > MAX_SPARSE_ENTRY_FRACTION * len(block):
+            totals = self._sum_block(block, entries)
+            return np.arange(len(block), dtype=np.uint32), totals, derive_seed(totals)
+        offsets, totals = self._sum_sparse_block(block, entries)
+        dense_totals = self._sum_block(block, ())
+        scatter_rows(dense_totals, offsets, view_read_only(totals), False)
+        return offsets, totals, derive_seed(dense_totals)
+
     def _encode_update(
-        self, indices: Indices, local_update: Floats, threshold: float, description: str
+        self, indices: Indices, local_update: Floats, threshold: float, seed: int, description: str
     ) -> bytes:
         if threshold:  # Sampling must not hide a non-finite row.
             check_finite(local_update, description)
-        seed = derive_seed(local_update)
         column = self._rule.squared_error_column or 0
         indices, columns = sample_rows(indices, local_update, column, float(threshold), seed)
         rows = columns[: self._update_codec.column_count].T
         return self._update_codec.encode_block(indices, rows, seed, description)
-
-
-def _ensure_writable(data: Buffer) -> Buffer:
-    return bytearray(data) if memoryview(data).readonly else data
-
-
-def _open_payloads(payloads: Iterable[Buffer]) -> list[PayloadReader]:
-    return list(map(PayloadReader, payloads))
-
-
-def _check_consumed(readers: Iterable[PayloadReader]) -> None:
-    for reader in readers:
-        reader.check_consumed()

@@ -108,3 +108,14 @@ def _define_prefetch(_context: Any, table_type: Any, index_type: Any) -> Any:
 
 prefetch_row = intrinsic(_define_prefetch)
 """In a kernel, `prefetch_row(table, index)` starts loading the cache line of `table[index]`."""
+
+
+def _define_count_set_bits(_context: Any, _bits: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return builder.ctpop(arguments[0])
+
+    return types.uint64(types.uint64), generate_code
+
+
+count_set_bits = intrinsic(_define_count_set_bits)
+"""In a kernel, `count_set_bits(bits)` returns the population count of a uint64."""

@@ -1,5 +1,6 @@
 """Conversions between arrays and bytes that give every kernel a single signature."""
 
+from collections.abc import Iterator, Mapping
 from typing import Any, TypeVar
 
 import numpy as np
@@ -59,11 +60,14 @@ def check_finite(values: Floats, description: str) -> None:
         raise create_non_finite_error(description)
 
 
-def compute_tensor_digest(tensors: dict[str, NDArray[Any]]) -> str:
-    """Return the XXH3-128 of the little-endian values of `tensors`, in the order of their names."""
+def compute_tensor_digest(tensors: Mapping[str, NDArray[Any] | Iterator[NDArray[Any]]]) -> str:
+    """Return the XXH3-128 of the little-endian values of `tensors`, in the order of their names.
+
+    An iterator yields consecutive parts of a tensor.
+    """
     digest = xxhash.xxh3_128()
-    for name in sorted(tensors):
-        rows = np.atleast_1d(tensors[name])
-        for start in range(0, len(rows), DIGEST_BLOCK_ROW_COUNT):
-            digest.update(view_bytes(rows[start : start + DIGEST_BLOCK_ROW_COUNT]))
+    for _, tensor in sorted(tensors.items()):
+        for rows in tensor if isinstance(tensor, Iterator) else [np.atleast_1d(tensor)]:
+            for start in range(0, len(rows), DIGEST_BLOCK_ROW_COUNT):
+                digest.update(view_bytes(rows[start : start + DIGEST_BLOCK_ROW_COUNT]))
     return digest.hexdigest()

@@ -10,6 +10,8 @@ from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.float32_rows import compile_float32_kernels
+from scatterfit.kernels.digests import sum_row_hashes
+from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.logit_sums import sum_totals
 from scatterfit.models.evaluation.metrics import (
     compute_probabilities,
@@ -51,10 +53,19 @@ def _run_round(model: ModelConfig, batch: RowBatch, list_count: int) -> None:
     )
     configs = resolve_model(model, TrainingConfig(shard_count=2), summary)
     instance = create_model(*configs, summary, create_grid(2))
+    if list_count and isinstance(instance, TableModel):  # bfloat16 has kernels of its own too.
+        encoding = EncodingSettings(has_bfloat16_values=True)
+        instance = create_model(*configs, summary, create_grid(2), encoding)
     replica = instance.create_replica()
     replica.train_shard([batch], 0, [])  # The first shard has kernels of its own.
     contribution = replica.train_shard([batch], 0, [])
     sections = instance.sum_sections(0, contribution.sections[:1])
-    _, delta = instance.merge_slice(0, None, sections, [contribution.statistics])
+    state, delta = instance.merge_slice(0, None, sections, [contribution.statistics])
     replica.apply_delta(0, delta)
     instance.compute_metrics([replica.evaluate_shard([batch])])
+    if isinstance(instance, TableModel):
+        requests = instance.split_by_slice(instance.list_keys([batch]))
+        slices = enumerate([instance.pack_state(0, state).parameters, None])
+        responses = [instance.gather_rows(k, values, [requests[k]])[0] for k, values in slices]
+        instance.create_working_set(responses).evaluate_shard([batch])
+        sum_row_hashes(np.zeros((1, 1), np.float32), 0)

@@ -148,8 +148,12 @@ class CompositeModel:
             inputs = [payloads[index] for payloads in parts]
             state, delta = exchange.merge_slice(slice_index, parents[index], inputs, history)
             results.append((state.parameters, state.optimizer_state, delta))
-        parameters, optimizer_state, delta = _join_columns(results)
-        return SliceState(parameters, optimizer_state), delta
+        parameters, optimizer_states, deltas = zip(*results, strict=True)
+        state = SliceState(
+            _replace_payloads(parent.parameters if parent else None, parameters),
+            _replace_payloads(parent.optimizer_state if parent else None, optimizer_states),
+        )
+        return state, join_payloads(deltas)
 
     def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
         return self.combine_evaluations(evaluations)
@@ -178,10 +182,27 @@ def join_payloads(payloads: Sequence[Buffer]) -> Buffer:
 
     A joined payload is writable, so the next merge overwrites a joined state instead of copying it.
     """
-    if len(payloads) == 1:
-        return payloads[0]
-    sizes = np.array([len(payload) for payload in payloads[:-1]], np.uint64)
-    return bytearray().join((sizes.tobytes(), *payloads))
+    return payloads[0] if len(payloads) == 1 else join_parts([[item] for item in payloads])
+
+
+def join_parts(payloads: Sequence[Sequence[Buffer]]) -> Buffer:
+    """Like `join_payloads` for the concatenation of each payload's parts, with a single copy."""
+    sizes = np.array([sum(map(len, parts)) for parts in payloads[:-1]], np.uint64)
+    arrays = (np.frombuffer(part, np.uint8) for parts in payloads for part in parts)
+    return np.concatenate([sizes.view(np.uint8), *arrays]).data  # NumPy asks for huge pages.
+
+
+def _replace_payloads(joined: Buffer | None, payloads: Sequence[Buffer]) -> Buffer:
+    """Like `join_payloads`, but reuse `joined` if it is writable and has the same sizes."""
+    if joined is None or memoryview(joined).readonly:
+        return join_payloads(payloads)
+    targets = [np.frombuffer(part, np.uint8) for part in split_payloads(joined, len(payloads))]
+    if list(map(len, targets)) != list(map(len, payloads)):
+        return join_payloads(payloads)
+    for target, payload in zip(targets, payloads, strict=True):
+        if not np.may_share_memory(target, source := np.frombuffer(payload, np.uint8)):
+            target[:] = source
+    return joined
 
 
 def split_payloads(data: Buffer, payload_count: int) -> list[Buffer]:

@@ -6,7 +6,7 @@ from typing import Protocol
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.metrics import Metrics, ReliabilityBin
-from scatterfit.core.model import Model, ProbabilisticModel, Replica, SliceState
+from scatterfit.core.model import Model, ProbabilisticModel, Replica, SliceState, WorkingSetModel
 from scatterfit.core.statistics import Statistics
 
 READ_THREAD_COUNT = 16
@@ -27,6 +27,8 @@ def apply_warm_start(model: Model, base: BaseVersion | None) -> Model:
     """Return `model` with `base` as its version 0. Both must have the same slice layout."""
     if base is None:
         return model
+    if isinstance(model, WorkingSetModel):
+        return _WarmWorkingSetModel(model, base)
     if isinstance(model, ProbabilisticModel):
         return _WarmProbabilisticModel(model, base)
     return _WarmModel(model, base)
@@ -71,3 +73,24 @@ class _WarmProbabilisticModel(_WarmModel):
     def compute_reliability(self, evaluations: Sequence[Buffer]) -> tuple[ReliabilityBin, ...]:
         assert isinstance(self.inner, ProbabilisticModel)
         return self.inner.compute_reliability(evaluations)
+
+
+class _WarmWorkingSetModel(_WarmProbabilisticModel):
+    def __init__(self, model: WorkingSetModel, base: BaseVersion) -> None:
+        super().__init__(model, base)
+        self._gather_rows = model.gather_rows
+        # These steps do not depend on version 0.
+        self.list_keys = model.list_keys
+        self.unite_requests = model.unite_requests
+        self.split_responses = model.split_responses
+        self.create_working_set = model.create_working_set
+        self.pack_state = model.pack_state
+        self.summarize_slice = model.summarize_slice
+        self.compute_digest = model.compute_digest
+
+    def gather_rows(
+        self, slice_index: int, parameters: Buffer | None, requests: Sequence[Buffer]
+    ) -> Sequence[Buffer]:
+        if parameters is None:
+            parameters = self._base.read_parameters(slice_index)
+        return self._gather_rows(slice_index, parameters, requests)

@@ -1,6 +1,7 @@
 """Builds the model of a run in the client. Unlike the modules that read a run, it loads kernels."""
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from functools import partial
 
 import msgspec
@@ -9,10 +10,13 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.model import Model, Replica
 from scatterfit.core.rows import InputSummary
+from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface.composite import apply_intercept
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
+
+ROW_CHECKSUM_KERNEL_VERSION = 6
 
 
 def get_input_summary(run: Run) -> InputSummary:
@@ -24,7 +28,14 @@ def get_model_factory(run: Run) -> Callable[[], Model]:
     job = run.spec.job
     pinned = msgspec.structs.replace(job.model.get_pinned(), source_digests={})
     model = msgspec.structs.replace(job.model, pinned=pinned)
-    return partial(create_model, model, job.training, get_input_summary(run), run.topology.grid)
+    factory = partial(create_model, model, job.training, get_input_summary(run), run.topology.grid)
+    has_serial_digest = run.spec.kernel_version < ROW_CHECKSUM_KERNEL_VERSION
+    return partial(_create_with_serial_digest, factory) if has_serial_digest else factory
+
+
+def _create_with_serial_digest(factory: Callable[[], Model]) -> Model:
+    model = factory()
+    return replace(model, has_row_checksum=False) if isinstance(model, TableModel) else model
 
 
 def create_replica(run: Run, slices: Sequence[Buffer], intercept: InterceptFit | None) -> Replica:

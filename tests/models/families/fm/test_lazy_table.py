@@ -32,7 +32,7 @@ def test_packed_hashes_select_the_values_of_their_hash_buckets(row_count, seed, 
     table = LazyTable((row_count, 1), write_indices)
     expected = list_hash_buckets(hashes, row_count)
     batches = split_batch(RowBatch(np.zeros(200, np.float32), hashes), [bound])
-    packed = np.concatenate([table.pack_batch(batch).hashes for batch in batches])
+    packed = np.concatenate([table.pack_hashes(batch.hashes) for batch in batches])
     assert np.array_equal(table.rows[list_hash_buckets(packed, row_count), 0], expected)
     hash_buckets, rows = table.list_packed_rows(range(row_count))
     assert np.array_equal(hash_buckets, np.unique(expected))

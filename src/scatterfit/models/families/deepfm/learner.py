@@ -1,4 +1,4 @@
-"""A full copy of a `deepfm` model."""
+"""A replica or a working set of a `deepfm` model."""
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -46,9 +46,9 @@ class DeepFmSpec:
 class DeepFmLearner:
     """Implements `InterceptLearner`. A task trains a copy of the dense layers."""
 
-    def __init__(self, spec: DeepFmSpec) -> None:
+    def __init__(self, spec: DeepFmSpec, responses: Sequence[Buffer] | None = None) -> None:
         self._spec = spec
-        self._table = WorkingTable(spec.table)
+        self._table = WorkingTable(spec.table, responses)
         parameters = copy_aligned(spec.initial_network.parameters)
         self._network = spec.initial_network._replace(parameters=parameters)
         self._second_moments = np.zeros_like(parameters)
@@ -83,6 +83,7 @@ class DeepFmLearner:
 
     def compute_logits(self, batch: RowBatch) -> Floats:
         bias = float(self._spec.step_settings.bias)
+        batch = self._table.translate_batch(batch)
         return DeepFmPredictor(self._table.get_rows(), self._network, bias).compute_logits(batch)
 
     def export_tensors(self) -> dict[str, Floats]:

@@ -9,7 +9,9 @@ from scatterfit.core.grid import Grid
 from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.dense import DenseExchange, OuterStep
+from scatterfit.exchange.sparse_table import SparseTableExchange
 from scatterfit.kernels.arrays import Floats
+from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.metrics import combine_evaluations, compute_reliability
 from scatterfit.models.families.deepfm.layers import initialize_layers
 from scatterfit.models.families.deepfm.learner import DeepFmLearner, DeepFmSpec
@@ -19,7 +21,6 @@ from scatterfit.models.families.fm.settings import derive_encoding_settings
 from scatterfit.models.families.fm.shape import FM_SHAPE
 from scatterfit.models.families.fm.step_sizes import derive_step_settings
 from scatterfit.models.families.fm.working_table import create_table_spec
-from scatterfit.models.interface.composite import CompositeModel
 
 
 class _LayerExchange(DenseExchange):
@@ -40,7 +41,7 @@ def create_deepfm_model(
     summary: InputSummary,
     grid: Grid,
     encoding: EncodingSettings | None,
-) -> CompositeModel:
+) -> TableModel:
     """`encoding` overrides the settings that follow from `training.encoding`."""
     # Every shard descends the log loss itself, as the pilot round of type `fm` does.
     step_settings = derive_step_settings(training, summary, is_pilot=True)
@@ -51,7 +52,9 @@ def create_deepfm_model(
     moments = np.zeros_like(network.parameters)
     spec = DeepFmSpec(
         training=training,
-        table=create_table_spec(FM_SHAPE, hash_bucket_count, training, grid, rule, encoding),
+        table=create_table_spec(
+            FM_SHAPE, hash_bucket_count, training, grid, rule, encoding, SparseTableExchange
+        ),
         rule=rule,
         step_settings=step_settings,
         plans=plans,
@@ -60,10 +63,14 @@ def create_deepfm_model(
         parameter_exchange=_LayerExchange(network.parameters, plans, grid),
         moment_exchange=DenseExchange("RMSProp's second moments", moments, OuterStep(), grid),
     )
-    return CompositeModel(
+    return TableModel(
         exchanges=[spec.table.exchange, spec.parameter_exchange, spec.moment_exchange],
         create_learner=lambda: DeepFmLearner(spec),
         combine_evaluations=combine_evaluations,
         combine_bins=compute_reliability,
         intercept_name="bias",
+        requests=spec.table.requests,
+        create_compact_learner=lambda responses: DeepFmLearner(spec, responses),
+        exported_column_count=FM_SHAPE.parameter_count,
+        has_row_checksum=spec.table.has_row_checksum,
     )

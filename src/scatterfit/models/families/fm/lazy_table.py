@@ -7,12 +7,10 @@ not touched. The first round trains on that, and the table is filled during the 
 
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import replace
 from functools import partial
 
 import numpy as np
 
-from scatterfit.core.rows import RowBatch
 from scatterfit.exchange.partition import split_into_blocks
 from scatterfit.kernels.arrays import Floats, Indices, allocate_rows, view_read_only
 from scatterfit.kernels.decorators import kernel
@@ -41,13 +39,6 @@ class LazyTable:
     @property
     def is_packed(self) -> bool:
         return self._row_hashes is not None
-
-    def pack_batch(self, batch: RowBatch) -> RowBatch:
-        """Give each hash bucket of `batch` a row. Return `batch` with the hashes of the rows."""
-        batch = replace(batch, hashes=self._pack_hashes(batch.hashes))
-        if batch.list_hashes is None:
-            return batch
-        return replace(batch, list_hashes=self._pack_hashes(batch.list_hashes))
 
     def list_packed_rows(self, block: range) -> tuple[Indices, Indices]:
         """Return the hash buckets among `block` that have a row, ascending, and their rows."""
@@ -78,7 +69,8 @@ class LazyTable:
             self._writes.pop()
         return self.rows
 
-    def _pack_hashes(self, hashes: Indices) -> Indices:
+    def pack_hashes(self, hashes: Indices) -> Indices:
+        """Give each hash bucket of `hashes` a row, and return hashes that select those rows."""
         assert self._row_hashes is not None
         start = self._packed_count
         packed = np.empty(hashes.size, np.uint32)

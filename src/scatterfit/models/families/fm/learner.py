@@ -1,4 +1,4 @@
-"""A full copy of a hashed model."""
+"""A replica or a working set of a hashed model."""
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -37,11 +37,11 @@ class HashedSpec:
 class HashedLearner:
     """Implements `InterceptLearner` with one table."""
 
-    def __init__(self, spec: HashedSpec) -> None:
+    def __init__(self, spec: HashedSpec, responses: Sequence[Buffer] | None = None) -> None:
         self._spec = spec
         self._shape = spec.table.shape
         self._bias = float(spec.step_settings.bias)
-        self._table = WorkingTable(spec.table)
+        self._table = WorkingTable(spec.table, responses)
 
     @property
     def arrays(self) -> list[Floats]:
@@ -71,6 +71,7 @@ class HashedLearner:
         return evaluate_logits((self.compute_logits(batch), batch) for batch in batches)
 
     def compute_logits(self, batch: RowBatch) -> Floats:
+        batch = self._table.translate_batch(batch)
         return compute_logits(self.arrays[0], self._shape, self._bias, batch)
 
     def export_tensors(self) -> dict[str, Floats]:

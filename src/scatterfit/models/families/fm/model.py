@@ -4,6 +4,7 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.grid import Grid
 from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import EncodingSettings
+from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.metrics import (
     combine_evaluations,
     compute_reliability,
@@ -15,7 +16,6 @@ from scatterfit.models.families.fm.settings import derive_encoding_settings
 from scatterfit.models.families.fm.shape import RowShape
 from scatterfit.models.families.fm.step_sizes import derive_step_settings, list_round_step_settings
 from scatterfit.models.families.fm.working_table import create_table_spec
-from scatterfit.models.interface.composite import CompositeModel
 
 
 def create_hashed_model(
@@ -25,7 +25,7 @@ def create_hashed_model(
     summary: InputSummary,
     grid: Grid,
     encoding: EncodingSettings | None,
-) -> CompositeModel:
+) -> TableModel:
     """`encoding` overrides the settings that follow from `training.encoding`."""
     step_settings = derive_step_settings(training, summary)
     rule: MergeRule = SequentialRule(shape)
@@ -40,10 +40,14 @@ def create_hashed_model(
         training=training,
         rule=rule,
     )
-    return CompositeModel(
+    return TableModel(
         [table.exchange],
         lambda: HashedLearner(spec),
         combine_evaluations,
         compute_reliability,
         "bias",
+        requests=table.requests,
+        create_compact_learner=lambda responses: HashedLearner(spec, responses),
+        exported_column_count=shape.parameter_count,
+        has_row_checksum=table.has_row_checksum,
     )

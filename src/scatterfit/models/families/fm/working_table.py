@@ -1,7 +1,7 @@
-"""A replica's table, which a task trains in place and then restores, and its exchange."""
+"""The table of a replica or a working set, which a task trains in place and then restores."""
 
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
 from functools import partial
 
 from scatterfit.config.model import ResolvedTraining
@@ -11,8 +11,11 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.partition import TablePartition, partition_table, split_into_blocks
+from scatterfit.exchange.requests import RowRequests
 from scatterfit.exchange.table import TableExchange, TableRule
 from scatterfit.kernels.arrays import Floats, Indices
+from scatterfit.kernels.digests import MAX_SERIAL_PARAMETER_COUNT
+from scatterfit.models.embeddings.compact_table import CompactTable
 from scatterfit.models.families.fm.initialization import initialize_values
 from scatterfit.models.families.fm.lazy_table import LazyTable
 from scatterfit.models.families.fm.shape import RowShape
@@ -42,7 +45,11 @@ class TableSpec:
     partition: TablePartition
     is_sequential: bool
     exchange: TableExchange
-    initialize_rows: Callable[[Floats, Indices | range], None]
+    requests: RowRequests
+
+    @property
+    def has_row_checksum(self) -> bool:
+        return self.partition.row_count * self.shape.parameter_count > MAX_SERIAL_PARAMETER_COUNT
 
 
 def create_table_spec(
@@ -52,36 +59,45 @@ def create_table_spec(
     grid: Grid,
     rule: TableRule,
     encoding: EncodingSettings,
+    exchange_type: type[TableExchange] = TableExchange,
 ) -> TableSpec:
     partition = partition_table(hash_bucket_count, grid)
-    initialize_rows = partial(
-        initialize_values, shape=shape, seed=training.seed, is_bfloat16=encoding.is_bfloat16
+
+    def initialize_rows(rows: Floats, hash_buckets: Indices | range, seed: int) -> None:
+        initialize_values(rows, hash_buckets, shape, seed, encoding.is_bfloat16)
+
+    exchange = exchange_type(
+        partition, grid, rule, shape.value_encodings, initialize_rows, encoding, training.seed
     )
-    exchange = TableExchange(
-        partition,
-        grid,
-        rule,
-        shape.value_encodings,
-        lambda rows, start: initialize_rows(rows, range(start, start + len(rows))),
-        encoding,
-    )
-    return TableSpec(shape, partition, training.shard_count == 1, exchange, initialize_rows)
+    requests = RowRequests(partition, grid, exchange.layout)
+    return TableSpec(shape, partition, training.shard_count == 1, exchange, requests)
 
 
 class WorkingTable:
     """Used by one thread at a time."""
 
-    def __init__(self, spec: TableSpec) -> None:
+    def __init__(self, spec: TableSpec, responses: Sequence[Buffer] | None = None) -> None:
+        """Hold only the rows of `responses`, or all rows of version 0."""
         self._spec = spec
         is_bfloat16 = spec.exchange.is_bfloat16
         column_count = spec.shape.get_column_count(is_bfloat16, spec.is_sequential)
         is_inline = is_bfloat16 and not spec.is_sequential and spec.shape.is_specialized
-        self._table = LazyTable((spec.partition.row_count, column_count), spec.initialize_rows)
+        shape = spec.partition.row_count, column_count
+        self._table = (
+            LazyTable(shape, spec.exchange.layout.initialize_rows)
+            if responses is None
+            else CompactTable(spec.requests, responses, column_count)
+        )
         self._log = create_undo_log(self._table.rows, spec.shape, is_inline)
 
     def get_rows(self) -> Floats:
-        """Return the current version, with one row per hash bucket."""
+        """Return the current version. A replica has one row per hash bucket."""
         return self._table.wait_until_filled()
+
+    def translate_batch(self, batch: RowBatch) -> RowBatch:
+        """Return `batch` with hashes that select its rows of `get_rows`."""
+        self._table.wait_until_filled()
+        return self._pack_batch(batch) if self._table.is_packed else batch
 
     def train_shard(
         self,
@@ -96,7 +112,7 @@ class WorkingTable:
         log = self._log
         statistics = Statistics()
         if self._table.is_packed:
-            batches = map(self._table.pack_batch, batches)
+            batches = map(self._pack_batch, batches)
         else:
             self._table.wait_until_filled()
         try:
@@ -115,6 +131,12 @@ class WorkingTable:
             self._log = reset_undo_log(table, shape, log)
         self._table.start_filling()
         return sections, statistics
+
+    def _pack_batch(self, batch: RowBatch) -> RowBatch:
+        batch = replace(batch, hashes=self._table.pack_hashes(batch.hashes))
+        if batch.list_hashes is None:
+            return batch
+        return replace(batch, list_hashes=self._table.pack_hashes(batch.list_hashes))
 
     def _extract_block(
         self, compute_update: Callable[[LocalChanges], Floats], block: range

@@ -43,8 +43,9 @@ class EmbeddingExchange(TableExchange):
         partition = partition_table(row_count, grid)
         super().__init__(partition, grid, rule, encodings, self._copy_initial_rows, encoding)
 
-    def _copy_initial_rows(self, rows: Floats, first_row: int) -> None:
-        rows[:, :-1] = self._initial_weights[first_row : first_row + len(rows)]
+    def _copy_initial_rows(self, rows: Floats, indices: Indices | range, _seed: int) -> None:
+        assert isinstance(indices, range)  # Only a working set has other rows.
+        rows[:, :-1] = self._initial_weights[indices.start : indices.stop]
         rows[:, -1] = self._initial_accumulator
 
     def encode_changes(

@@ -1,0 +1,155 @@
+"""The buffers of a table's `SliceState`, dense or packed.
+
+A *packed* matrix has one bit per row, and then the rows whose bit is set. The others are initial:
+version 0 for values, and 0 for the owner's state. Packed values start with the seed of their
+version 0, since a warm start may have another. A packed matrix is smaller than the dense one.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import SliceState
+from scatterfit.exchange.partition import split_into_blocks
+from scatterfit.exchange.sparse_rows import PayloadReader
+from scatterfit.exchange.stored_matrix import StoredMatrix
+from scatterfit.kernels.arrays import Floats, Indices
+
+BLOCK_VALUE_COUNT = 2**17
+SEED_SIZE = 8
+
+Initializer = Callable[[Floats, Indices | range, int], None]
+"""`initialize(rows, indices, seed)` writes version 0 of the rows `indices` over zeros."""
+
+
+@dataclass(frozen=True)
+class SliceLayout:
+    """A `range` of `rows` is the part of the table that a slice covers."""
+
+    value_count: int
+    state_count: int
+    """With the residuals."""
+    has_bfloat16_values: bool
+    has_bfloat16_state: bool
+    initializer: Initializer
+    seed: int
+
+    def initialize_rows(self, rows: Floats, indices: Indices | range) -> None:
+        """Write version 0 of the table rows `indices` into `rows`, which must be 0."""
+        self.initializer(rows, indices, self.seed)
+
+    def open_values(self, rows: range, parameters: Buffer | None) -> StoredMatrix:
+        """Return the dense values of `SliceState.parameters`, or those of version 0."""
+        shape = len(rows), self.value_count
+        if _is_dense(parameters, shape, self.has_bfloat16_values):
+            return StoredMatrix(shape, self.has_bfloat16_values, parameters)
+        values = StoredMatrix(shape, self.has_bfloat16_values, None)
+        layout = self
+        if parameters is not None:
+            layout = replace(self, seed=int.from_bytes(parameters[:SEED_SIZE], "little"))
+            parameters = memoryview(parameters)[SEED_SIZE:]
+        for part in self._split_rows(len(rows)):
+            values.write_block(part, layout._create_initial_rows(rows[part]))
+        return _unpack_rows(values, parameters)
+
+    def open_state(
+        self, rows: range, state: SliceState | None
+    ) -> tuple[StoredMatrix, StoredMatrix]:
+        """Return both dense, writable matrices. They share a buffer that is dense and writable."""
+        parameters = owner_state = None
+        if state is not None:
+            parameters, owner_state = map(
+                _ensure_writable, (state.parameters, state.optimizer_state)
+            )
+        values = self.open_values(rows, parameters)
+        shape = len(rows), self.state_count
+        if _is_dense(owner_state, shape, self.has_bfloat16_state):
+            return values, StoredMatrix(shape, self.has_bfloat16_state, owner_state)
+        return values, _unpack_rows(StoredMatrix(shape, self.has_bfloat16_state, None), owner_state)
+
+    def unpack_state(self, rows: range, state: SliceState) -> SliceState:
+        """Invert `pack_state`."""
+        return SliceState(*(matrix.get_bytes() for matrix in self.open_state(rows, state)))
+
+    def pack_state(self, rows: range, state: SliceState) -> SliceState:
+        """Return `state` with each matrix packed if that makes it smaller."""
+        values, owner_state = self.open_state(rows, state)
+        is_changed = np.zeros(len(rows), np.bool_)
+        for part in self._split_rows(len(rows)):
+            offsets = np.arange(part.start, part.stop, dtype=np.uint32)
+            is_changed[part] = self.find_changed(rows, values, offsets)
+        return SliceState(
+            _pack_rows(values, is_changed, self.seed.to_bytes(SEED_SIZE, "little")),
+            _pack_rows(owner_state, owner_state.find_nonzero()),
+        )
+
+    def find_changed(
+        self, rows: range, values: StoredMatrix, offsets: Indices
+    ) -> NDArray[np.bool_]:
+        """Return whether each of the slice's rows `offsets` differs from version 0."""
+        is_changed = np.empty(len(offsets), np.bool_)
+        for part in self._split_rows(len(offsets)):
+            initial_rows = self._create_initial_rows(offsets[part] + np.uint32(rows.start))
+            is_changed[part] = values.compare_rows(offsets[part], initial_rows)
+        return is_changed
+
+    def read_values(self, reader: PayloadReader, row_count: int) -> StoredMatrix:
+        """Return the next `row_count` rows of stored values."""
+        return _read_matrix(reader, (row_count, self.value_count), self.has_bfloat16_values)
+
+    def _create_initial_rows(self, indices: Indices | range) -> Floats:
+        initial_rows = np.zeros((len(indices), self.value_count), np.float32)
+        self.initialize_rows(initial_rows, indices)
+        return initial_rows
+
+    def _split_rows(self, row_count: int) -> list[slice]:
+        blocks = split_into_blocks(range(row_count), BLOCK_VALUE_COUNT // self.value_count + 1)
+        return [slice(block.start, block.stop) for block in blocks]
+
+
+def read_flags(reader: PayloadReader, count: int) -> NDArray[np.bool_]:
+    """Return the next result of `np.packbits`, unpacked."""
+    return np.unpackbits(reader.read_bytes(-(-count // 8)), count=count).view(np.bool_)
+
+
+def list_flagged(flags: NDArray[np.bool_]) -> Indices:
+    return np.flatnonzero(flags).astype(np.uint32)
+
+
+def _get_dense_size(shape: tuple[int, int], is_bfloat16: bool) -> int:
+    return shape[0] * shape[1] * (2 if is_bfloat16 else 4)
+
+
+def _is_dense(data: Buffer | None, shape: tuple[int, int], is_bfloat16: bool) -> bool:
+    return data is not None and len(data) >= _get_dense_size(shape, is_bfloat16)
+
+
+def _read_matrix(reader: PayloadReader, shape: tuple[int, int], is_bfloat16: bool) -> StoredMatrix:
+    data = reader.read_bytes(_get_dense_size(shape, is_bfloat16)).data
+    return StoredMatrix(shape, is_bfloat16, data)
+
+
+def _pack_rows(matrix: StoredMatrix, is_stored: NDArray[np.bool_], header: bytes = b"") -> Buffer:
+    flags = np.packbits(is_stored)
+    omitted_count = len(is_stored) - np.count_nonzero(is_stored)
+    if matrix.bits[:omitted_count].nbytes <= len(header) + len(flags):
+        return matrix.get_bytes()
+    return b"".join((header, flags.data, matrix.take_rows(list_flagged(is_stored)).get_bytes()))
+
+
+def _unpack_rows(matrix: StoredMatrix, packed: Buffer | None) -> StoredMatrix:
+    """Overwrite the rows of `matrix` that `packed` stores."""
+    if packed is not None:
+        reader = PayloadReader(packed)
+        offsets = list_flagged(read_flags(reader, len(matrix.bits)))
+        shape = len(offsets), matrix.bits.shape[1]
+        matrix.bits[offsets] = _read_matrix(reader, shape, matrix.is_bfloat16).bits
+        reader.check_consumed()
+    return matrix
+
+
+def _ensure_writable(data: Buffer) -> Buffer:
+    return bytearray(data) if memoryview(data).readonly else data

@@ -1,0 +1,102 @@
+"""The exchange of a table whose owners visit only the rows that a round has updated."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.model import SliceState
+from scatterfit.core.statistics import Statistics
+from scatterfit.exchange.keys import encode_keys, read_keys
+from scatterfit.exchange.sparse_rows import (
+    PayloadReader,
+    check_consumed,
+    derive_seed,
+    open_payloads,
+)
+from scatterfit.exchange.stored_matrix import StoredMatrix, round_to_bfloat16
+from scatterfit.exchange.table import TableExchange
+from scatterfit.kernels.arrays import Floats, Indices, check_finite
+
+MAX_BLOCK_COUNT = 256
+"""Every payload pays a fixed time per block, so the blocks of a larger table grow instead."""
+MERGED_ROW_COUNT = 4096
+"""The rows whose temporary matrices stay in the L2 cache."""
+
+
+class SparseTableExchange(TableExchange):
+    """For a rule that leaves a row without an update unchanged.
+
+    A delta has the keys and the stored values of all updated rows, so a residual is only what
+    rounding to bfloat16 has removed. The rule's state starts as 0 in a warm start too.
+    """
+
+    def _choose_block_row_count(self) -> int:
+        return max(
+            super()._choose_block_row_count(), self.partition.row_count // MAX_BLOCK_COUNT + 1
+        )
+
+    def merge_slice(
+        self,
+        slice_index: int,
+        parent: SliceState | None,
+        sections: Sequence[Buffer],
+        history: Sequence[Statistics],
+    ) -> tuple[SliceState, Buffer]:
+        rows = self.partition.slices[slice_index]
+        readers = open_payloads(sections)
+        values, state = self.layout.open_state(rows, parent)
+        if parent is not None and len(history) == 1:
+            state.bits[:, : self._rule.state_column_count] = 0
+        description = f"slice {slice_index}"
+        delta: list[Buffer] = []
+        for block in self._blocks[slice_index]:
+            offsets, totals = self._sum_sparse_block(block, self._read_entries(block, readers))
+            offsets += np.uint32(block.start - rows.start)
+            for start in range(0, len(offsets), MERGED_ROW_COUNT):
+                part = slice(start, start + MERGED_ROW_COUNT)
+                self._merge_rows(values, state, offsets[part], totals[part], history, description)
+                delta += offsets[start].tobytes(), encode_keys(offsets[part] - offsets[start])
+                delta.append(values.take_rows(offsets[part]).get_bytes())
+        check_consumed(readers)
+        return SliceState(values.get_bytes(), state.get_bytes()), b"".join(delta)
+
+    def apply_delta(self, table: Floats, slice_index: int, delta: Buffer) -> None:
+        rows = self.partition.slices[slice_index]
+        reader = PayloadReader(delta)
+        while not reader.is_consumed:
+            start = int.from_bytes(reader.read_bytes(4).data, "little")
+            offsets = read_keys(reader, max(len(rows) - start, 0))
+            values = self.layout.read_values(reader, len(offsets))
+            values.scatter_rows(table[rows.start + start :], offsets)
+
+    def _sum_partially(
+        self, block: range, readers: Iterable[PayloadReader]
+    ) -> tuple[Indices, Floats, int]:
+        offsets, totals = self._sum_sparse_block(block, self._read_entries(block, readers))
+        return offsets, totals, derive_seed(totals.reshape(-1))
+
+    def _merge_rows(
+        self,
+        values: StoredMatrix,
+        state: StoredMatrix,
+        offsets: Indices,
+        totals: Floats,
+        history: Sequence[Statistics],
+        description: str,
+    ) -> None:
+        check_finite(totals, f"the sum of the contributions to {description}")
+        state_count = self._rule.state_column_count
+        targets = values.read_rows(offsets, 0, self.layout.value_count)
+        rule_state = state.read_rows(offsets, 0, state_count)
+        if self.is_bfloat16:
+            targets += state.read_rows(offsets, state_count, self.layout.value_count)
+        self._rule.merge_rows(targets, rule_state, totals, history)
+        check_finite(targets, description)
+        check_finite(rule_state, f"the optimizer state of {description}")
+        values.write_rows(offsets, 0, targets)
+        state.write_rows(offsets, 0, rule_state)
+        if self.is_bfloat16:
+            rounded = targets.copy()
+            round_to_bfloat16(rounded)
+            state.write_rows(offsets, state_count, np.subtract(targets, rounded, out=rounded))
