@@ -36,6 +36,8 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     has_times: bool = False
     time_field_index: int | None = None
     """Like `has_times`, see `Columns`."""
+    has_row_counts: bool = False
+    """Whether the tasks report `RowCounts`, which only the record of a chain needs."""
 
     @property
     def columns(self) -> Columns:

@@ -16,6 +16,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import Interval
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
+from scatterfit.data.formats.mapped_cursor import MappedCursor
 from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_split_cursor
 from scatterfit.data.labels.cursors import open_label_cursor
 from scatterfit.data.order.alignment import list_file_ends, locate_task
@@ -134,13 +135,18 @@ class RangeReader:
 
 
 class _CountingReader(RangeReader):
-    """Adds the label counts of `dataset.label_counting` to the batches."""
+    """Adds the counts of `dataset.label_counting` and `dataset.has_row_counts` to the batches."""
 
     def __init__(self, dataset: Dataset, request: RowRequest, source: FileSource) -> None:
         super().__init__(dataset.files, request, source, dataset.layout)
         self._dataset = dataset
 
     def _bind_cursor(self, cursor: Cursor, whole: FileRange) -> RangeFunction:
+        if self._dataset.has_row_counts:
+            from scatterfit.data.profile.row_counts import observe_row_counts
+
+            features = self._request.columns.features
+            cursor = MappedCursor(cursor, partial(observe_row_counts, features, whole.file_index))
         if self._dataset.label_counting is None:
             return cursor.read_rows
         from scatterfit.data.order.label_ranges import CountingCursor

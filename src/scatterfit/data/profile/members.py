@@ -13,6 +13,7 @@ from scatterfit.data.profile.observed_values import VALUE_MEMBERS
 from scatterfit.data.profile.open_rows import OPEN_ROWS
 from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.data.profile.presence import PRESENCE
+from scatterfit.data.profile.row_counts import ROW_COUNTS
 from scatterfit.data.profile.weights import WEIGHTS
 
 MEMBERS: list[ProfileMember[Any]] = [
@@ -22,6 +23,7 @@ MEMBERS: list[ProfileMember[Any]] = [
     *VALUE_MEMBERS,
     LABEL_COUNTS,
     WEIGHTS,
+    ROW_COUNTS,
 ]
 
 

@@ -52,7 +52,7 @@ class _Counter:
         if batch.weights is not None:
             ratios = np.minimum(batch.weights / np.float64(self._unit_weight), MAX_RELATIVE_WEIGHT)
             weights = np.rint(weights * ratios)
-        periods, indices = _index_periods(periods)
+        periods, indices = index_periods(periods)
         columns = (
             np.bincount(indices, values) for values in (weights, weights * (batch.labels > 0))
         )
@@ -66,7 +66,7 @@ class _Counter:
         return self._total if self._total.sums else None
 
 
-def _index_periods(periods: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+def index_periods(periods: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return a superset of the distinct `periods`, and the index of each period in it."""
     first = periods.min()
     if periods.max() - first < MAX_PERIOD_COUNT:  # Avoids a sort.

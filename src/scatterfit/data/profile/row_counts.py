@@ -1,0 +1,83 @@
+"""Counts the rows of each hour and file for the record of a chain. See journal/chain-record.md."""
+
+import dataclasses
+from collections.abc import Sequence
+
+import numpy as np
+
+from scatterfit.config.features import FeatureSpec
+from scatterfit.config.times import MICROSECONDS_PER_HOUR
+from scatterfit.core.row_counts import (
+    CHECKSUM_MODULUS,
+    PROFILE_KEY,
+    RowCount,
+    RowCounts,
+    merge_counts,
+    sum_counts,
+)
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints
+from scatterfit.data.profile.interface import ProfiledTask, ProfileMember
+from scatterfit.data.profile.period_labels import index_periods
+
+
+def count_hours(batch: RowBatch, features: FeatureSpec) -> dict[int, RowCount]:
+    """Return the count of each hour in which `batch` has rows."""
+    if batch.times is None or not (has_time := ~np.isnan(batch.times)).any():
+        return {}
+    rows = slice(None) if has_time.all() else has_time
+    times = batch.times[rows].astype(np.int64)
+    row_hours = times // MICROSECONDS_PER_HOUR
+    time_hashes = _mix_bits((times - row_hours * MICROSECONDS_PER_HOUR).view(np.uint64))
+    values = compute_fingerprints(batch, features) + (batch.labels > 0)
+    hours, indices = index_periods(row_hours)
+    sums = np.zeros((3, len(hours)), np.uint64)
+    sums[0] = np.bincount(indices, minlength=len(hours))
+    np.add.at(sums[1], indices, time_hashes)
+    np.add.at(sums[2], indices, _mix_bits(values[rows] + time_hashes))
+    counts = map(RowCount._make, (sums.T % np.uint64(CHECKSUM_MODULUS)).tolist())
+    return {hour: c for hour, c in zip(hours.tolist(), counts, strict=True) if c.row_count}
+
+
+def observe_row_counts(features: FeatureSpec, file_index: int, batch: RowBatch) -> RowBatch:
+    """Return `batch` with its `RowCounts` as an observation."""
+    if not (hours := count_hours(batch, features)):
+        return batch
+    counts = RowCounts(hours, {file_index: sum_counts(hours.values())})
+    return dataclasses.replace(batch, observations=(*batch.observations, counts))
+
+
+def _mix_bits(values: Fingerprints) -> Fingerprints:
+    """Maps 0 to 0."""
+    values = values * np.uint64(0x9E3779B97F4A7C15)
+    return values ^ (values >> np.uint64(29))
+
+
+class _Counter:
+    def __init__(self) -> None:
+        self._parts: list[RowCounts] = []
+
+    def add_rows(self, batch: RowBatch) -> None:
+        self._parts += (item for item in batch.observations if isinstance(item, RowCounts))
+        if len(self._parts) > 16:
+            self._parts = [ROW_COUNTS.merge_values(self._parts)]
+
+    def get_value(self) -> RowCounts | None:
+        return ROW_COUNTS.merge_values(self._parts) if self._parts else None
+
+
+class _RowCountsMember(ProfileMember[RowCounts]):
+    name = PROFILE_KEY
+    value_type = RowCounts
+
+    def create_counter(self, task: ProfiledTask) -> _Counter:
+        return _Counter()
+
+    def merge_values(self, values: Sequence[RowCounts]) -> RowCounts:
+        return RowCounts(
+            merge_counts(value.hours for value in values),
+            merge_counts(value.files for value in values),
+        )
+
+
+ROW_COUNTS = _RowCountsMember()
