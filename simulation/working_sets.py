@@ -44,7 +44,7 @@ class ToyWorkingSet:
         return self._replica.train_shard(self._check_keys(batches), shard_index, history)
 
     def evaluate_shard(self, batches: Iterable[Batch]) -> bytes:
-        return self._replica.evaluate_shard(list(self._check_keys(batches)))
+        return self._replica.evaluate_shard(batches)
 
     def _check_keys(self, batches: Iterable[Batch]) -> Iterator[Batch]:
         for batch in batches:
