@@ -31,6 +31,7 @@ BLOCKED_WRITE_PROBABILITY = 0.12
 ORPHANED_OUTPUT_PROBABILITY = 0.1
 RECORD_PARTITION_PROBABILITY = 0.03
 RESTART_PROBABILITY = 0.15
+CHECKPOINT_PROBABILITY = 0.5
 EXCHANGE_PROBABILITY = 0.25
 WORKING_SET_PROBABILITY = 0.4
 WORKING_SET_KEYS = tuple(f"{step}-*" for step in (*PULL_PATH, *UPDATE_PATH[2:]))
@@ -74,7 +75,7 @@ SMALL_INPUT_CONSTANTS = {
 
 def create_chaos_scenario(seed: int) -> Scenario:
     random = Random(seed)
-    scenario = _draw_fleet(seed, random)
+    scenario = _add_checkpoints(_draw_fleet(seed, random), Random(f"{seed}/checkpoints"))
     if random.random() < REAL_JOB_PROBABILITY:
         scenario = _add_real_job(scenario, random)
     is_severe = random.random() < SEVERE_PROBABILITY
@@ -109,6 +110,14 @@ def create_chaos_scenario(seed: int) -> Scenario:
     scenario = _add_orphaned_outputs(scenario, Random(f"{seed}/orphaned outputs"))
     scenario = _add_record_partition(scenario, Random(f"{seed}/record partition"))
     return _add_blocked_writes(scenario, Random(f"{seed}/blocked writes"))
+
+
+def _add_checkpoints(scenario: Scenario, random: Random) -> Scenario:
+    """Leave versions between the checkpoints, which are the first and the last at least."""
+    if random.random() >= CHECKPOINT_PROBABILITY:
+        return scenario
+    interval = random.choice([2, 3, 8])
+    return replace(scenario, round_count=scenario.round_count + 2, checkpoint_interval=interval)
 
 
 def _add_stages(scenario: Scenario, random: Random) -> Scenario:

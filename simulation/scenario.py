@@ -71,6 +71,7 @@ class Scenario:
     shard_count: int = 4
     worker_count: int | None = None
     round_count: int = 4
+    checkpoint_interval: int = 1
     exchange_shard_count: int = 0
     """If set, a toy model's rows depend on a keyed exchange, which is the first stage."""
     restarts_training: bool = False

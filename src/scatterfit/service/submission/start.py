@@ -29,7 +29,13 @@ def create_run_id(job: PlannedJob) -> str:
     return f"{job.name}-{time.strftime('%Y%m%d-%H%M%S', time.gmtime())}-{secrets.token_hex(4)}"
 
 
-def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str, ...]) -> RunSpec:
+def create_spec(
+    run_id: str,
+    job: PlannedJob,
+    inputs: Inputs,
+    buckets: tuple[str, ...],
+    checkpoint_interval: int = 1,
+) -> RunSpec:
     train = inputs.train
     return RunSpec(
         run_id=run_id,
@@ -42,9 +48,13 @@ def create_spec(run_id: str, job: PlannedJob, inputs: Inputs, buckets: tuple[str
         round_count=job.training.round_count,
         max_one_level_shard_count=MAX_ONE_LEVEL_SHARD_COUNT,
         inputs=msgspec.Raw(msgspec.json.encode(inputs)),
+<<<<<<< ours
         stages=list_training_stages(
             job.training.round_count, has_working_sets=job.workers.has_working_sets
         ),
+=======
+        stages=list_training_stages(job.training.round_count, checkpoint_interval),
+>>>>>>> theirs
         set_aside=plan_set_aside(
             job.data, job.training, train.summary, train.parsed_row_size, bool(inputs.holdout)
         ),
