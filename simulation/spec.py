@@ -58,11 +58,9 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
     )
     summary = InputSummary(row_count=1, positive_rate=0.5, field_count=1, numeric_count=0)
     train = Dataset(files=(), config=job.data, options=RowOptions(), summary=summary, is_exact=True)
-<<<<<<< ours
-    stages = list_training_stages(scenario.round_count, has_working_sets=scenario.has_working_sets)
-=======
-    stages = list_training_stages(scenario.round_count, scenario.checkpoint_interval)
->>>>>>> theirs
+    stages = list_training_stages(
+        scenario.round_count, scenario.checkpoint_interval, scenario.has_working_sets
+    )
     if shard_count := scenario.exchange_shard_count:
         stages = (StageSpec(StageKind.KEYED_EXCHANGE, shard_count=shard_count), *stages[1:])
     return RunSpec(

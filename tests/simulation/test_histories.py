@@ -42,11 +42,7 @@ def check_seed(seed):
     assert check_history(simulate(create_chaos_scenario(seed)).history) == []
 
 
-<<<<<<< ours
-STAGE_DRAWS = ["RESTART", "EXCHANGE", "WORKING_SET"]
-=======
-STAGE_DRAWS = ["RESTART", "CHECKPOINT", "EXCHANGE"]
->>>>>>> theirs
+STAGE_DRAWS = ["RESTART", "EXCHANGE", "CHECKPOINT", "WORKING_SET"]
 JOB_DRAWS = ["TIME", "DEEPFM"]
 
 

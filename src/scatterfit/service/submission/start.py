@@ -48,13 +48,9 @@ def create_spec(
         round_count=job.training.round_count,
         max_one_level_shard_count=MAX_ONE_LEVEL_SHARD_COUNT,
         inputs=msgspec.Raw(msgspec.json.encode(inputs)),
-<<<<<<< ours
         stages=list_training_stages(
-            job.training.round_count, has_working_sets=job.workers.has_working_sets
+            job.training.round_count, checkpoint_interval, job.workers.has_working_sets
         ),
-=======
-        stages=list_training_stages(job.training.round_count, checkpoint_interval),
->>>>>>> theirs
         set_aside=plan_set_aside(
             job.data, job.training, train.summary, train.parsed_row_size, bool(inputs.holdout)
         ),

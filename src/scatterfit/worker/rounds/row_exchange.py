@@ -23,10 +23,10 @@ from scatterfit.protocol.topology import Task
 from scatterfit.protocol.versions import open_version
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.protocol.working_set_graphs import PULL_PATH, UPDATE_PATH, RowPath, WorkingSetGraph
-from scatterfit.worker.slices import borrow_state
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.rounds.scheduler import TaskRunner
 from scatterfit.worker.rounds.tasks import TaskOperations, get_max_size, translate_corruption
+from scatterfit.worker.slices import borrow_state
 
 
 def list_slice_digests(sections: Sequence[Buffer]) -> tuple[str, ...]:

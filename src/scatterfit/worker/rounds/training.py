@@ -10,9 +10,9 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import gather, get_monotonic_time
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.model import Contribution, WorkingSet
-from scatterfit.core.statistics import Statistics
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
+from scatterfit.core.statistics import Statistics
 from scatterfit.protocol.coverage import (
     check_complete,
     get_common_coverage,
