@@ -17,6 +17,14 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 
+class HeadSummary(msgspec.Struct, frozen=True):
+    """The rows of one head, like `InputSummary.positive_rate` exact or estimated."""
+
+    positive_rate: float
+    row_fraction: float
+    """Their share of the weight of all rows."""
+
+
 class InputSummary(msgspec.Struct, frozen=True):
     """What defaults are derived from."""
 
@@ -49,6 +57,8 @@ class InputSummary(msgspec.Struct, frozen=True):
     """Whether all rows are trained in random order, so that the last ones are not the newest."""
     forecast_ratio: float | None = None
     """The click rate that a chain's earlier weeks forecast, over that of these rows."""
+    heads: tuple[HeadSummary, ...] = ()
+    """One per label, if there are several."""
 
     @property
     def total_field_count(self) -> int:
@@ -99,6 +109,7 @@ class Columns(NamedTuple):
     time_kind: TimeKind | None = None
     excluded_intervals: tuple[TimeInterval, ...] = ()
     """Like `time_kind`, those of one file. `open_cursor` sets them if it reads the time column."""
+    label_count: int = 1
 
     @property
     def features(self) -> FeatureSpec:
@@ -116,7 +127,8 @@ class Columns(NamedTuple):
     def record_size(self) -> int:
         """The bytes of a parsed row, without its list values."""
         other_count = self.has_weights + 2 * self.has_times + self.list_count + self.segment_count
-        return 4 * (1 + self.field_count + self.value_count + other_count)
+        flag_count = self.label_count if self.label_count > 1 else 0
+        return 4 * (1 + self.field_count + self.value_count + other_count) + flag_count
 
 
 class ValueSample(NamedTuple):
@@ -143,7 +155,7 @@ class RowBatch:
     """Consecutive parsed rows."""
 
     labels: "NDArray[np.float32]"
-    """Shape (row_count,)."""
+    """Shape (row_count,). Of several labels the first, also in rows that its head does not use."""
     hashes: "NDArray[np.uint32]"
     """Shape (row_count, field_count), C order. One uniform 32-bit hash per field, also for a
     missing value. A model maps it to the hash bucket `hash * hash_bucket_count >> 32`."""
@@ -171,6 +183,8 @@ class RowBatch:
     """Shape (row_count,), from the reader: `data.holdout_fraction` holds out the lowest ones."""
     has_members: "NDArray[np.bool_] | None" = None
     """Whether each row has a value in each of `FeatureSpec.cross_only_names`, if there are any."""
+    label_flags: "NDArray[np.uint8] | None" = None
+    """Shape (row_count, label_count), C order, for several labels: the bits of `core/labels.py`."""
     segment_names: dict[tuple[int, int], str | None] | None = None
     """The text of frequent `segment_hashes` by column index and hash, if it was requested."""
     value_samples: tuple[ValueSample, ...] = ()

@@ -15,6 +15,7 @@ RowSelection = slice | NDArray[np.integer[Any]] | NDArray[np.bool_]
 
 _ROW_ARRAY_NAMES = (
     "labels",
+    "label_flags",
     "hashes",
     "numeric_values",
     "weights",
@@ -34,12 +35,14 @@ def create_empty_batch(columns: Columns) -> RowBatch:
     def create_array(dtype: type[np.generic], *shape: int) -> NDArray[Any]:
         return np.empty((0, *shape), dtype)
 
+    label_count = columns.label_count
     list_count = columns.list_count
     segment_count = columns.segment_count
     member_count = len(columns.features.cross_only_names)
     has_values = columns.options.has_numeric_values
     return RowBatch(
         labels=create_array(np.float32),
+        label_flags=create_array(np.uint8, label_count) if label_count > 1 else None,
         hashes=create_array(np.uint32, columns.field_count),
         numeric_values=create_array(np.float32, columns.value_count) if has_values else None,
         weights=create_array(np.float32) if columns.has_weights else None,

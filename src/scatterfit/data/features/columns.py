@@ -67,4 +67,5 @@ def get_columns(config: DataConfig, options: RowOptions = DEFAULT_OPTIONS) -> Co
         has_weights=config.weight is not None,
         segment_count=len(config.segments),
         declared_features=features,
+        label_count=len(config.label_names),
     )

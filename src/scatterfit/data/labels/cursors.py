@@ -10,32 +10,36 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.formats.interface import Cursor, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
-from scatterfit.data.labels.maturity import drop_open_rows, get_open_start
+from scatterfit.data.labels.maturity import get_open_start
 from scatterfit.data.order.times import MAX_TIME
 
 OpenCursor = Callable[[RowRequest], Cursor]
 
 
 def open_label_cursor(file: InputFile, request: RowRequest, open_cursor: OpenCursor) -> Cursor:
-    """Return a cursor that obeys `data.label_cutoff` and `Columns.time_field_index`.
+    """Return a cursor that applies `finish_labels` and obeys `Columns.time_field_index`.
 
     The cutoff does not apply to a `file` without instants, which only a holdout may have.
     """
-    open_start = get_open_start(request.config)
-    if open_start is not None and file.time_kind == "instant" and not request.is_prediction:
-        return _open_closed_rows(request, open_start, open_cursor)
-    if (index := request.columns.time_field_index) is not None:
-        return _open_with_field_times(request, index, open_cursor)
-    return open_cursor(request)
+    has_cutoff = file.time_kind == "instant" and not request.is_prediction
+    open_start = get_open_start(request.config) if has_cutoff else None
 
+    def finish_batch(batch: RowBatch) -> RowBatch:
+        if open_start is None and batch.label_flags is None:
+            return batch
+        from scatterfit.data.labels.flags import finish_labels
 
-def _open_closed_rows(request: RowRequest, open_start: int, open_cursor: OpenCursor) -> Cursor:
-    def select_closed_rows(batch: RowBatch) -> RowBatch:
-        batch = drop_open_rows(batch, open_start)
-        return batch if request.columns.has_times else dataclasses.replace(batch, times=None)
+        batch = finish_labels(batch, request.config, open_start)
+        keeps_times = open_start is None or request.columns.has_times
+        return batch if keeps_times else dataclasses.replace(batch, times=None)
 
-    columns = request.columns._replace(has_times=True)
-    return MappedCursor(open_cursor(request._replace(columns=columns)), select_closed_rows)
+    if open_start is not None:
+        cursor = open_cursor(request._replace(columns=request.columns._replace(has_times=True)))
+    elif (index := request.columns.time_field_index) is not None:
+        cursor = _open_with_field_times(request, index, open_cursor)
+    else:
+        cursor = open_cursor(request)
+    return MappedCursor(cursor, finish_batch)
 
 
 def _open_with_field_times(request: RowRequest, index: int, open_cursor: OpenCursor) -> Cursor:

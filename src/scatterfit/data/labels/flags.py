@@ -1,0 +1,111 @@
+"""Sets and applies `RowBatch.label_flags`, which decide the rows of each head."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.labels import OPEN, POSITIVE, TRAINED, UNMET, LabelCounts, OpenRows
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import select_rows
+
+Flags = NDArray[np.uint8]
+
+
+def add_label_flags(
+    batch: RowBatch, label_count: int, label_index: int, flags: NDArray[Any]
+) -> RowBatch:
+    """Return `batch` with the bits of `flags`, one value per row, set for one label."""
+    label_flags = _copy_flags(batch, label_count)
+    label_flags[:, label_index] |= flags.astype(np.uint8)
+    return _replace_flags(batch, label_flags)
+
+
+def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -> RowBatch:
+    """Apply the conditions, and leave out the rows that are `OPEN` or `TRAINED` for every label.
+
+    Label columns are open from the time `open_start` on, and in a row without a time.
+    """
+    names = config.label_names
+    flags = _copy_flags(batch, len(names))
+    if open_start is not None and batch.times is not None:
+        for name in config.label_columns:
+            flags[:, names.index(name)] |= np.uint8(OPEN) * ~(batch.times < open_start)
+    for index, condition_index in _iterate_conditions(config):
+        condition = flags[:, condition_index]
+        flags[:, index] &= condition | ~np.uint8(POSITIVE)
+        flags[:, index] |= np.uint8(UNMET) * (condition & (POSITIVE | OPEN) != POSITIVE)
+    batch = _drop_unused_rows(_replace_flags(batch, flags), flags)
+    return batch if len(names) > 1 else replace(batch, label_flags=None)
+
+
+def mark_head_rows(flags: Flags, label_index: int) -> NDArray[np.bool_]:
+    """Return which rows the head of a label trains on and scores."""
+    return flags[:, label_index] <= POSITIVE
+
+
+def select_head(batch: RowBatch, label_index: int) -> RowBatch:
+    """Return the rows of one head as a batch with a single label."""
+    if (flags := batch.label_flags) is None:
+        return batch
+    batch = replace(batch, labels=_convert_labels(flags[:, label_index]), label_flags=None)
+    is_used = mark_head_rows(flags, label_index)
+    return batch if is_used.all() else select_rows(batch, np.flatnonzero(is_used))
+
+
+def count_labels(flags: Flags) -> tuple[LabelCounts, ...]:
+    def count_bit(column: Flags, bit: int) -> int:
+        return int(np.count_nonzero(column & (bit | TRAINED) == bit))
+
+    return tuple(LabelCounts(count_bit(c, OPEN), count_bit(c, POSITIVE)) for c in flags.T.copy())
+
+
+def stack_labels(labels: Sequence[NDArray[np.float32]]) -> Flags | None:
+    """Return the `label_flags` for the values of each label."""
+    return np.stack([v > 0 for v in labels], axis=1).view(np.uint8) if len(labels) > 1 else None
+
+
+def _drop_unused_rows(batch: RowBatch, flags: Flags) -> RowBatch:
+    lowest_flags = flags.T.copy().min(axis=0)  # A reduction along the short axis is far slower.
+    if (is_kept := lowest_flags < OPEN).all():
+        return batch
+    open_flags = flags[~is_kept & (lowest_flags < TRAINED)]
+    counts = count_labels(open_flags)
+    open_rows = OpenRows(len(open_flags), counts[0].positive_count, counts * (len(counts) > 1))
+    kept = select_rows(batch, is_kept, batch.skipped_row_count)
+    return replace(
+        kept,
+        excluded_row_count=batch.excluded_row_count + batch.row_count - kept.row_count,
+        observations=(*batch.observations, open_rows),
+    )
+
+
+def _iterate_conditions(config: DataConfig) -> Iterator[tuple[int, int]]:
+    """Yield the index of each label with that of each direct or indirect condition."""
+    for index, name in enumerate(config.label_names):
+        condition = config.conditional_labels.get(name)
+        while condition is not None:
+            yield index, config.label_names.index(condition)
+            condition = config.conditional_labels.get(condition)
+
+
+def _copy_flags(batch: RowBatch, label_count: int) -> Flags:
+    if batch.label_flags is not None:
+        return batch.label_flags.copy()
+    flags = np.zeros((batch.row_count, label_count), np.uint8)
+    flags[:, 0] = batch.labels > 0
+    return flags
+
+
+def _replace_flags(batch: RowBatch, flags: Flags) -> RowBatch:
+    """A label whose sign is unchanged keeps its value, which may be any number."""
+    labels = _convert_labels(flags[:, 0])
+    labels = np.where(labels == (batch.labels > 0), batch.labels, labels)
+    return replace(batch, labels=labels, label_flags=flags)
+
+
+def _convert_labels(flags: Flags) -> NDArray[np.float32]:
+    return (flags & POSITIVE).astype(np.float32)
