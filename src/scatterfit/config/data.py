@@ -190,7 +190,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     def has_only_plain_columns(self) -> bool:
         """Whether a row is just its label and one column per feature."""
         has_expressions = self.filter is not None or self.derived
-        return not (has_expressions or self.weight or self.crosses or self.segments)
+        has_other_columns = has_expressions or self.weight or self.crosses or self.segments
+        return not (has_other_columns or self.events or len(self.label_names) > 1)
 
     @property
     def has_holdout(self) -> bool:

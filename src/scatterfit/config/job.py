@@ -282,6 +282,11 @@ def load_job_template(
     check_type_keys(job.model, job.training)
     if job.model.task != "binary" and (job.data.events or len(job.data.label_names) > 1):
         raise InvalidJobError('data.events and a list in data.label need model.task = "binary"')
+    if len(job.data.label_names) > 1 and not load_model_type(job.model.type).has_heads:
+        raise InvalidJobError(
+            f"data.label lists {len(job.data.label_names)} labels, but model.type "
+            f'{job.model.type!r} predicts only one; set model.type = "deepfm"'
+        )
     if job.model.pinned is not msgspec.UNSET:
         raise InvalidJobError("model.pinned is set at submission: remove it from the job")
     if job.training.tuned is not None:

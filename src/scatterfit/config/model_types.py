@@ -44,6 +44,8 @@ class ModelType:
     """The part of a `ModelFamily` that reads job files."""
 
     settings_type: type[TypeSettings] = TypeSettings
+    has_heads = False
+    """Whether the type can train on several labels."""
 
     def prepare_model_table(self, model: ModelConfig, directory: Path) -> ModelConfig:
         """Validate `model`, and make its paths, which are relative to `directory`, absolute."""

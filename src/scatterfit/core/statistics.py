@@ -3,12 +3,23 @@
 import functools
 import operator
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 
 LOSS_SCALE = 2**24
 MAX_RELATIVE_WEIGHT = 2**16
 """Keeps the `Statistics` of one batch within 64 bits."""
+HEAD_SCALE = 2**10
+"""Lower than `LOSS_SCALE`, so that the sums of four heads fit in a section's header."""
+
+
+class HeadSums(NamedTuple):
+    """Weighted sums over the rows of one head, times `HEAD_SCALE`."""
+
+    weight: int
+    positive_weight: int
+    loss: int
 
 
 class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -40,6 +51,8 @@ class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
     """For networks: the loss of the tasks for which `scaled_loss_sum` has too few bits."""
     run_task_count: int = msgspec.field(default=0, name="r")
     """The tasks that have found a run of one label. The caller of `train_shard` fills this in."""
+    heads: tuple[HeadSums, ...] = msgspec.field(default=(), name="h")
+    """For several labels. The other losses and predictions are then those of the first head."""
 
     @property
     def loss_sum(self) -> float:
@@ -56,10 +69,36 @@ class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
         """The part of `weight_sum` that belongs to the positive rows."""
         return (self.positive_count * LOSS_SCALE + self.positive_excess) / LOSS_SCALE
 
+    def select_head(self, label_index: int) -> "Statistics":
+        """Return the totals of one head's rows. With weights, their counts are estimates."""
+        if not self.heads:
+            return self
+        weight, positive, loss = (LOSS_SCALE // HEAD_SCALE * s for s in self.heads[label_index])
+        rows_per_weight = self.row_count / (self.weight_sum or 1) / LOSS_SCALE
+        row_count = round(weight * rows_per_weight)
+        positive_count = round(positive * rows_per_weight)
+        return Statistics(
+            row_count,
+            positive_count,
+            loss,
+            weight_excess=weight - row_count * LOSS_SCALE,
+            positive_excess=positive - positive_count * LOSS_SCALE,
+            filtered_row_count=self.filtered_row_count + self.row_count - row_count,
+            run_task_count=self.run_task_count,
+        )
+
 
 def sum_statistics(parts: Iterable[Statistics]) -> Statistics:
     """Return the statistics of all rows of `parts`."""
     parts = list(parts)
-    sums = Statistics(*map(sum, zip(*map(msgspec.structs.astuple, parts), strict=True)))
+    numbers = (msgspec.structs.astuple(part)[:-1] for part in parts)
+    sums = Statistics(*(sum(column) for column in zip(*numbers, strict=True)))
+    head_parts = zip(*(part.heads for part in parts if part.heads), strict=True)
+    heads = tuple(HeadSums(*map(sum, zip(*head, strict=True))) for head in head_parts)
     label_bits = functools.reduce(operator.or_, (part.label_bits for part in parts), 0)
-    return msgspec.structs.replace(sums, label_bits=label_bits)
+    return msgspec.structs.replace(sums, label_bits=label_bits, heads=heads)
+
+
+def select_head_history(history: Iterable[Statistics], label_index: int) -> list[Statistics]:
+    """Return the totals of each round for the rows of one head."""
+    return [totals.select_head(label_index) for totals in history]

@@ -126,7 +126,7 @@ def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
     names = config.list_feature_columns()
     if has_label:
         names = [
-            config.first_label,
+            *config.label_columns,
             *names,
             *filter(None, [config.weight, config.time]),
             *config.segments,
@@ -191,12 +191,12 @@ def resolve_sources(
             f"{format_names(names)}; the job selects from them with data.label, data.numeric and "
             "data.categorical. If only some files lack a column, list it in data.optional_columns"
         )
-    label = sources.get(config.first_label)
-    if isinstance(label, ColumnPath) and label in map(sources.get, config.list_field_names()):
-        raise InvalidInputError(
-            f"{file_name}: the label column {names[label.column_index]!r} is also listed as a "
-            "feature"
-        )
+    for label in map(sources.get, config.label_columns):
+        if isinstance(label, ColumnPath) and label in map(sources.get, config.list_field_names()):
+            raise InvalidInputError(
+                f"{file_name}: the label column {names[label.column_index]!r} is also listed as a "
+                "feature"
+            )
     return sources
 
 

@@ -88,7 +88,7 @@ def _encode_header(header: Header) -> bytes:
     identity, coverage, *rest = msgspec.to_builtins(header, builtin_types=[bytes])
     totals = [
         total.to_bytes(1 + total.bit_length() // 8, signed=True)
-        if isinstance(total, int)
+        if isinstance(total, int) and total.bit_length() > 32
         else total
         for total in msgspec.structs.astuple(header.coverage.statistics)
     ]
@@ -99,7 +99,7 @@ def _parse_header(encoded: Buffer) -> Header:
     identity, coverage, *rest = msgspec.msgpack.decode(encoded)
     if isinstance(coverage[-1], list):
         totals = (int.from_bytes(t, signed=True) if type(t) is bytes else t for t in coverage[-1])
-        coverage[-1] = Statistics(*totals)
+        coverage[-1] = dict(zip(Statistics.__struct_encode_fields__, totals, strict=False))
     return msgspec.convert([identity, coverage, *rest], Header)
 
 

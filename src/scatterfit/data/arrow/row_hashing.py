@@ -44,6 +44,7 @@ from scatterfit.data.features.lists import (
 )
 from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.features.profiles import list_missing_hashes
+from scatterfit.data.labels.flags import stack_labels
 from scatterfit.data.malformed_rows import describe_invalid_label
 from scatterfit.data.schema import MAX_LIST_LENGTH
 from scatterfit.errors import InvalidInputError
@@ -127,7 +128,7 @@ class RowHasher:
     def hash_rows(self, known_hashes: Hashes | None = None) -> RowBatch:
         """Return all rows. `known_hashes` has the fields without an array, and gets the others."""
         context = self._context
-        labels = self._convert_labels()
+        labels = list(map(self._convert_labels, context.config.label_names))
         weights = self._convert_weights()
         fields = context.features.scalar_fields
         shape = (self._row_count, len(fields))
@@ -150,10 +151,11 @@ class RowHasher:
         list_lengths, list_hashes = interleave_lists(lists) if lists else (None, None)
         masks = list(map(self._mark_present, context.features.cross_only_names))
         return RowBatch(
-            labels,
+            labels[0],
             rows,
             values if context.columns.options.has_numeric_values else None,
             weights=weights,
+            label_flags=stack_labels(labels),
             times=self._convert_times(),
             list_lengths=list_lengths,
             list_hashes=list_hashes,
@@ -161,11 +163,13 @@ class RowHasher:
             has_members=np.stack(masks, axis=1) if masks else None,
         )
 
-    def _convert_labels(self) -> NDArray[np.float32]:
+    def _convert_labels(self, name: str) -> NDArray[np.float32]:
+        """A label of `data.events` is 0 until the join sets it."""
         if not self._context.has_label:
             return np.full(self._row_count, np.nan, np.float32)
+        if name in self._context.config.events:
+            return np.zeros(self._row_count, np.float32)
         columns = self._context.columns
-        name = self._context.config.first_label
 
         def convert(array: pa.Array) -> tuple[NDArray[np.float32], Validity]:
             numbers = self._parse_numbers(array)[0]

@@ -1,6 +1,6 @@
 """Sets and applies `RowBatch.label_flags`, which decide the rows of each head."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -34,8 +34,9 @@ def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -
     if open_start is not None and batch.times is not None:
         for name in config.label_columns:
             flags[:, names.index(name)] |= np.uint8(OPEN) * ~(batch.times < open_start)
-    for index, condition_index in _iterate_conditions(config):
-        condition = flags[:, condition_index]
+    for name, condition_name in config.conditional_labels.items():
+        index = names.index(name)
+        condition = flags[:, names.index(condition_name)]
         flags[:, index] &= condition | ~np.uint8(POSITIVE)
         flags[:, index] |= np.uint8(UNMET) * (condition & (POSITIVE | OPEN) != POSITIVE)
     batch = _drop_unused_rows(_replace_flags(batch, flags), flags)
@@ -81,15 +82,6 @@ def _drop_unused_rows(batch: RowBatch, flags: Flags) -> RowBatch:
         excluded_row_count=batch.excluded_row_count + batch.row_count - kept.row_count,
         observations=(*batch.observations, open_rows),
     )
-
-
-def _iterate_conditions(config: DataConfig) -> Iterator[tuple[int, int]]:
-    """Yield the index of each label with that of each direct or indirect condition."""
-    for index, name in enumerate(config.label_names):
-        condition = config.conditional_labels.get(name)
-        while condition is not None:
-            yield index, config.label_names.index(condition)
-            condition = config.conditional_labels.get(condition)
 
 
 def _copy_flags(batch: RowBatch, label_count: int) -> Flags:

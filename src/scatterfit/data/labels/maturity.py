@@ -2,8 +2,6 @@
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import parse_instant
-from scatterfit.core.labels import OpenRows
-from scatterfit.core.rows import RowBatch
 
 
 def get_open_start(config: DataConfig) -> int | None:

@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.core.rows import Columns, InputSummary, RowBatch
+from scatterfit.core.labels import POSITIVE
+from scatterfit.core.rows import Columns, HeadSummary, InputSummary, RowBatch
 from scatterfit.data.features.profiles import list_field_hashes
 from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.sampling.weights import WeightProfile, profile_weights
@@ -40,8 +41,22 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
         mean_list_value_count=list_value_count / row_count,
         mean_weight=weight_sum / row_count,
         label_variance=label_variance,
+        heads=_summarize_heads(samples, scales),
         **profile._asdict(),
     )
+
+
+def _summarize_heads(
+    samples: Sequence[RowSample], weights: NDArray[np.float64]
+) -> tuple[HeadSummary, ...]:
+    parts = [sample.rows.label_flags for sample in samples if sample.rows.label_flags is not None]
+
+    def summarize_head(flags: NDArray[np.uint8]) -> HeadSummary:
+        weight = math.fsum(weights[flags <= POSITIVE].tolist())
+        rate = math.fsum(weights[flags == POSITIVE].tolist()) / (weight or 1)
+        return HeadSummary(rate, weight / (math.fsum(weights.tolist()) or 1))
+
+    return tuple(map(summarize_head, np.concatenate(parts).T)) if parts else ()
 
 
 def measure_skew(rows: RowBatch) -> Skew:

@@ -58,7 +58,7 @@ def apply_column_names(
 ) -> Header:
     """Return the columns that `config.column_names` declares, unless the file has a header.
 
-    For prediction, the label's column may be absent.
+    For prediction, the labels' columns may be absent.
     """
     names = list(config.column_names)
     # Names such as 0 and 1 are also values, so they are no evidence of a header.
@@ -71,7 +71,8 @@ def apply_column_names(
         for row in candidates:
             if used_names.issubset(map(fold_name, row.names)):
                 return row
-    unlabeled_names = [key for key in names if fold_name(key) != fold_name(config.first_label)]
+    label_names = set(map(fold_name, config.label_names))
+    unlabeled_names = [key for key in names if fold_name(key) not in label_names]
     for layout in [names, unlabeled_names] if is_prediction else [names]:
         rows = [row for row in candidates if len(row.names) == len(layout)]
         delimiters = [row.delimiter for row in rows]

@@ -132,7 +132,8 @@ def _create_headerless_schema(config: DataConfig, has_label: bool) -> Schema:
     """Return the schema of the Criteo layout."""
     names = _list_criteo_fields(config)
     schema = create_criteo_schema(len(names), has_label)
-    return replace(schema, column_names=(*[config.first_label] * has_label, *names))
+    column_names = (*config.label_columns * has_label, *names)
+    return replace(schema, column_names=column_names, column_count=len(column_names))
 
 
 def _create_delimited_schema(

@@ -188,9 +188,8 @@ def _create_stages(
             {key: 2 * index for index, key in enumerate(keys)},
         ),
         schema.usual_keys,
-        {config.first_label, config.weight or config.first_label, *config.numeric}.difference(
-            config.derived
-        ),
+        {*config.label_columns, *filter(None, [config.weight]), *config.numeric}
+        - {*config.derived},
         lists_keys=has_label,
         rename_detector=None if has_label else RenameDetector(name, config),
     )
