@@ -37,7 +37,7 @@ SECTIONS = st.lists(st.tuples(st.binary(max_size=40), st.integers(0, 40)), min_s
 
 def encode_sections(buffers, slot_sizes, shard_index=0):
     payloads = Payloads(buffers)
-    statistics = Statistics(*[2**63] * len(Statistics.__struct_fields__))
+    statistics = Statistics(*[2**63] * Statistics.__struct_fields__.index("heads"))
     statistics = replace(statistics, label_bits=0)  # It excludes `scaled_prediction_sum`.
     coverage = create_coverage(shard_index, payloads.digest, statistics)
     sizes = PayloadSizes(2**33, 2**33, 2**33)

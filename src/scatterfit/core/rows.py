@@ -110,6 +110,11 @@ class Columns(NamedTuple):
     excluded_intervals: tuple[TimeInterval, ...] = ()
     """Like `time_kind`, those of one file. `open_cursor` sets them if it reads the time column."""
     label_count: int = 1
+    has_positions: bool = False
+    has_row_keys: bool = False
+    """Whether batches have `positions` and `row_keys`."""
+    requires_times: bool = False
+    """Whether a row is malformed if its time is invalid."""
 
     @property
     def features(self) -> FeatureSpec:
@@ -185,6 +190,10 @@ class RowBatch:
     """Whether each row has a value in each of `FeatureSpec.cross_only_names`, if there are any."""
     label_flags: "NDArray[np.uint8] | None" = None
     """Shape (row_count, label_count), C order, for several labels: the bits of `core/labels.py`."""
+    positions: "NDArray[np.int64] | None" = None
+    """Shape (row_count,), if requested: the stored index in a file, or the offset in its text."""
+    row_keys: "NDArray[np.uint64] | None" = None
+    """Shape (row_count, 2), if requested: the hash of `data.row_id`, or 0 if that is missing."""
     segment_names: dict[tuple[int, int], str | None] | None = None
     """The text of frequent `segment_hashes` by column index and hash, if it was requested."""
     value_samples: tuple[ValueSample, ...] = ()

@@ -3,7 +3,7 @@
 import functools
 import operator
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -92,11 +92,11 @@ def sum_statistics(parts: Iterable[Statistics]) -> Statistics:
     """Return the statistics of all rows of `parts`."""
     parts = list(parts)
     numbers = (msgspec.structs.astuple(part)[:-1] for part in parts)
-    sums = Statistics(*(sum(column) for column in zip(*numbers, strict=True)))
+    sums: Iterable[Any] = map(sum, zip(*numbers, strict=True))
     head_parts = zip(*(part.heads for part in parts if part.heads), strict=True)
     heads = tuple(HeadSums(*map(sum, zip(*head, strict=True))) for head in head_parts)
     label_bits = functools.reduce(operator.or_, (part.label_bits for part in parts), 0)
-    return msgspec.structs.replace(sums, label_bits=label_bits, heads=heads)
+    return msgspec.structs.replace(Statistics(*sums), label_bits=label_bits, heads=heads)
 
 
 def select_head_history(history: Iterable[Statistics], label_index: int) -> list[Statistics]:

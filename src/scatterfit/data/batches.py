@@ -25,6 +25,8 @@ _ROW_ARRAY_NAMES = (
     "segment_indices",
     "has_members",
     "split_hashes",
+    "positions",
+    "row_keys",
 )
 """The arrays of a batch whose first axis is the row."""
 

@@ -128,7 +128,7 @@ def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
         names = [
             *config.label_columns,
             *names,
-            *filter(None, [config.weight, config.time]),
+            *filter(None, [config.weight, config.time, config.row_id]),
             *config.segments,
         ]
     return list(dict.fromkeys(names))

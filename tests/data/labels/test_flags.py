@@ -43,7 +43,7 @@ def test_each_head_gets_its_closed_new_rows(rows):
     batch = finish_labels(batch, CONFIG, None)
     expected = [
         [(index, click) for index, (click, _) in enumerate(rows) if click < 2],
-        [(index, sale) for index, (click, sale) in enumerate(rows) if click == 1 and sale < 2],
+        [(index, sale) for index, (click, sale) in enumerate(rows) if click % TRAINED == 1 >= sale],
     ]
     for index in range(2):
         head = select_head(batch, index)

@@ -198,7 +198,7 @@ class RowHasher:
             return None
         name = str(self._context.config.time)
         times, is_valid = convert_times(self._arrays[name], columns.time_kind)
-        if columns.excluded_intervals:
+        if columns.excluded_intervals or columns.requires_times:
             self._convert_column(name, lambda _: (times, is_valid), _describe_invalid_time)
         return times if columns.has_times else None
 

@@ -137,6 +137,8 @@ class TableParser(Parser):
         if rows.error:  # Only now, because the error names the first malformed row.
             raise rows.error
         self._count_gaps(converter, table, absences)
+        if batch.positions is not None:
+            batch = dataclasses.replace(batch, positions=rows.row_offsets[batch.positions])
         skipped_count = batch.skipped_row_count + rows.skipped_count
         batch = dataclasses.replace(batch, observations=batch.observations + rows.observations)
         return dataclasses.replace(batch, skipped_row_count=skipped_count), rows.size
