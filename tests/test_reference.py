@@ -12,7 +12,7 @@ from scatterfit.data.sources.local import LocalStorage
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface.composite import apply_intercept
 from scatterfit.models.interface.defaults import resolve_model
-from scatterfit.models.serving.export import export_model, load_model
+from scatterfit.models.serving.export import describe_model, export_model, load_model
 from scatterfit.models.serving.serving_input import iterate_input_batches
 from scatterfit.reference import choose_thread_count, run_reference
 from tests.models.helpers import train_rounds
@@ -56,7 +56,7 @@ def test_exported_predictions_reproduce_the_metrics(tmp_path):
     (tmp_path / "holdout").mkdir()
     labels, holdout_arguments = prepare_job(tmp_path / "holdout", 2000, 2, seed=1)
     result = run_reference(*arguments[:4], holdout_arguments[3], arguments[5])
-    export_model(tmp_path / "model", result.replica, *arguments[:3], DATA, {})
+    export_model(tmp_path / "model", result.replica, describe_model(*arguments[:3], DATA, {}))
     predictions = load_model(tmp_path / "model").predict(tmp_path / "holdout" / "logs.tsv")
     log_loss = -np.log(np.where(labels, predictions, 1 - predictions)).mean()
     assert result.metrics.log_loss == pytest.approx(log_loss)

@@ -11,9 +11,11 @@ from scatterfit.errors import InvalidJobError, StoreError, StoreUnavailableError
 from scatterfit.models.serving.export_files import (
     DESCRIPTION_FILE_NAME,
     PREFIX_SIZE,
+    SHARD_FILE_PATTERN,
     TENSOR_FILE_NAME,
     check_export_directory,
     check_replaced_file,
+    format_shard_name,
 )
 from scatterfit.service.connection import Connection
 from scatterfit.storage.interface import Location
@@ -60,10 +62,7 @@ async def open_output(
     with tempfile.TemporaryDirectory(prefix="scatterfit-export-") as directory:
         yield Path(directory)
         with translate_output_errors(output_directory):
-            # As on disk, the description is absent in between, and not stale.
-            await connection.client.delete([_locate_file(url, DESCRIPTION_FILE_NAME)])
-            for name in (TENSOR_FILE_NAME, DESCRIPTION_FILE_NAME):
-                await _upload_file(connection, Path(directory, name), _locate_file(url, name))
+            await _upload_export(connection, Path(directory), url)
 
 
 @contextmanager
@@ -75,6 +74,27 @@ def translate_output_errors(path: OutputPath) -> Iterator[None]:
         raise
     except (OSError, StoreError) as error:
         raise InvalidJobError(f"cannot write to {path}: {error}") from None
+
+
+async def _upload_export(connection: Connection, directory: Path, url: tuple[str, str]) -> None:
+    """Follow the order of `ExportWriter`. Without a lock, only replaced shards can be deleted."""
+    client = connection.client
+    shard_names = {path.name for path in directory.glob(format_shard_name("*"))}
+    for name in sorted(shard_names):
+        await _upload_file(connection, directory / name, _locate_file(url, name))
+    replaced_names = await _read_shard_names(connection, _locate_file(url, TENSOR_FILE_NAME))
+    await client.delete([_locate_file(url, DESCRIPTION_FILE_NAME)])
+    for name in (TENSOR_FILE_NAME, DESCRIPTION_FILE_NAME):
+        await _upload_file(connection, directory / name, _locate_file(url, name))
+    await client.delete([_locate_file(url, name) for name in sorted(replaced_names - shard_names)])
+
+
+async def _read_shard_names(connection: Connection, tensor_file: Location) -> set[str]:
+    """A safetensors file starts with the size of its header in 8 bytes."""
+    if not (prefix := await connection.client.get(tensor_file, range(8))):
+        return set()
+    header = await connection.client.get(tensor_file, range(8 + int.from_bytes(prefix, "little")))
+    return set(SHARD_FILE_PATTERN.findall(str(header or b"", "latin-1")))
 
 
 async def _upload_file(connection: Connection, path: Path, location: Location) -> None:

@@ -6,14 +6,18 @@ import pytest
 from scatterfit.config.data import DataConfig
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.serving import export
-from scatterfit.models.serving.export import export_model, load_model
+from scatterfit.models.serving.export import describe_model, export_model, load_model
 from tests.models.helpers import SUMMARY, build_model, get_parameters, resolve_configs
 
 
 def write_export(directory, **settings):
     replica = build_model(**settings).create_replica()
     data = DataConfig(train="/private/logs")
-    export_model(directory, replica, *resolve_configs(**settings), SUMMARY, data, {"run_id": "a"})
+    export_model(
+        directory,
+        replica,
+        describe_model(*resolve_configs(**settings), SUMMARY, data, {"run_id": "a"}),
+    )
     return replica
 
 

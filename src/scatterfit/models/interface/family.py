@@ -35,6 +35,8 @@ class ModelFamily(ModelType, ABC):
     """False if the model is the user's code, which the client does not run to plan a job."""
     has_positional_fields = True
     """Whether parameters belong to a field's position. If not, a warm start may change fields."""
+    has_hashed_table = False
+    """Whether the tensor `parameters` has one row per hash bucket, so that it can be sharded."""
     has_fast_import = True
     """Whether a child process may compile the kernels without delaying a run."""
 

@@ -1,15 +1,10 @@
 """A trained model on disk.
 
-`model.safetensors` holds the tensors and, in its metadata, the description. It is complete by
-itself, so replacing it is atomic. `model.json` is a readable copy of the description.
+`model.safetensors` holds the tensors and, in its metadata, the description. Replacing it commits
+an export. A large table is in the shards that it names. `model.json` is a copy of the description.
 """
 
-import os
-import signal
-import threading
-import uuid
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -37,14 +32,22 @@ from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 from scatterfit.models.interface.composite import CompositeReplica
 from scatterfit.models.interface.family import Predictor, Tensors, get_row_options, load_family
 from scatterfit.models.serving.export_files import (
-    DESCRIPTION_FILE_NAME,
     METADATA_KEY,
     TENSOR_FILE_NAME,
     ExportHeader,
-    check_export_directory,
     get_description,
 )
+from scatterfit.models.serving.replacement import ExportWriter, open_export_writer
 from scatterfit.models.serving.serving_input import PathLike, PredictionInput, iterate_input_batches
+from scatterfit.models.serving.table_shards import (
+    TABLE_NAME,
+    MappedTable,
+    ShardedPredictor,
+    TablePredictor,
+    TableShard,
+    TableWriter,
+    map_table,
+)
 
 if TYPE_CHECKING:
     from scatterfit.models.families.pytorch.network import Network
@@ -52,6 +55,7 @@ if TYPE_CHECKING:
 FORMAT_VERSION = FEATURE_VERSION
 """A model is written with its feature version, so that a reader without those rules refuses it."""
 BLANK_CHECKSUM = "0" * 32
+MAX_UNSHARDED_PARAMETER_COUNT = 300_000_000
 
 
 class ModelDescription(ExportHeader, frozen=True):
@@ -68,6 +72,8 @@ class ModelDescription(ExportHeader, frozen=True):
     """Covers this text and what `model_digest` omits. None in the exports of earlier releases."""
     profile: InputProfile = msgspec.field(default_factory=dict)
     """What the workers counted in all training rows. Empty in the exports of earlier releases."""
+    table_shards: tuple[TableShard, ...] = ()
+    """If there are any, `checksum` covers all other tensors, and their names cover the table."""
 
 
 @runtime_checkable
@@ -85,19 +91,23 @@ class TrainedModel:
     description: ModelDescription
     tensors: dict[str, NDArray[Any]]
     """`bias`, `parameters` and any `layers.*`, or for types `dcn` and `torch` a `state_dict`."""
+    mapped_table: MappedTable | None = None
+    """The memory-mapped files of a large table, which `tensors` then lacks."""
 
     @property
     def parameters(self) -> Floats:
-        """For types `fm` and `linear`: per hash bucket, the linear weight and then the factors."""
-        return self.tensors["parameters"]
+        """Per hash bucket, the linear weight and then the factors. Copies a `mapped_table`."""
+        return self.mapped_table.read_all_rows() if self.mapped_table else self.tensors[TABLE_NAME]
 
     @cached_property
     def predictor(self) -> Predictor:
         """The model in its family's form. For type `torch`, this calls `model.builder`."""
-        description = self.description
-        return load_family(description.model).load_predictor(
-            description.model, description.summary, description.training.seed, self.tensors
+        description, table = self.description, self.mapped_table
+        tensors = self.tensors | ({TABLE_NAME: np.empty((0, 0), np.float32)} if table else {})
+        predictor = load_family(description.model).load_predictor(
+            description.model, description.summary, description.training.seed, tensors
         )
+        return ShardedPredictor(table, cast(TablePredictor, predictor)) if table else predictor
 
     @property
     def network(self) -> "Network":
@@ -135,46 +145,77 @@ class TrainedModel:
         yield from self.predictor.iterate_predictions(batches)
 
 
-def export_model(
-    directory: PathLike,
-    replica: Replica,
+class ExportedTensors(Protocol):
+    def export_tensors(self) -> Tensors: ...
+
+    def compute_digest(self) -> str: ...
+
+
+def describe_model(
     model: ModelConfig,
     training: TrainingConfig,
     summary: InputSummary,
     data_config: DataConfig,
     metadata: dict[str, Any],
     profile: InputProfile | None = None,
-) -> None:
-    """Write `replica` to `directory`, replacing an earlier export and keeping all other files."""
-    check_export_directory(directory)
-    data_config = apply_profile(data_config, profile or {})
+) -> ModelDescription:
+    """Return a description without the fields that depend on the tensors."""
     data = msgspec.structs.replace(
-        data_config,
+        apply_profile(data_config, profile or {}),
         train=(),
         holdout=(),
         holdout_fraction=None,
         table_schemas={},
         path_templates={},
     )
-    assert isinstance(replica, CompositeReplica)
-    extras: Tensors = {}
-    if isinstance(replica, ExportCompleter):
-        model, extras = replica.complete_export(model)
     version = get_features(data).version
-    description = ModelDescription(
-        version, replica.compute_digest(), model, training, summary, data, metadata, tuple(extras)
+    return ModelDescription(
+        version, "", model, training, summary, data, metadata, profile=profile or {}
     )
-    description = msgspec.structs.replace(description, profile=profile or {})
-    tensors = replica.export_tensors() | extras
-    tensors = {name: np.require(array, requirements="C") for name, array in tensors.items()}
+
+
+def has_table_shards(model: ModelConfig) -> bool:
+    """Return whether the table of `model` is too large for `model.safetensors`."""
+    is_large = (model.parameter_count or 0) > MAX_UNSHARDED_PARAMETER_COUNT
+    return is_large and load_family(model).has_hashed_table
+
+
+def export_model(directory: PathLike, replica: Replica, description: ModelDescription) -> None:
+    """Write `replica` to `directory`, replacing an earlier export and keeping all other files."""
+    assert isinstance(replica, CompositeReplica)
+    with open_export_writer(directory) as writer:
+        table = TableWriter(writer)
+        if has_table_shards(description.model):
+            table.append_rows(replica.export_tensors()[TABLE_NAME])
+        commit_model(writer, replica, description, table.finish_table())
+
+
+def commit_model(
+    writer: ExportWriter,
+    source: ExportedTensors,
+    description: ModelDescription,
+    shards: tuple[TableShard, ...],
+) -> None:
+    """Complete an export whose `shards`, if it has any, have been added to `writer`."""
+    model = description.model
+    extras: Tensors = {}
+    if isinstance(source, ExportCompleter):
+        model, extras = source.complete_export(model)
+    description = msgspec.structs.replace(
+        description,
+        model=model,
+        model_digest=source.compute_digest(),
+        extra_tensor_names=tuple(extras),
+        table_shards=shards,
+    )
+    tensors = {
+        name: np.require(array, requirements="C")
+        for name, array in (source.export_tensors() | extras).items()
+        if not (shards and name == TABLE_NAME)
+    }
     text = _encode_description(description, tensors)
     content = safetensors.numpy.save(tensors, {METADATA_KEY: text.decode()})
-    try:
-        Path(directory).mkdir(parents=True, exist_ok=True)
-        with _defer_termination():
-            _replace_export(Path(directory), content, text)
-    except OSError as error:
-        raise InvalidJobError(f"cannot export to {directory}: {error}") from error
+    writer.commit_export(content, text, {shard.file_name for shard in shards})
 
 
 def load_model(path: PathLike, *, trust_code: bool = False) -> TrainedModel:
@@ -187,7 +228,8 @@ def load_model(path: PathLike, *, trust_code: bool = False) -> TrainedModel:
     try:
         trained = _read_export(file)
     except FileNotFoundError as error:
-        raise InvalidInputError(f"{path} is not an exported model: {file} is missing") from error
+        name = error.filename or file
+        raise InvalidInputError(f"{path} is not an exported model: {name} is missing") from error
     except InvalidJobError as error:
         raise InvalidInputError(f"cannot load {file}: {error}") from error
     except (OSError, KeyError, ValueError, SafetensorError, msgspec.DecodeError) as error:
@@ -203,7 +245,22 @@ def load_model(path: PathLike, *, trust_code: bool = False) -> TrainedModel:
 
 
 def _read_export(file: Path) -> TrainedModel:
-    """Open `file` once, because an export may replace it at any time."""
+    """Another export may replace `file` at any time, and then deletes the shards of this one."""
+    while True:
+        description, tensors = _read_tensor_file(file)
+        shards = description.table_shards
+        try:
+            table = map_table(file.parent, shards) if shards else None
+        except FileNotFoundError:
+            if _read_tensor_file(file)[0].table_shards == shards:
+                raise
+        else:
+            trained = TrainedModel(description, tensors, table)
+            _check_parameters(trained)
+            return trained
+
+
+def _read_tensor_file(file: Path) -> tuple[ModelDescription, Tensors]:
     with safe_open(file, framework="numpy") as content:
         text = get_description(content)
         names = content.keys()
@@ -212,10 +269,9 @@ def _read_export(file: Path) -> TrainedModel:
     check_expressions(description.data)
     if checksum := description.checksum:
         blank_text = text.replace(checksum.encode(), BLANK_CHECKSUM.encode())
-        if checksum != _compute_checksum(blank_text, tensors, description.extra_tensor_names):
+        if checksum != _compute_checksum(blank_text, tensors, description):
             raise ValueError("the description does not match its checksum")
-    _check_parameters(description, tensors)
-    return TrainedModel(description, tensors)
+    return description, tensors
 
 
 def _encode_description(description: ModelDescription, tensors: Tensors) -> bytes:
@@ -223,11 +279,11 @@ def _encode_description(description: ModelDescription, tensors: Tensors) -> byte
         text = msgspec.json.encode(msgspec.structs.replace(description, checksum=checksum))
         return msgspec.json.format(text) + b"\n"
 
-    extra_names = description.extra_tensor_names
-    return encode_with(_compute_checksum(encode_with(BLANK_CHECKSUM), tensors, extra_names))
+    return encode_with(_compute_checksum(encode_with(BLANK_CHECKSUM), tensors, description))
 
 
-def _compute_checksum(blank_text: bytes, tensors: Tensors, extra_names: Iterable[str]) -> str:
+def _compute_checksum(blank_text: bytes, tensors: Tensors, description: ModelDescription) -> str:
+    extra_names = tensors if description.table_shards else description.extra_tensor_names
     layout = sorted((name, array.dtype.name, array.shape) for name, array in tensors.items())
     extra_digest = compute_tensor_digest({name: tensors[name] for name in extra_names})
     return xxhash.xxh3_128_hexdigest(blank_text + msgspec.json.encode((layout, extra_digest)))
@@ -240,56 +296,13 @@ def _decode_description(text: bytes) -> ModelDescription:
     return msgspec.json.decode(text, type=ModelDescription)
 
 
-def _check_parameters(description: ModelDescription, tensors: Tensors) -> None:
-    names = tensors.keys() - description.extra_tensor_names
-    if compute_tensor_digest({name: tensors[name] for name in names}) != description.model_digest:
-        raise ValueError("the parameters do not match model_digest")
+def _check_parameters(trained: TrainedModel) -> None:
+    description, tensors = trained.description, trained.tensors
+    if trained.mapped_table is None:
+        names = tensors.keys() - description.extra_tensor_names
+        digest = compute_tensor_digest({name: tensors[name] for name in names})
+        if digest != description.model_digest:
+            raise ValueError("the parameters do not match model_digest")
+    else:
+        tensors = tensors | {TABLE_NAME: np.broadcast_to(np.float32(0), trained.mapped_table.shape)}
     load_family(description.model).check_tensors(description.model, tensors)
-
-
-@contextmanager
-def _defer_termination() -> Iterator[None]:
-    """Deliver terminating signals after the block. Only the main thread can do that."""
-    is_main_thread = threading.current_thread() is threading.main_thread()
-    received: list[int] = []
-    handlers = {
-        number: signal.signal(number, lambda number, _: received.append(number))
-        for number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
-        if is_main_thread and signal.getsignal(number) is not None
-    }
-    try:
-        yield
-    finally:
-        for number, handler in handlers.items():
-            signal.signal(number, handler)
-        for received_number in received:
-            signal.raise_signal(received_number)
-
-
-def _replace_export(directory: Path, tensor_content: bytes, description_text: bytes) -> None:
-    """No system call replaces two files, so the description is absent in between, and not stale."""
-    tensor_path = directory / TENSOR_FILE_NAME
-    description_path = directory / DESCRIPTION_FILE_NAME
-    with (
-        _stage_file(tensor_path, tensor_content) as staged_tensors,
-        _stage_file(description_path, description_text) as staged_description,
-        ExitStack() as stack,
-    ):
-        with suppress(FileNotFoundError):  # Otherwise the rename waits until the old file is freed.
-            stack.callback(os.close, os.open(tensor_path, os.O_PATH))
-        description_path.unlink(missing_ok=True)
-        staged_tensors.replace(tensor_path)
-        staged_description.replace(description_path)
-
-
-@contextmanager
-def _stage_file(path: Path, content: bytes) -> Iterator[Path]:
-    temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}.tmp")
-    try:
-        with temporary_path.open("xb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        yield temporary_path
-    finally:
-        temporary_path.unlink(missing_ok=True)

@@ -1,6 +1,7 @@
 """The files of an export. Imports no kernel, so a job can check its output directory at once."""
 
 import os
+import re
 import tempfile
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,7 @@ from scatterfit.errors import InvalidJobError
 
 TENSOR_FILE_NAME = "model.safetensors"
 DESCRIPTION_FILE_NAME = "model.json"
+SHARD_FILE_PATTERN = re.compile(r"table-[0-9a-f]{32}\.safetensors")
 METADATA_KEY = "scatterfit"
 PREFIX_SIZE = 1 << 20
 
@@ -20,6 +22,10 @@ class ExportHeader(msgspec.Struct, frozen=True):
     """What the description has in every format version."""
 
     scatterfit_format_version: int
+
+
+def format_shard_name(checksum: str) -> str:
+    return f"table-{checksum}.safetensors"
 
 
 def check_export_directory(directory: OutputPath) -> None:

@@ -14,7 +14,7 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
 from scatterfit.models.interface.composite import apply_intercept
-from scatterfit.models.serving.export import export_model
+from scatterfit.models.serving.export import describe_model, export_model
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.model_copies import MAX_TRANSFERRED_BYTES
 from scatterfit.protocol.outcome import read_evaluation, read_success
@@ -117,4 +117,5 @@ def write_export(
     run_id: str | None,
 ) -> None:
     metadata = {"name": job.name, "run_id": run_id, "metrics": metrics}
-    export_model(directory, replica, job.model, job.training, summary, job.data, metadata, profile)
+    description = describe_model(job.model, job.training, summary, job.data, metadata, profile)
+    export_model(directory, replica, description)

@@ -11,7 +11,7 @@ from scatterfit.exchange.sparse_rows import RowCodec
 from scatterfit.models.factory import create_model
 from scatterfit.models.families.fm.shape import create_fm_shape
 from scatterfit.models.interface.family import load_family
-from scatterfit.models.serving.export import export_model, load_model
+from scatterfit.models.serving.export import describe_model, export_model, load_model
 from tests.models.helpers import (
     SUMMARY,
     build_model,
@@ -63,7 +63,11 @@ def test_export_predicts_the_pairwise_products_of_fields_and_lists(tmp_path, ran
     parameters = get_parameters(replica)
     random = np.random.default_rng(rank)
     parameters[:] = random.normal(0, 0.2, parameters.shape)
-    export_model(tmp_path, replica, *resolve_configs(rank=rank), SUMMARY, DataConfig(train=()), {})
+    export_model(
+        tmp_path,
+        replica,
+        describe_model(*resolve_configs(rank=rank), SUMMARY, DataConfig(train=()), {}),
+    )
     exported = load_model(tmp_path)
     assert exported.parameters.shape == (8000 // (1 + rank), 1 + rank)
     indices = random.permutation(len(parameters))[:70].reshape(10, 7)

@@ -31,6 +31,7 @@ class DeepFmFamily(ModelFamily):
     """The table of type `fm` at its default rank, and dense layers."""
 
     settings_type = DeepFmKeys
+    has_hashed_table = True
 
     def inherit_settings(self, model: ModelConfig, base: ModelConfig) -> ModelConfig:
         return replace(model, arguments=base.arguments | model.arguments)

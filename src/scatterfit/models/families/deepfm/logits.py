@@ -5,7 +5,7 @@ as in type `fm`. A row's logit does not depend on the other rows of its minibatc
 """
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -66,6 +66,9 @@ class DeepFmPredictor:
         if not np.isfinite(logits).all():
             raise ModelError("the model computes a non-finite logit")
         return logits
+
+    def replace_table(self, table: Floats) -> "DeepFmPredictor":
+        return replace(self, table=table)
 
     def iterate_predictions(self, batches: Iterable[RowBatch]) -> Iterator[NDArray[np.float64]]:
         return (compute_probabilities(self.compute_logits(batch)) for batch in batches)

@@ -42,6 +42,7 @@ class HashedFamily(ModelFamily):
     create_shape: Callable[[int], RowShape]
     train_seconds_per_field: float
     has_positional_fields = False
+    has_hashed_table = True
 
     def get_warmup_model(self, model: ModelConfig) -> ModelConfig:
         rank = DEFAULT_RANK if model.rank == DEFAULT_RANK else 1

@@ -1,7 +1,7 @@
 """The predictions of an exported `fm` or `linear` model."""
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,11 +15,14 @@ from scatterfit.models.families.fm.shape import RowShape
 
 @dataclass(frozen=True)
 class HashedPredictor:
-    """Implements `Predictor`."""
+    """Implements `TablePredictor`."""
 
     parameters: Floats
     shape: RowShape
     bias: float
+
+    def replace_table(self, table: Floats) -> "HashedPredictor":
+        return replace(self, parameters=table)
 
     def iterate_predictions(self, batches: Iterable[RowBatch]) -> Iterator[NDArray[np.float64]]:
         for batch in batches:
