@@ -165,6 +165,10 @@ def describe_model(
         train=(),
         holdout=(),
         holdout_fraction=None,
+        events={
+            name: msgspec.structs.replace(events, input=())
+            for name, events in data_config.events.items()
+        },
         table_schemas={},
         path_templates={},
     )
