@@ -32,6 +32,7 @@ class DeepFmFamily(ModelFamily):
 
     settings_type = DeepFmKeys
     has_hashed_table = True
+    has_heads = True
 
     def inherit_settings(self, model: ModelConfig, base: ModelConfig) -> ModelConfig:
         return replace(model, arguments=base.arguments | model.arguments)
