@@ -32,6 +32,7 @@ from scatterfit.service.status import RunResult, read_status
 from scatterfit.service.submission.start import start_run
 from simulation.faults import OBJECT_FAULTS
 from simulation.history import StatusRead, VersionRead
+from simulation.readers import SimulatedVersionReader
 from simulation.runtime import SimulatedRuntime
 from simulation.spec import create_spec
 
@@ -235,11 +236,12 @@ class Clients:
         self, agent: SimulatedRuntime, run: Run, first_version: int = 1
     ) -> None:
         version = first_version
+        reader = SimulatedVersionReader(agent, run)
         await asyncio.sleep(agent.random.uniform(0, 5))
         while version <= run.spec.round_count:
             is_damaged = False
             try:
-                slices = (await wait_for_version(agent, run, version)).slices
+                slices = (await wait_for_version(agent, reader, version)).slices
                 checksums = list(map(xxhash.xxh3_128_hexdigest, slices))
             except (VersionPrunedError, DamagedVersionError) as error:
                 checksums = None

@@ -72,6 +72,10 @@ class History(msgspec.Struct, kw_only=True):
     """What each source of a keyed exchange must get, if round 0 is one."""
     has_trace_model: bool = False
     """Whether the parameters are those of `models.TraceModel`."""
+    has_toy_model: bool = False
+    """Whether they are those of `models.TraceModel` or `models.SumModel`."""
+    reference_checksums: list[list[str]] = []
+    """For each slice of a real model, its parameters after each merge of the single-machine run."""
     visibility_delay_seconds: float = 0.0
     """The longest time for which the store hid a new object from reads."""
     final_state: str | None = None

@@ -19,6 +19,7 @@ from simulation.inputs import InputFiles
 from simulation.limits import LimitMonitor
 from simulation.loop import VirtualLoop
 from simulation.models import compute_reference_digest
+from simulation.readers import record_merged_parameters
 from simulation.real_job import RealJob
 from simulation.runtime import track_row_tasks
 from simulation.scenario import Scenario
@@ -55,6 +56,7 @@ class World:
         self.history = History(
             run_id=RUN_ID,
             has_trace_model=scenario.has_trace_model,
+            has_toy_model=scenario.real_job is None,
             visibility_delay_seconds=max(delays, default=0.0),
             expected_states=scenario.expected_states,
             may_stall=scenario.may_stall,
@@ -77,6 +79,7 @@ class World:
         self.clients = Clients(self)
         self.real_job: RealJob | None = None
         if scenario.real_job is not None:
+            with record_merged_parameters(self.history.reference_checksums):
             self.real_job = RealJob(self, scenario.real_job)
             self.history.reference_digest = self.real_job.reference_digest
             if self.real_job.reference_digest is None:

@@ -2,6 +2,11 @@
 
 from typing import Any
 
+from simulation.checker.checkpoints import (
+    check_retained_inputs,
+    merge_toy_slice,
+    read_version_objects,
+)
 from simulation.checker.formats import (
     Output,
     TraceEntry,
@@ -28,7 +33,9 @@ def check_commit(ledger: Ledger, round_index: int, body: bytes, time: float) -> 
             parameters = _check_version(ledger, round_index, manifest.fields, parent)
         elif ledger.history.expected_answers:
             parameters = _check_answers(ledger, manifest.fields)
-    ledger.commits[round_index] = Commit(time, manifest, parameters)
+    outputs = read_version_objects(ledger, round_index, manifest.fields.get("generation", 0))
+    digests = {name: output.digest for name, output in outputs.items()}
+    ledger.commits[round_index] = Commit(time, manifest, parameters, digests)
 
 
 def _read_outputs(
@@ -65,13 +72,16 @@ def _check_answers(ledger: Ledger, fields: dict[str, Any]) -> list[bytes]:
 def _check_version(
     ledger: Ledger, version: int, fields: dict[str, Any], parent: Commit
 ) -> list[bytes]:
-    slices = _read_outputs(ledger, version, fields, "slice", parent)
+    is_checkpoint = ledger.get_checkpoint(version) == version
+    has_slices = is_checkpoint or not ledger.get_spec().fields.get("has_working_sets")
+    slices = _read_outputs(ledger, version, fields, "slice", parent) if has_slices else []
     contributions = _read_outputs(ledger, version, fields, "contribution", parent)
     if slices is None or contributions is None:
         return []
     name = f"version {version}"
     digests = [output.digest for output in slices]
-    ledger.require(digests == fields["slice_digests"], 2, f"{name} names other slices than stored")
+    is_named = digests == fields["slice_digests"] or not has_slices
+    ledger.require(is_named, 2, f"{name} names other slices than stored")
     hashes = (hash_contribution(index, output.digest) for index, output in enumerate(contributions))
     expected = (ledger.shards, sum(hashes) % 2**64)
     for index, output in enumerate(slices):
@@ -85,6 +95,14 @@ def _check_version(
     is_same_input = fields.get("revision") == parent.manifest.fields.get("revision")
     ledger.require(is_same_input, 1, f"{name} has another revision than its parent")
     parameters = [output.payloads[1] for output in slices]
+    if not is_checkpoint:
+        outputs = read_version_objects(ledger, version, fields.get("generation", 0))
+        inputs = [output for key, output in outputs.items() if not key.startswith("slice")]
+        sections = check_retained_inputs(ledger, version, inputs, expected[1])
+        pairs = (
+            zip(parent.parameters, sections, strict=False) if ledger.history.has_toy_model else ()
+        )
+        parameters = [merge_toy_slice(ledger, *pair) for pair in pairs]
     if ledger.history.has_trace_model:
         model_parent = parent if version > 1 else parent._replace(parameters=[])
         _check_trace(ledger, version, parameters, contributions, model_parent)

@@ -21,6 +21,8 @@ class Commit(NamedTuple):
     manifest: Record
     parameters: list[bytes]
     """Of each slice, at the time of the commit. For version 0, the answers of any exchange."""
+    object_digests: dict[str, str]
+    """By name, what the round has stored under `versions/`."""
 
     def compute_fingerprint(self) -> int:
         """Return the digest that a replica of the trace model has at this version."""
@@ -62,6 +64,19 @@ class Ledger:
 
     def has_version(self, round_index: int) -> bool:
         return round_index % self.first_result_index > 0
+
+    def get_checkpoint(self, version: int) -> int:
+        """Return the last version up to `version` whose slices must be stored whole."""
+        round_number = version % self.first_result_index
+        if round_number in (0, self.first_result_index - 1):
+            return version
+        stages = self.get_spec().fields.get("stages", ())
+        interval = max((stage.get("checkpoint_interval", 1) for stage in stages), default=1)
+        return version - (round_number - 1) % interval
+
+    def list_source_rounds(self, version: int) -> range:
+        """Return the rounds whose objects make up `version`."""
+        return range(self.get_checkpoint(version), version + 1)
 
     @property
     def shards(self) -> range:

@@ -48,7 +48,10 @@ def check_version_reads(ledger: Ledger) -> None:
         ledger.require(is_ordered, 3, f"{name}, after a later one")
         latest_versions[read.agent] = read.version
         if read.is_damaged:
-            is_damaged = ledger.is_damaged(f"versions/{read.version:04}/", read.end_time)
+            is_damaged = any(
+                ledger.is_damaged(f"versions/{index:04}/", read.end_time)
+                for index in ledger.list_source_rounds(read.version)
+            )
             ledger.require(is_damaged, 2, f"{name} as damaged, which it was not")
         elif read.parameter_checksums is None:
             is_pruned = ledger.prune_times.get(read.version, math.inf) <= read.end_time
@@ -56,24 +59,34 @@ def check_version_reads(ledger: Ledger) -> None:
         elif ledger.require(
             ledger.get_commit_time(read.version) <= read.end_time, 2, f"{name}, before its commit"
         ):
-            expected = map(xxhash.xxh3_128_hexdigest, ledger.commits[read.version].parameters)
-            is_whole = read.parameter_checksums == list(expected)
+            expected = _list_checksums(ledger, read.version)
+            is_whole = expected is None or read.parameter_checksums == expected
             ledger.require(is_whole, 3, f"{name} with other slices than were committed")
 
 
+def _list_checksums(ledger: Ledger, version: int) -> list[str] | None:
+    """Between checkpoints, only the single-machine run knows the parameters of a real model."""
+    if parameters := ledger.commits[version].parameters:
+        return list(map(xxhash.xxh3_128_hexdigest, parameters))
+    if ledger.history.reference_digest is None:
+        return None
+    merge_index = -sum(map(ledger.has_version, range(version, ledger.round_count + 1)))
+    return [checksums[merge_index] for checksums in ledger.history.reference_checksums]
+
+
 def check_verification(ledger: Ledger) -> None:
-    """After a repair, only the damaged slices of versions before the last may be reported.
+    """After a repair, only the damaged objects of versions before the last may be reported.
 
     A run that has succeeded and passes `verify`, or that was repaired, can be exported.
     """
     for error in ledger.history.export_errors:
         ledger.require(False, 2, f"a valid run cannot be exported: {error}")
     for problem in ledger.history.verify_problems:
-        match = re.match(r"version (\d+), slice (\d+): ", problem)
+        match = re.match(r"version (\d+), ([a-z-]+) (\d+): ", problem)
         is_justified = (
             match
             and int(match[1]) < ledger.round_count
-            and ledger.is_damaged(rf"versions/{int(match[1]):04}/\d+/slice-{int(match[2]):04}")
+            and ledger.is_damaged(rf"versions/{int(match[1]):04}/\d+/{match[2]}-{int(match[3]):04}")
         )
         ledger.require(is_justified, 2, f"verify reported {problem}")
 

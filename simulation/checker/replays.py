@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from simulation.checker.formats import decode_output, get_output_key
+from simulation.checker.checkpoints import read_version_objects
 from simulation.checker.ledger import Ledger
 
 
@@ -16,7 +16,8 @@ def check_replay_start(
     if replay["generation"] not in ledger.replay_generations:  # Later records repeat the field.
         ledger.replay_generations.add(replay["generation"])
         is_needed = _lacks_manifest(ledger, last_index, time)
-        is_needed |= _lacks_slice(ledger, last_index, time, read_time)
+        rounds = ledger.list_source_rounds(last_index)
+        is_needed |= any(_lacks_object(ledger, index, time, read_time) for index in rounds)
         ledger.require(is_needed, 2, f"{name} started with no damage that was left to repair")
     lacks_parent = any(
         _is_damaged(ledger, index, time) or index in ledger.prune_times
@@ -41,12 +42,8 @@ def _lacks_manifest(ledger: Ledger, round_index: int, time: float) -> bool:
     return all(ledger.is_damaged(key, time) for key in copies)
 
 
-def _get_step(version: int) -> str:
-    return "slice" if version else "answer"
-
-
-def _lacks_slice(ledger: Ledger, version: int, time: float, read_time: float) -> bool:
-    """Return whether a slice is damaged in its committed generation and in each replayed one."""
+def _lacks_object(ledger: Ledger, version: int, time: float, read_time: float) -> bool:
+    """Return whether an object is damaged in its committed generation and each replayed one."""
     if version not in ledger.commits:
         return False
     generations = {ledger.commits[version].manifest.fields.get("generation", 0)}
@@ -58,23 +55,20 @@ def _lacks_slice(ledger: Ledger, version: int, time: float, read_time: float) ->
             if index == version and commit_time < visible_time
         }
     return any(
-        all(
-            ledger.is_damaged(get_output_key(version, g, _get_step(version), index), time)
-            for g in generations
-        )
-        for index in range(len(ledger.commits[version].parameters))
+        all(ledger.is_damaged(f"versions/{version:04}/{g}/{name}", time) for g in generations)
+        for name in ledger.commits[version].object_digests
     )
 
 
 def check_replay_commit(ledger: Ledger, fields: dict[str, Any], time: float) -> None:
-    """A replay record must name stored slices with exactly the committed parameters."""
+    """A replay record must name stored objects with exactly the committed payloads."""
     version = fields["round_index"]
     name = f"the replay of round {version}"
     if not ledger.require(version in ledger.commits, 2, f"{name} precedes its commit"):
         return
     generation = fields.get("generation", 0)
     ledger.replayed_versions[version, generation] = time
-    for index, parameters in enumerate(ledger.commits[version].parameters):
-        data = ledger.objects.get(get_output_key(version, generation, _get_step(version), index))
-        is_same = data is not None and decode_output(data).payloads[1] == parameters
-        ledger.require(is_same, 4, f"{name} has another slice {index} than was committed")
+    outputs = read_version_objects(ledger, version, generation)
+    for key, digest in ledger.commits[version].object_digests.items():
+        is_same = key in outputs and outputs[key].digest == digest
+        ledger.require(is_same, 4, f"{name} has another {key} than was committed")

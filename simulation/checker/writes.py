@@ -55,7 +55,7 @@ def _check_write(ledger: Ledger, key: str, request: Request, first_request_time:
     elif key.startswith("pruned/"):
         version = int(key.removeprefix("pruned/"))
         ledger.prune_times[version] = request.time
-        is_old = version < ledger.get_latest_version()
+        is_old = version < ledger.get_checkpoint(ledger.get_latest_version())
         ledger.require(is_old, 2, f"version {version} was pruned before it had a successor")
     elif (match := OUTPUT_KEY.fullmatch(key)) and ledger.spec:
         round_index = int(match[1])
@@ -96,7 +96,6 @@ def _check_deletion(ledger: Ledger, key: str) -> None:
         ledger.require(False, 2, f"{key} was deleted")
         return
     round_index = int(match[1])
-    step = match[2]
     generation = _get_generation(key)
     commit = ledger.commits.get(round_index)
     if commit is None:
@@ -105,7 +104,7 @@ def _check_deletion(ledger: Ledger, key: str) -> None:
             4,
             f"{key} was deleted before its round was committed",
         )
-    elif step in ("slice", "answer") and (
+    elif key.startswith("versions/") and (
         generation == commit.manifest.fields.get("generation", 0)
         or (round_index, generation) in ledger.replayed_versions
     ):

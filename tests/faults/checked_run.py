@@ -21,6 +21,7 @@ from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.service.status import RunResult
 from simulation.checker import check_history
 from simulation.history import Damage, History, Request, StatusRead, VersionRead
+from simulation.readers import record_merged_parameters
 from tests.jobs import INSTANT_EMULATOR
 
 
@@ -115,7 +116,8 @@ def repair_damage(directory, run_id, platform):
 def run_checked_job(job_path):
     job = load_job(job_path)
     directory = job_path.parent / ".scatterfit"
-    reference_digest = compute_reference_digest(job, directory)
+    with record_merged_parameters(checksums := []):
+        reference_digest = compute_reference_digest(job, directory)
     config = msgspec.structs.replace(job.emulator, record_history=True)
     with open_local_emulator(directory, config) as platform:
         result, history = train_with_reader(job, platform)
@@ -125,6 +127,7 @@ def run_checked_job(job_path):
         history.verify_problems = scatterfit.verify(result.run_id, platform=platform).problems
     history.damage = list_damage(directory, result.run_id)
     history.reference_digest = reference_digest
+    history.reference_checksums = checksums
     history.running_agents = [r.request_id for r in usage.invocations if r.outcome == "running"]
     # Without reads, a worker's first write does not show when it started, so writers are unnamed.
     history.requests = [

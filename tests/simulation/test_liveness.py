@@ -8,7 +8,7 @@ import pytest
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.protocol.run import open_run
-from scatterfit.service.runs.reader import wait_for_version
+from scatterfit.service.runs.reader import VersionReader, wait_for_version
 from simulation.faults import Fault
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload
@@ -167,7 +167,7 @@ def test_a_reader_outlasts_an_outage_that_the_run_outlasts():
     async def read_last_version():
         await asyncio.sleep(1)
         run = await open_run(agent.create_client(), agent.buckets, RUN_ID)
-        return await wait_for_version(agent, run, 3)
+        return await wait_for_version(agent, VersionReader(run), 3)
 
     reader = agent.start(read_last_version())
     world.run_to_end()

@@ -14,8 +14,8 @@ from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Step
 from scatterfit.service.runs import reader
 from scatterfit.worker.replica import ReplicaLoader
+from scatterfit.worker.rounds import merging
 from scatterfit.worker.rounds.tasks import TaskOperations
-from scatterfit.worker.rounds.training import TrainingRound
 from simulation.faults import WRITES, Fault
 from simulation.scenario import Scenario
 from simulation.store import SimulatedStore, StoreConnection
@@ -138,20 +138,19 @@ def test_contribution_counted_twice(expect_violation, model, promise, text):
 
 def test_overwritten_parent_stays_in_the_cache(expect_violation):
     """A new generation interrupts the uploads, so the merges of round 2 are repeated."""
-    take_parent_state = TrainingRound._take_parent_state
+    compute_slice = merging._compute_slice
 
-    async def keep_parent_state(self, slice_index):
-        cache = self._worker.slice_states
-        entries = dict(cache)
-        state = await take_parent_state(self, slice_index)
-        cache.update(entries)
-        return state
+    async def keep_parent_state(worker, operations, task):
+        entries = dict(worker.slice_states)
+        merged = await compute_slice(worker, operations, task)
+        worker.slice_states.update(entries)
+        return merged
 
     faults = (
         Fault("corrupt_object", "0002/0/contribution-0001"),
         Fault("drop", "0002/0/slice-*", WRITES, max_count=math.inf),
     )
-    patch = (TrainingRound, "_take_parent_state", keep_parent_state)
+    patch = (merging, "_compute_slice", keep_parent_state)
     expect_violation(replace(BASE, faults=faults), [patch], 1, "version 2 is not its parent plus")
 
 

@@ -17,7 +17,9 @@ def test_a_warm_started_replica_loads_one_version(version, expected, monkeypatch
     later = Mock(manifest=Mock(round_index=version), read_section=AsyncMock(return_value=b"later"))
     monkeypatch.setattr(replica, "open_version", AsyncMock(return_value=later))
     monkeypatch.setattr(replica, "MAX_LOADED_FRACTION", 1.0)
-    run = Mock(topology=Mock(shards=range(2)), get_open_round_index=lambda: version + 1)
+    run = Mock(
+        topology=Mock(shards=range(2), get_checkpoint=int), get_open_round_index=lambda: version + 1
+    )
     runtime = SimpleNamespace(run_serially=AsyncMock(side_effect=lambda function: function()))
 
     async def load_model():

@@ -6,6 +6,12 @@ EXIT_MARGIN_SECONDS = 0.4
 """A worker exits this long before the platform would kill it."""
 MAX_JOIN_SECONDS = 10.0
 """A successor does not wait for the end of a longer round, but joins it."""
+MAX_REPEAT_SECONDS = 6.0
+
+
+def get_max_repeat_seconds(lifetime_seconds: float) -> float:
+    """Return how long a successor may need for the rounds since the last checkpoint."""
+    return min(MAX_REPEAT_SECONDS, lifetime_seconds / 30)
 
 
 def compute_handover_lead(

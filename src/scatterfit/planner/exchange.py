@@ -20,9 +20,14 @@ SECTION_SECONDS = 120e-6
 
 
 def list_exchange_steps(
-    fleet: FleetModel, model: ModelProfile, payloads: Payloads, grid: Grid, budget: MemoryBudget
+    fleet: FleetModel,
+    model: ModelProfile,
+    payloads: Payloads,
+    grid: Grid,
+    budget: MemoryBudget,
+    checkpoint_fraction: float = 1.0,
 ) -> list[Step]:
-    """Return the critical path, in order."""
+    """Return the critical path of a mean round, in order."""
     section_seconds = grid.shard_count * SECTION_SECONDS
     encoding_seconds = payloads.touched_count * model.update_count * ENCODING_SECONDS
     encoding_seconds += payloads.touched_count * RESTORE_SECONDS
@@ -35,7 +40,7 @@ def list_exchange_steps(
             "write contribution", grid.shard_count, payloads.contribution_bytes, task_seconds
         ),
         *(_list_partial_sum_steps(fleet, model, payloads, grid) if grid.is_two_level else ()),
-        *_list_slice_steps(fleet, model, payloads, grid, budget),
+        *_list_slice_steps(fleet, model, payloads, grid, budget, checkpoint_fraction),
         *_list_update_steps(fleet, payloads, grid),
         fleet.estimate_computation("apply deltas", apply_seconds),
     ]
@@ -63,7 +68,12 @@ def _list_partial_sum_steps(
 
 
 def _list_slice_steps(
-    fleet: FleetModel, model: ModelProfile, payloads: Payloads, grid: Grid, budget: MemoryBudget
+    fleet: FleetModel,
+    model: ModelProfile,
+    payloads: Payloads,
+    grid: Grid,
+    budget: MemoryBudget,
+    checkpoint_fraction: float,
 ) -> list[Step]:
     shard_count = grid.shard_count
     count = fleet.worker_shard_count
@@ -77,7 +87,8 @@ def _list_slice_steps(
     seconds = entry_count * model.update_count * DECODING_SECONDS + fan_in * SECTION_SECONDS
     seconds += model.hash_bucket_count / shard_count * model.value_count * MERGE_SECONDS
     merge = fleet.estimate_computation("compute slice", count * seconds, min(count, 2))
-    slice_bytes = payloads.version_bytes / shard_count
+    state_bytes = checkpoint_fraction * (payloads.version_bytes - payloads.delta_bytes)
+    slice_bytes = (state_bytes + payloads.delta_bytes) / shard_count
     steps = [
         fleet.estimate_read("read for slice", shard_count, fan_in, size, not grid.is_two_level),
         merge,

@@ -27,6 +27,7 @@ from scatterfit.data.order.alignment import list_aligned_tasks
 from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
 from scatterfit.models.interface.family import load_family
 from scatterfit.models.interface.sizes import MB
+from scatterfit.planner.checkpoints import plan_checkpoints
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
 from scatterfit.planner.gate import predict_gate_usage
@@ -81,6 +82,7 @@ class Prediction:
     """The critical path, summed over the rounds."""
     cpu_seconds: float
     """The CPU time for the rows alone: to parse, train and evaluate."""
+    checkpoint_interval: int
 
     @property
     def cost(self) -> Cost:
@@ -155,6 +157,11 @@ class _RunModel:
         self._rounds = _group_rounds(job.training, inputs.train.file_ends)
         self._max_fraction = max(group.fraction for group in self._rounds)
         self._max_payloads = estimate_payloads(model, inputs, self._grid, self._max_fraction)
+        arguments = self._max_payloads, self._grid, self._budget
+        exchange = list_exchange_steps(self._fleet, model, *arguments)
+        self._checkpoints = plan_checkpoints(
+            self._fleet, *arguments, exchange, job.training.round_count
+        )
         train = inputs.train
         self._set_aside = plan_set_aside(
             job.data, job.training, inputs.summary, train.record_size, inputs.holdout.row_count > 0
@@ -215,9 +222,11 @@ class _RunModel:
             fleet_memory_mb=self._limits.worker_count * private_bytes / MB,
             task_seconds=self._estimate_task_seconds(),
             start_seconds=fleet.estimate_cpu_time(self._import_seconds)
-            + sum_seconds([self._creation, self._load]),
+            + sum_seconds([self._creation, self._load])
+            + self._checkpoints.repeat_seconds,
             step_seconds=dict(step_seconds),
             cpu_seconds=cpu_seconds + holdout.parse_seconds,
+            checkpoint_interval=self._checkpoints.interval,
         )
 
     def _add_steps(self, steps: list[Step], count: int = 1) -> None:
@@ -243,7 +252,9 @@ class _RunModel:
             self._add_steps(self._pipeline.prefetch_during([Step("train", self._pilot_seconds)]))
         for index, (count, fraction, skipped_fraction) in enumerate(self._rounds):
             payloads = estimate_payloads(model, inputs, self._grid, fraction)
-            exchange = list_exchange_steps(self._fleet, model, payloads, self._grid, self._budget)
+            exchange = list_exchange_steps(
+                self._fleet, model, payloads, self._grid, self._budget, self._checkpoints.fraction
+            )
             self._add_steps([estimate_skip(self._fleet, inputs.train, skipped_fraction)], count)
             for repeat_count in (1, count - 1)[: min(count, 2)]:
                 rows = self._pipeline.consume_rows(

@@ -88,7 +88,7 @@ class Stage(NamedTuple):
         return list(filter(self.is_retained_input, tasks))
 
     def is_retained_input(self, task: Task) -> bool:
-        """Return whether the output of `task` is kept in order to repeat the merges of its round."""
+        """Return whether the output of `task` is kept to repeat the merges of its round."""
         if not isinstance(self.graph, TrainingGraph) or self.is_checkpoint(task.round_index):
             return False
         merge = Task(task.round_index, self.graph.merge_step, 0)

@@ -32,6 +32,7 @@ from scatterfit.service.runs.liveness import add_platform_failures, is_known_dea
 from scatterfit.service.runs.logs import LogEntry, read_logs
 from scatterfit.service.runs.reader import (
     ModelVersion,
+    VersionReader,
     iterate_version_numbers,
     wait_for_success,
     wait_for_version,
@@ -201,8 +202,11 @@ def iterate_versions(
         launcher = connection.platform.create_launcher()
         if first_version > run.spec.round_count:  # The training may have restarted.
             run_coroutine(run.find_latest_commit())
+        if first_version == run.spec.round_count + 1:  # The caller has read every version so far.
+            run_coroutine(wait_for_success(launcher, run, run.spec.round_count))
+        reader = VersionReader(run)
         for number in iterate_version_numbers(run, first_version):
-            version = run_coroutine(wait_for_version(launcher, run, number))
+            version = run_coroutine(wait_for_version(launcher, reader, number))
             try:
                 evaluation = run_coroutine(wait_for_success(launcher, run, number))
             except RunEndedError:

@@ -33,8 +33,9 @@ from scatterfit.protocol.manifest import Commit, Manifest, create_commit
 from scatterfit.protocol.model_copies import list_model_copies
 from scatterfit.protocol.records import Record
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.sections import Payloads, Section
+from scatterfit.protocol.sections import Header, Payloads, Section
 from scatterfit.protocol.spec import RunSpec
+from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.versions import Version, open_version
 from scatterfit.storage.interface import Location
 
@@ -49,7 +50,7 @@ class Verification(msgspec.Struct, kw_only=True):
     is_valid: bool = False
     manifest_count: int = 0
     verified_versions: list[int] = []
-    """The versions whose slices are all intact."""
+    """The versions whose objects are all intact, from their checkpoint on."""
     pruned_versions: list[int] = []
     """The versions of which only the manifest is left to check."""
     problems: list[str] = []
@@ -73,7 +74,9 @@ async def verify_run(run: Run) -> Verification:
             if parent is not None and run.topology.has_version(round_index):
                 problems = await verify_version(run, Version(run, parent, commit))
                 result.problems += problems
-                result.verified_versions += [] if problems else [round_index]
+                has_base = round_index - 1 in result.verified_versions[-1:]
+                has_base |= run.topology.get_checkpoint(round_index) == round_index
+                result.verified_versions += [round_index] if has_base and not problems else []
         except VersionPrunedError:
             result.pruned_versions.append(round_index)
         except CorruptObjectError as error:
@@ -223,21 +226,38 @@ def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest:
 
 
 async def verify_version(run: Run, version: Version) -> list[str]:
-    """Return a problem for each slice that has no intact copy, or raise `VersionPrunedError`."""
-    number = version.manifest.round_index
+    """Return a problem for each object of a round with no intact copy.
 
-    async def verify_slice(index: int) -> str | None:
+    Raises `VersionPrunedError`.
+    """
+    number = version.manifest.round_index
+    stage = version.outputs.stage
+    graph = run.topology.get_training_graph(number)
+    input_headers: dict[Task, Header] = {}
+
+    async def verify_object(task: Task) -> str | None:
+        index = task.shard_index
         try:
-            _check_slice(await version.read_slice(index), version.manifest, index)
+            if task.step is Step.SLICE:
+                _check_slice(await version.read_slice(index), version.manifest, index)
+            else:
+                input_headers[task] = (await version.read_retained_input(task))[0].header
         except CorruptObjectError as error:
             cause = error.cause if isinstance(error, DamagedVersionError) else error
-            return f"version {number}, slice {index}: {cause}"
+            return f"version {number}, {task.step} {index}: {cause}"
         return None
 
     if await run.is_pruned(number):
         raise VersionPrunedError
-    results = await map_concurrently(verify_slice, run.topology.shards, SLICE_CONCURRENCY)
-    return list(filter(None, results))
+    tasks = stage.list_retained_inputs(number)
+    if stage.is_checkpoint(number) or graph.merge_step is Step.SLICE:
+        tasks += (Task(number, Step.SLICE, index) for index in graph.shards)
+    problems = list(filter(None, await map_concurrently(verify_object, tasks, SLICE_CONCURRENCY)))
+    if input_headers and not problems:
+        for slices in graph.grid.slice_groups:
+            inputs = graph.list_inputs(Task(number, graph.merge_step, slices.start))
+            version.check_merge_inputs([input_headers[task] for task in inputs])
+    return problems
 
 
 def _check_slice(sections: list[Section], manifest: Manifest, index: int) -> None:

@@ -3,20 +3,28 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
+from functools import cache, partial
 from itertools import count, takewhile
+from typing import TypeVar
+
+import msgspec
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.model import Model
 from scatterfit.errors import InvalidJobError, RunEndedError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.protocol.control import Control, find_latest_control
 from scatterfit.protocol.manifest import Evaluation, Manifest
 from scatterfit.protocol.outcome import has_succeeded, read_evaluation
+from scatterfit.protocol.restoration import VersionedState, restore_slice
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import PARAMETER_SECTION
 from scatterfit.protocol.versions import open_version
 from scatterfit.service.status import read_status
+
+Result = TypeVar("Result")
 
 POLL_INTERVAL_SECONDS = 0.25
 
@@ -43,36 +51,81 @@ class ModelVersion:
         return create_replica(self.run, self.slices, self.intercept).compute_digest()
 
 
+class VersionReader:
+    """Reads committed versions. A read raises `VersionPrunedError` or `DamagedVersionError`."""
+
+    def __init__(self, run: Run) -> None:
+        self.run = run
+        self._get_model = cache(self.create_model)
+        self._states: dict[int, VersionedState] = {}
+
+    async def read_version(self, number: int) -> ModelVersion:
+        """Return a whole version. The next one then takes a single merge of each slice."""
+        read_slice = partial(self.read_parameters, number, keeps_state=True)
+        manifest = (await open_version(self.run, number)).manifest
+        slices = await map_concurrently(read_slice, self.run.topology.shards)
+        return ModelVersion(number, manifest, slices, self.run)
+
+    async def read_parameters(
+        self, number: int, slice_index: int, keeps_state: bool = False
+    ) -> Buffer:
+        """Return the parameters of one slice, as `Replica.load_slice` takes them."""
+        version = await open_version(self.run, number)
+        start = self._states.pop(slice_index, None)
+        checkpoint = self.run.topology.get_checkpoint(number)
+        if number == checkpoint:
+            return await version.read_section(slice_index, PARAMETER_SECTION)
+        if start is not None and not checkpoint <= start.version <= number:
+            start = None
+        model = self._get_model(self.run.topology.get_stage(number).base_round_index)
+        merge = partial(self.run_blocking, model.merge_slice)
+        state = await restore_slice(self.run, number, slice_index, merge, start)
+        if not keeps_state:
+            return state.parameters
+        self._states[slice_index] = VersionedState(number, state)
+        return bytes(state.parameters)
+
+    async def run_blocking(self, function: Callable[..., Result], *arguments: object) -> Result:
+        return await asyncio.to_thread(function, *arguments)
+
+    def create_model(self, base_round_index: int) -> Model:
+        """Return the model of a training stage. Only a version between checkpoints needs it."""
+        from scatterfit.service.runs.replicas import get_model_factory  # Loads the kernels.
+
+        run = self.run
+        inputs = run.get_inputs(run.topology.get_stage(base_round_index + 1))
+        spec = msgspec.structs.replace(run.spec, inputs=msgspec.Raw(msgspec.json.encode(inputs)))
+        return get_model_factory(Run(run.client, spec, run.spec_digest))()
+
+
 async def read_version(run: Run, number: int) -> ModelVersion:
     """Return a version that is known to be committed, or raise `VersionPrunedError`."""
-    version = await open_version(run, number)
-    slices = await map_concurrently(
-        lambda index: version.read_section(index, PARAMETER_SECTION), run.topology.shards
-    )
-    return ModelVersion(number, version.manifest, slices, run)
+    return await VersionReader(run).read_version(number)
 
 
 def iterate_version_numbers(run: Run, first_version: int = 1) -> Iterator[int]:
     """Yield the versions up to the final one, including those of a restart in the meantime."""
-    if not 1 <= first_version <= run.spec.round_count:
+    if not 1 <= first_version <= run.spec.round_count + 1:
         raise InvalidJobError(
-            f"first_version must be from 1 to {run.spec.round_count}, got {first_version}"
+            f"first_version must be from 1 to {run.spec.round_count + 1}, got {first_version}"
         )
     numbers = takewhile(lambda number: number <= run.spec.round_count, count(first_version))
     return (number for number in numbers if run.topology.has_version(number))
 
 
-async def wait_for_version(launcher: WorkerLauncher, run: Run, number: int) -> ModelVersion:
+async def wait_for_version(
+    launcher: WorkerLauncher, reader: VersionReader, number: int
+) -> ModelVersion:
     """Return a version as soon as it is committed.
 
     Raises `VersionPrunedError` if it is pruned, and `RunEndedError` if the run ends without it.
     """
 
     async def is_committed(_: Control) -> bool:
-        return await run.read_commit(number) is not None
+        return await reader.run.read_commit(number) is not None
 
-    await _wait_until(launcher, run, is_committed)
-    return await read_version(run, number)
+    await _wait_until(launcher, reader.run, is_committed)
+    return await reader.read_version(number)
 
 
 async def wait_for_success(launcher: WorkerLauncher, run: Run, version: int) -> Evaluation | None:

@@ -93,7 +93,7 @@ class TrainingRound(Round):
             pass  # The stored slice is the task's output.
 
     async def _restore_own_slices(self) -> None:
-        """A successor waits for its slices before it claims its index. A holder trains meanwhile."""
+        """A successor waits for its slices before it claims. A holder trains meanwhile."""
         worker = self._worker
         if self._stage.spec.checkpoint_interval == 1:
             return
