@@ -80,7 +80,7 @@ class World:
         self.real_job: RealJob | None = None
         if scenario.real_job is not None:
             with record_merged_parameters(self.history.reference_checksums):
-            self.real_job = RealJob(self, scenario.real_job)
+                self.real_job = RealJob(self, scenario.real_job)
             self.history.reference_digest = self.real_job.reference_digest
             if self.real_job.reference_digest is None:
                 self.history.expected_states = ("failed",)

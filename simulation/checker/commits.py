@@ -73,7 +73,7 @@ def _check_version(
     ledger: Ledger, version: int, fields: dict[str, Any], parent: Commit
 ) -> list[bytes]:
     is_checkpoint = ledger.get_checkpoint(version) == version
-    has_slices = is_checkpoint or not ledger.get_spec().fields.get("has_working_sets")
+    has_slices = is_checkpoint or not ledger.has_working_sets
     slices = _read_outputs(ledger, version, fields, "slice", parent) if has_slices else []
     contributions = _read_outputs(ledger, version, fields, "contribution", parent)
     if slices is None or contributions is None:

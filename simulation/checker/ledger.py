@@ -65,6 +65,11 @@ class Ledger:
     def has_version(self, round_index: int) -> bool:
         return round_index % self.first_result_index > 0
 
+    @property
+    def has_working_sets(self) -> bool:
+        stages = self.get_spec().fields.get("stages", ())
+        return any(stage.get("has_working_sets") for stage in stages)
+
     def get_checkpoint(self, version: int) -> int:
         """Return the last version up to `version` whose slices must be stored whole."""
         round_number = version % self.first_result_index
