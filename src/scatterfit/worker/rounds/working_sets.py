@@ -1,5 +1,6 @@
 """The training and evaluation rounds of workers that hold no replica."""
 
+import asyncio
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from functools import cached_property, partial
 
@@ -43,6 +44,9 @@ class WorkingSetRound(Round):
         super().__init__(worker)
         self._exchange = RowExchange(worker, self.outputs, self._operations)
         self._response_sizes: dict[Task, int] = {}
+        self._next_requests: dict[Task, Sequence[Buffer]] = {}
+        self._task_lock = asyncio.Lock()
+        """Keeps the two scans of a task together, so that a short lifetime finishes some task."""
 
     async def _load_parent_version(self) -> None:
         """Each task reads its own rows of that version."""
@@ -64,7 +68,11 @@ class WorkingSetRound(Round):
             sections.clear()
             return partial(function, working_set)
 
-        return await self._operations.scan_rows(task, bind_working_set, first_items)
+        async with self._task_lock:
+            result = await self._operations.scan_rows(task, bind_working_set, first_items)
+            if task.round_index < self._stage.rounds[-1]:
+                self._next_requests[task] = await self._list_keys(task, round_offset=1)
+        return result
 
     async def _list_keys(
         self, task: Task, round_offset: int = 0, first_rows: AsyncIterator[RowBatch] | None = None
@@ -100,11 +108,9 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
     async def _write_contribution(
         self, task: Task, updates: Sequence[Buffer], statistics: Statistics
     ) -> None:
-        if task.round_index == self._stage.rounds[-1]:
+        if (requests := self._next_requests.pop(task, None)) is None:
             list_no_keys = partial(self._exchange.model.list_keys, ())
             requests = await self._operations.compute_in_thread(task, list_no_keys)
-        else:
-            requests = await self._list_keys(task, round_offset=1)
         sections = append_requests(updates, requests)
         response_size = self._response_sizes[task]
         await self._operations.write_shard_output(task, sections, statistics, response_size)
