@@ -40,7 +40,7 @@ def test_slices_fit_unless_one_merge_exceeds_the_share(shard_count, owned_count,
 @pytest.mark.parametrize("shard_count", [48, 300])
 def test_small_slices_are_all_cached_and_the_prefetch_covers_the_barriers(shard_count):
     job = create_job(shard_count)
-    plans = {budget.plan_memory_budget(job, 12, memory_mb) for memory_mb in (4096, 10_240)}
+    plans = {budget.plan_memory_budget(job, 12, memory_mb)[:3] for memory_mb in (4096, 10_240)}
     assert plans == {(312e6, budget.STEP_CONCURRENCY, 12)}
 
 
@@ -58,7 +58,7 @@ def test_slices_displace_half_of_the_prefetch_buffer(owned_count, prefetch_bytes
 
 @pytest.mark.parametrize("model_type", ["fm", "linear"])
 def test_the_only_slice_of_a_large_model_displaces_the_prefetch_buffer(model_type):
-    assert budget.plan_memory_budget(create_job(1, model_type), 1, 3008) == (
+    assert budget.plan_memory_budget(create_job(1, model_type), 1, 3008)[:3] == (
         MIN_BUFFER_BYTES,
         1,
         1,
