@@ -2,7 +2,7 @@
 
 import xxhash
 
-from simulation.checker.formats import Output, decode_output
+from simulation.checker.formats import Output, decode_output, remove_request
 from simulation.checker.ledger import Ledger
 
 
@@ -22,7 +22,10 @@ def check_retained_inputs(
     """Return the sections of each slice, which must cover every committed contribution once."""
     sections: dict[range, list[bytes]] = {}
     for output in inputs:
-        sections.setdefault(output.shards, []).extend(output.payloads)
+        updates = (
+            map(remove_request, output.payloads) if ledger.has_working_sets else output.payloads
+        )
+        sections.setdefault(output.shards, []).extend(updates)
     hashes = {(output.shards, output.contribution_hash) for output in inputs}
     is_complete = (
         [shard for shards in sections for shard in shards] == list(ledger.shards)

@@ -46,6 +46,8 @@ def _read_outputs(
     outputs = []
     for index in ledger.shards:
         key = get_output_key(round_index, fields.get("generation", 0), step, index)
+        if (retained_key := key.replace("rounds/", "versions/")) in ledger.objects:
+            key = retained_key
         promise = 2 if step == "slice" else 1
         if not ledger.require(key in ledger.objects, promise, f"{key} is missing at its commit"):
             return None
@@ -119,7 +121,7 @@ def _check_trace(
 ) -> None:
     """Each slice must be its parent plus the stored attempt of each shard, trained on `parent`."""
     updates = [output.payloads[0] for output in contributions]
-    if ledger.get_spec().fields["stages"][1].get("has_working_sets"):
+    if ledger.has_working_sets:
         updates = list(map(remove_request, updates))
     attempt_ids = [decode_trace(update)[0].attempt_id for update in updates]
     fingerprint = parent.compute_fingerprint()

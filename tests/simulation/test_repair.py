@@ -22,10 +22,10 @@ from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.maintenance.verification import verify_run
 from scatterfit.service.runs.follow import follow_replay, follow_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
-from scatterfit.service.runs.reader import read_version
 from scatterfit.service.status import read_status
 from scatterfit.service.submission.start import start_run
 from simulation.faults import Fault
+from simulation.readers import SimulatedVersionReader
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload
 from simulation.spec import create_spec
@@ -105,7 +105,8 @@ class SimulatedRun:
         return self.follow()
 
     def read_slices(self, version):
-        return list(map(bytes, self.operate(lambda _, run: read_version(run, version)).slices))
+        stored = self.operate(lambda *client: SimulatedVersionReader(*client).read_version(version))
+        return list(map(bytes, stored.slices))
 
     def list_problems(self):
         return self.operate(lambda _, run: verify_run(run)).problems

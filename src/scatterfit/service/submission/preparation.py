@@ -11,6 +11,7 @@ from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.planner.choice import list_larger_memory_sizes
 from scatterfit.planner.limits import list_refusals
+from scatterfit.planner.prediction import predict_run
 from scatterfit.protocol.backups import create_both_copies
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run
@@ -51,6 +52,7 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     if refusals := list_refusals(job, profile, environment):
         raise InvalidJobError("; ".join(refusals))
     larger_sizes = list_larger_memory_sizes(job, environment) if is_memory_planned else ()
+    checkpoint_interval = predict_run(job, profile, environment).checkpoint_interval
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
     while True:
@@ -65,7 +67,7 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
             connection.create_billed_client(run_id), keys.chain_copies, base_chain
         )
     return replace(
-        create_spec(run_id, job, copies, connection.buckets),
+        create_spec(run_id, job, copies, connection.buckets, checkpoint_interval),
         listing_time=listing_time,
         last_model_number=last_model_number,
         larger_memory_sizes_mb=larger_sizes,
