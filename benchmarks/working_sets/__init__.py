@@ -1,0 +1,1 @@
+"""Measures working sets: the steps of a round, and whole runs against the broadcast update."""
