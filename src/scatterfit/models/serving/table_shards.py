@@ -149,6 +149,8 @@ def map_table(directory: Path, shards: Sequence[TableShard]) -> MappedTable:
 
 
 def _map_file(path: Path) -> mmap.mmap:
+    if not path.stat().st_size:
+        raise ValueError(f"{path.name} is empty")
     with path.open("rb") as file:
         return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
 
