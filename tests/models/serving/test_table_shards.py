@@ -14,6 +14,7 @@ import pytest
 import scatterfit
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.models.families.fm import working_table
 from scatterfit.models.serving import export, table_shards
 from scatterfit.service.connection import Connection
 from scatterfit.storage.interface import Location
@@ -57,7 +58,8 @@ def small_shards(monkeypatch):
 
 
 @pytest.mark.parametrize("model_type", ["fm", "linear", "deepfm"])
-def test_shards_predict_the_bits_of_one_file(request, model_type):
+def test_shards_predict_the_bits_of_one_file(request, monkeypatch, model_type):
+    monkeypatch.setattr(working_table, "MAX_SERIAL_PARAMETER_COUNT", 100)
     job = create_job(model_type)
     scatterfit.train_reference(job, "single")
     request.getfixturevalue("small_shards")

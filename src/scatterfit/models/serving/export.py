@@ -29,6 +29,7 @@ from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.profile.observed_values import apply_profile
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
+from scatterfit.kernels.digests import TABLE_NAME, compute_checksum_digest, sum_row_hashes
 from scatterfit.models.interface.composite import CompositeReplica
 from scatterfit.models.interface.family import Predictor, Tensors, get_row_options, load_family
 from scatterfit.models.serving.export_files import (
@@ -40,7 +41,6 @@ from scatterfit.models.serving.export_files import (
 from scatterfit.models.serving.replacement import ExportWriter, open_export_writer
 from scatterfit.models.serving.serving_input import PathLike, PredictionInput, iterate_input_batches
 from scatterfit.models.serving.table_shards import (
-    TABLE_NAME,
     MappedTable,
     ShardedPredictor,
     TablePredictor,
@@ -145,12 +145,6 @@ class TrainedModel:
         yield from self.predictor.iterate_predictions(batches)
 
 
-class ExportedTensors(Protocol):
-    def export_tensors(self) -> Tensors: ...
-
-    def compute_digest(self) -> str: ...
-
-
 def describe_model(
     model: ModelConfig,
     training: TrainingConfig,
@@ -187,36 +181,33 @@ def has_table_shards(model: ModelConfig) -> bool:
 def export_model(directory: PathLike, replica: Replica, description: ModelDescription) -> None:
     """Write `replica` to `directory`, replacing an earlier export and keeping all other files."""
     assert isinstance(replica, CompositeReplica)
+    model = description.model
+    extras: Tensors = {}
+    if isinstance(replica, ExportCompleter):
+        model, extras = replica.complete_export(model)
+    description = msgspec.structs.replace(
+        description,
+        model=model,
+        model_digest=replica.compute_digest(),
+        extra_tensor_names=tuple(extras),
+    )
+    tensors = replica.export_tensors() | extras
     with open_export_writer(directory) as writer:
         table = TableWriter(writer)
-        if has_table_shards(description.model):
-            table.append_rows(replica.export_tensors()[TABLE_NAME])
-        commit_model(writer, replica, description, table.finish_table())
+        if has_table_shards(model):
+            table.append_rows(tensors.pop(TABLE_NAME))
+        commit_model(writer, description, tensors, table.finish_table())
 
 
 def commit_model(
     writer: ExportWriter,
-    source: ExportedTensors,
     description: ModelDescription,
+    tensors: Tensors,
     shards: tuple[TableShard, ...],
 ) -> None:
     """Complete an export whose `shards`, if it has any, have been added to `writer`."""
-    model = description.model
-    extras: Tensors = {}
-    if isinstance(source, ExportCompleter):
-        model, extras = source.complete_export(model)
-    description = msgspec.structs.replace(
-        description,
-        model=model,
-        model_digest=source.compute_digest(),
-        extra_tensor_names=tuple(extras),
-        table_shards=shards,
-    )
-    tensors = {
-        name: np.require(array, requirements="C")
-        for name, array in (source.export_tensors() | extras).items()
-        if not (shards and name == TABLE_NAME)
-    }
+    description = msgspec.structs.replace(description, table_shards=shards)
+    tensors = {name: np.require(array, requirements="C") for name, array in tensors.items()}
     text = _encode_description(description, tensors)
     content = safetensors.numpy.save(tensors, {METADATA_KEY: text.decode()})
     writer.commit_export(content, text, {shard.file_name for shard in shards})
@@ -304,9 +295,15 @@ def _check_parameters(trained: TrainedModel) -> None:
     description, tensors = trained.description, trained.tensors
     if trained.mapped_table is None:
         names = tensors.keys() - description.extra_tensor_names
-        digest = compute_tensor_digest({name: tensors[name] for name in names})
-        if digest != description.model_digest:
+        if description.model_digest not in _iterate_digests({key: tensors[key] for key in names}):
             raise ValueError("the parameters do not match model_digest")
     else:
         tensors = tensors | {TABLE_NAME: np.broadcast_to(np.float32(0), trained.mapped_table.shape)}
     load_family(description.model).check_tensors(description.model, tensors)
+
+
+def _iterate_digests(tensors: Tensors) -> Iterator[str]:
+    """Yield both forms of `model_digest`. Earlier releases used the first one for every size."""
+    yield compute_tensor_digest(tensors)
+    if TABLE_NAME in tensors and tensors[TABLE_NAME].ndim == 2:
+        yield compute_checksum_digest(tensors, sum_row_hashes(tensors[TABLE_NAME], 0))

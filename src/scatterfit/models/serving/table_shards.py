@@ -19,11 +19,11 @@ from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.kernels.arrays import Floats, Indices
+from scatterfit.kernels.digests import TABLE_NAME
 from scatterfit.models.interface.family import Predictor
 from scatterfit.models.serving.export_files import format_shard_name
 from scatterfit.models.serving.replacement import ExportWriter
 
-TABLE_NAME = "parameters"
 SHARD_PARAMETER_COUNT = 1 << 24
 
 

@@ -184,8 +184,9 @@ def train_reference(
 async def _compute_reference(
     job: Job, connection: Connection | None, output_directory: OutputPath | None
 ) -> RunResult:
+    from scatterfit.models.serving.export import export_model
     from scatterfit.reference import run_reference
-    from scatterfit.service.runs.export import write_export
+    from scatterfit.service.runs.export import describe_export
 
     await check_store_output(connection, output_directory)
     client = connection.client if connection else None
@@ -213,15 +214,8 @@ async def _compute_reference(
         summary = revision.summary
     if output_directory is not None:
         async with open_output(connection, output_directory) as directory:
-            write_export(
-                directory,
-                reference.replica,
-                job,
-                summary,
-                reference.metrics,
-                reference.profile,
-                None,
-            )
+            description = describe_export(job, summary, reference.metrics, reference.profile, None)
+            export_model(directory, reference.replica, description)
     result = summarize_history(
         tuple(reference.history), job.training, "succeeded", is_restarted=bool(reference.revision)
     )

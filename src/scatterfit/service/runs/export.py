@@ -1,9 +1,11 @@
 """Turns a committed version into a model on disk."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from scatterfit.config.job import Job
 from scatterfit.core.buffers import Buffer
@@ -13,8 +15,17 @@ from scatterfit.core.model import Replica
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
+from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.interface.composite import apply_intercept
-from scatterfit.models.serving.export import describe_model, export_model
+from scatterfit.models.serving.export import (
+    ModelDescription,
+    commit_model,
+    describe_model,
+    export_model,
+    has_table_shards,
+)
+from scatterfit.models.serving.replacement import open_export_writer
+from scatterfit.models.serving.table_shards import TableWriter
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.model_copies import MAX_TRANSFERRED_BYTES
 from scatterfit.protocol.outcome import read_evaluation, read_success
@@ -23,7 +34,7 @@ from scatterfit.protocol.spec import describe_layout_conflict
 from scatterfit.protocol.topology import PARAMETER_SECTION
 from scatterfit.protocol.versions import open_version
 from scatterfit.service.runs.reader import read_version
-from scatterfit.service.runs.replicas import create_replica, get_input_summary
+from scatterfit.service.runs.replicas import create_replica, get_input_summary, get_model_factory
 from scatterfit.storage.client import StoreClient
 
 CHECK_INTERVAL_SECONDS = 0.02
@@ -33,8 +44,10 @@ async def preload_final_version(run: Run, client: StoreClient) -> Replica | None
     """Load the last version through `client` while the workers evaluate it. None if that fails.
 
     This waits until the follower of `run` has seen that version, and sends no request before.
-    The result is None too if the evaluation restarts the training.
+    The result is None too if the evaluation restarts the training, or the export needs no replica.
     """
+    if has_table_shards(run.spec.job.model):
+        return None
     while run.get_open_round_index() <= run.spec.round_count:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
     version = run.spec.round_count
@@ -58,11 +71,36 @@ async def export_run(run: Run, directory: Path, preloaded: Replica | None = None
 
 async def export_final_version(run: Run, directory: Path, preloaded: Replica | None = None) -> None:
     """Export a run that is known to have succeeded."""
-    replica = await load_final_replica(run, preloaded)
     spec = run.spec
-    summary = get_input_summary(run)
     result = await read_evaluation(run)
-    write_export(directory, replica, spec.job, summary, result.metrics, result.profile, spec.run_id)
+    summary = get_input_summary(run)
+    description = describe_export(spec.job, summary, result.metrics, result.profile, spec.run_id)
+    if has_table_shards(spec.job.model):
+        await _export_slices(run, directory, description, result)
+    else:
+        export_model(directory, await load_final_replica(run, preloaded), description)
+
+
+async def _export_slices(
+    run: Run, directory: Path, description: ModelDescription, result: Evaluation
+) -> None:
+    """Write the table's shards without a replica."""
+    model = get_model_factory(run)()
+    assert isinstance(model, TableModel)
+    summaries: list[Buffer] = []
+    with open_export_writer(directory) as writer:
+        table = TableWriter(writer)
+
+        def write_slice(slice_index: int, parameters: Buffer) -> None:
+            for _, rows in model.export_rows(slice_index, parameters):
+                table.append_rows(rows)
+            summaries.append(model.summarize_slice(slice_index, parameters))
+
+        await _visit_final_slices(run, write_slice)
+        _check_digest(model.compute_digest(summaries, result.intercept), result, run.spec.run_id)
+        tensors = model.export_small_tensors(summaries, result.intercept)
+        description = replace(description, model_digest=result.model_digest)
+        commit_model(writer, description, tensors, table.finish_table())
 
 
 async def load_final_replica(run: Run, preloaded: Replica | None = None) -> Replica:
@@ -74,9 +112,13 @@ async def load_final_replica(run: Run, preloaded: Replica | None = None) -> Repl
 def finish_replica(replica: Replica, evaluation: Evaluation, run_id: str) -> Replica:
     """Return the final model, given the last version."""
     replica = apply_intercept(replica, evaluation.intercept)
-    if replica.compute_digest() != evaluation.model_digest:
-        raise CorruptObjectError(f"the slices of run {run_id} do not match model_digest")
+    _check_digest(replica.compute_digest(), evaluation, run_id)
     return replica
+
+
+def _check_digest(digest: str, evaluation: Evaluation, run_id: str) -> None:
+    if digest != evaluation.model_digest:
+        raise CorruptObjectError(f"the slices of run {run_id} do not match model_digest")
 
 
 async def read_final_slices(run: Run) -> Sequence[Buffer]:
@@ -85,21 +127,26 @@ async def read_final_slices(run: Run) -> Sequence[Buffer]:
 
 
 async def _stream_final_slices(run: Run) -> Replica:
-    """Load the last version without holding more than `MAX_TRANSFERRED_BYTES` beside it."""
+    _check_layout(run)
+    replica = create_replica(run, [], None)
+    await _visit_final_slices(run, replica.load_slice)
+    return replica
+
+
+async def _visit_final_slices(run: Run, visit_slice: Callable[[int, Buffer], None]) -> None:
+    """Pass the slices of the last version in order, and hold at most `MAX_TRANSFERRED_BYTES`."""
     _check_layout(run)
     version = await open_version(run, run.spec.round_count)
-    replica = create_replica(run, [], None)
 
     async def load_slices(indices: Sequence[int]) -> None:
         read_parameters = partial(version.read_section, section_index=PARAMETER_SECTION)
         slices = await map_concurrently(read_parameters, indices)
         for index, parameters in zip(indices, slices, strict=True):
-            replica.load_slice(index, parameters)
+            visit_slice(index, parameters)
 
     count = max(1, MAX_TRANSFERRED_BYTES // max(1, version.manifest.payload_sizes.parameters))
     for start in range(0, run.spec.shard_count, count):
         await load_slices(run.topology.shards[start : start + count])
-    return replica
 
 
 def _check_layout(run: Run) -> None:
@@ -107,15 +154,12 @@ def _check_layout(run: Run) -> None:
         raise ModelError(f"cannot read the model of run {run.spec.run_id}: {conflict}")
 
 
-def write_export(
-    directory: Path,
-    replica: Replica,
+def describe_export(
     job: Job,
     summary: InputSummary,
     metrics: Metrics,
     profile: InputProfile,
     run_id: str | None,
-) -> None:
+) -> ModelDescription:
     metadata = {"name": job.name, "run_id": run_id, "metrics": metrics}
-    description = describe_model(job.model, job.training, summary, job.data, metadata, profile)
-    export_model(directory, replica, description)
+    return describe_model(job.model, job.training, summary, job.data, metadata, profile)
