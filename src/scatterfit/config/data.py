@@ -10,7 +10,7 @@ from scatterfit.config.features import ColumnType, FeatureSpec
 from scatterfit.config.section import ConfigSection
 
 MAX_FIELD_COUNT = 500
-MAX_LABEL_COUNT = 8
+MAX_LABEL_COUNT = 4
 MAX_SEGMENT_COLUMN_COUNT = 8
 CRITEO_FIELD_COUNTS = (13, 26)
 
@@ -92,7 +92,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """The column or derived column that identifies a row. Of the records with one id, the one with
     the lowest `time` counts, and then the first in the listing."""
     label: str | LabelNames = "label"
-    """The name of the label, or a list of up to eight. Each is a column or a table of `events`."""
+    """The name of the label, or a list of up to four. Each is a column or a table of `events`."""
     events: dict[str, EventsConfig] = msgspec.field(default_factory=dict)
     """By label, the stream of events that is joined with the rows on `row_id`."""
     conditional_labels: dict[str, str] = msgspec.field(default_factory=dict)

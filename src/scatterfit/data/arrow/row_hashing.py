@@ -1,7 +1,7 @@
 """Hashes the selected columns of a table into rows, and finds the malformed ones."""
 
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import pairwise
 from typing import NamedTuple, TypeVar
@@ -44,7 +44,6 @@ from scatterfit.data.features.lists import (
 )
 from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.features.profiles import list_missing_hashes
-from scatterfit.data.labels.flags import stack_labels
 from scatterfit.data.malformed_rows import describe_invalid_label
 from scatterfit.data.schema import MAX_LIST_LENGTH
 from scatterfit.errors import InvalidInputError
@@ -155,7 +154,7 @@ class RowHasher:
             rows,
             values if context.columns.options.has_numeric_values else None,
             weights=weights,
-            label_flags=stack_labels(labels),
+            label_flags=_stack_labels(labels),
             times=self._convert_times(),
             list_lengths=list_lengths,
             list_hashes=list_hashes,
@@ -366,3 +365,8 @@ def _check_not_serialized(array: pa.Array) -> tuple[None, None]:
                 "use Parquet, JSON lines or a data frame"
             )
     return None, None
+
+
+def _stack_labels(labels: Sequence[NDArray[np.float32]]) -> NDArray[np.uint8] | None:
+    """Return the `label_flags` for the values of each label."""
+    return np.stack([v > 0 for v in labels], axis=1).view(np.uint8) if len(labels) > 1 else None

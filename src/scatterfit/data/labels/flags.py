@@ -1,6 +1,5 @@
 """Sets and applies `RowBatch.label_flags`, which decide the rows of each head."""
 
-from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -62,11 +61,6 @@ def count_labels(flags: Flags) -> tuple[LabelCounts, ...]:
         return int(np.count_nonzero(column & (bit | TRAINED) == bit))
 
     return tuple(LabelCounts(count_bit(c, OPEN), count_bit(c, POSITIVE)) for c in flags.T.copy())
-
-
-def stack_labels(labels: Sequence[NDArray[np.float32]]) -> Flags | None:
-    """Return the `label_flags` for the values of each label."""
-    return np.stack([v > 0 for v in labels], axis=1).view(np.uint8) if len(labels) > 1 else None
 
 
 def _drop_unused_rows(batch: RowBatch, flags: Flags) -> RowBatch:
