@@ -34,6 +34,9 @@ def deploy_stack(
             metavar="URL", help="An iceberg:// table in Glue for later schedules. Repeatable."
         ),
     ] = None,
+    allows_model_deletion: Annotated[
+        bool, typer.Option("--allow-model-deletion", help="Let registry.keep_count delete models.")
+    ] = False,
     job: Annotated[
         list[Path] | None, typer.Option(metavar="FILE", help="A job to schedule. Repeatable.")
     ] = None,
@@ -73,6 +76,7 @@ def deploy_stack(
             "log_locations": logs,
             "kms_key_arns": kms_key,
             "glue_tables": glue_table,
+            "allows_model_deletion": allows_model_deletion,
             "memory_sizes_mb": memory_mb,
             "lifetimes_seconds": lifetime_seconds,
         }

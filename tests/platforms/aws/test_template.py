@@ -7,8 +7,10 @@ import cfnlint.api
 import msgspec
 import pytest
 
+from scatterfit.config.job import load_job_template
 from scatterfit.platforms.aws.settings import Deployment
 from scatterfit.platforms.aws.template import create_template
+from scatterfit.service.api.deployment import add_scheduled_jobs
 from scatterfit.service.events import ServiceEvent
 from tests.jobs import run_command
 
@@ -82,7 +84,7 @@ def test_schedule_sends_the_event_of_the_watchdog():
         ("{}-7/runs/a/rounds/1", {"GetObject", "PutObject", "DeleteObject"}),
         ("{}-0/active/a/0", {"GetObject", "PutObject", "DeleteObject"}),
         ("{}-0/index/a", {"GetObject", "PutObject", "DeleteObject"}),
-        ("{}-7/models/a/versions/1", {"GetObject", "PutObject", "DeleteObject"}),
+        ("{}-7/models/a/versions/1", {"GetObject", "PutObject"}),
         ("{}-0/registry/a/1.json", {"GetObject", "PutObject"}),
     ],
 )
@@ -97,10 +99,24 @@ def test_role_allows_only_the_expected_actions(path, expected_actions):
     }
 
 
+@pytest.mark.parametrize("keep_count", [None, 14])
+def test_only_a_job_with_keep_count_lets_the_role_delete_models(keep_count):
+    data = {"train": "s3://ads/logs/{date}", "holdout_fraction": 0.1}
+    tables = {"data": data, "schedule": {"time": "02:00"}, "registry": {"keep_count": keep_count}}
+    deployment = add_scheduled_jobs(DEPLOYMENT, [load_job_template(tables)])
+    assert ("/models/*" in json.dumps(create_template(deployment))) == bool(keep_count)
+
+
+def test_option_lets_the_role_delete_models(tmp_path):
+    options = ("--image", IMAGE, "--allow-model-deletion", "--print-template")
+    assert "/models/*" in run_command(tmp_path, "deploy", *options).stdout
+
+
 def test_largest_deployment_fits_the_size_limits():
     deployment = Deployment(
         image=IMAGE.replace("eu-west-1", "ap-southeast-2").replace(":1", "@sha256:" + "0" * 64),
         name="n" * 24,
+        allows_model_deletion=True,
         bucket_count=24,
         memory_sizes_mb=tuple(range(10000, 10012)),
     )

@@ -13,8 +13,7 @@ Json = dict[str, Any]
 MAX_POLICY_LENGTH = 10_240
 MAX_LOG_GROUP_ARN_LENGTH = 90
 DELETABLE_PREFIXES = ("active/", "index/")
-STRIPED_DELETABLE_PREFIXES = ("runs/", "models/")
-"""Outside these, notably among the registry's entries, the role cannot delete."""
+"""Of the first bucket, besides the striped ones. The role can never delete a registry's entry."""
 
 
 def get_arn(logical_id: str) -> Json:
@@ -29,7 +28,8 @@ def create_function_role(deployment: Deployment, function_names: Iterable[str]) 
     # The functions depend on this role, so it cannot refer to their Arn attributes.
     function_arn = "arn:aws:lambda:${AWS::Region}:${AWS::AccountId}:function:"
     deletable = [f"{buckets[0]}/{prefix}*" for prefix in DELETABLE_PREFIXES]
-    deletable += [f"{arn}/{prefix}*" for arn in buckets for prefix in STRIPED_DELETABLE_PREFIXES]
+    striped_prefixes = ["runs/", "models/"] if deployment.allows_model_deletion else ["runs/"]
+    deletable += [f"{arn}/{prefix}*" for arn in buckets for prefix in striped_prefixes]
     resources_by_actions: dict[tuple[str, ...], list[Any]] = {
         # Without ListBucket on the whole bucket, a missing key gives 403 instead of 404.
         ("s3:ListBucket",): buckets + log_buckets,

@@ -38,6 +38,9 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
     glue_tables: tuple[Annotated[str, msgspec.Meta(pattern=_GLUE_TABLE)], ...] = ()
     """The tables in the stack's Glue catalog that scheduled jobs may read, each as
     `iceberg://CATALOG/DATABASE.TABLE`."""
+    allows_model_deletion: bool = False
+    """Whether the functions may delete promoted models, which `registry.keep_count` needs. It is
+    off so that no job can destroy a registry. A deployed job with that key turns it on."""
     bucket_count: Annotated[int, msgspec.Meta(ge=1, le=24)] = DEFAULT_BUCKET_COUNT
     """The number of buckets that runs are striped over, from 1 to 24."""
     memory_sizes_mb: tuple[Annotated[int, msgspec.Meta(ge=128, le=10240)], ...] = (

@@ -44,7 +44,7 @@ def deploy(
 
 
 def add_scheduled_jobs(deployment: Deployment, jobs: Sequence[Job]) -> Deployment:
-    """Return `deployment` with the Glue tables of `jobs`. Refuses a job that it cannot run."""
+    """Return `deployment` with the permissions for `jobs`. Refuses a job that it cannot run."""
     for job in jobs:
         check_scheduled_job(deployment, job)
         if sum(other.name == job.name for other in jobs) > 1:
@@ -53,6 +53,7 @@ def add_scheduled_jobs(deployment: Deployment, jobs: Sequence[Job]) -> Deploymen
             )
     glue_tables = sorted({*deployment.glue_tables, *filter(_is_glue_table, _list_tables(jobs))})
     values = msgspec.to_builtins(deployment) | {"glue_tables": glue_tables}
+    values["allows_model_deletion"] |= any(job.registry and job.registry.keep_count for job in jobs)
     return convert_table(values, Deployment, "deploy")
 
 
