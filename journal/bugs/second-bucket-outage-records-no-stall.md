@@ -11,3 +11,8 @@ first bucket took. Its shards count as missing. A run stalls wrongly only if tha
 progress within the timeout.
 
 **Test:** `test_outage_of_the_second_bucket_stalls_a_detached_run` in `tests/simulation/test_persistent_faults.py`.
+
+**Later:** Once `status` reported only recorded stalls, this one came 57 s late, and up to 180 s with a polling client (simulated).
+Blocked workers are silent, so the watchdog replaced them 13 s before the timeout, and the new fleet began a timeout of its own.
+A worker of a restart now inherits the age of the round once its own requests fail. One that starts after the timeout does not,
+because that restart may have ended an outage. The test has its original assertion again.

@@ -28,14 +28,14 @@ def test_attached_run_survives_a_restart_of_the_function_service(monkeypatch):
     assert world.history.final_state == "succeeded"
 
 
-@pytest.mark.parametrize(("timeout_seconds", "state"), [(30, "stalled"), (120, "overdue")])
-def test_outage_of_the_second_bucket_stalls_a_detached_run(timeout_seconds, state):
+@pytest.mark.parametrize("timeout_seconds", [30, 120])
+def test_outage_of_the_second_bucket_stalls_a_detached_run(timeout_seconds):
     limits = LimitsConfig(stall_timeout_seconds=timeout_seconds)
     held_bucket = HeldBucket("bucket-1", 5, 1000)
     run = SimulatedRun(replace(ONE_LEVEL, limits=limits, held_bucket=held_bucket))
     run.wait_for(lambda _: asyncio.sleep(5 + timeout_seconds + 19))
     status = run.get_status()
-    assert status.describe_state() == state
+    assert status.state == "stalled"
     assert "s3://bucket-1/" in status.reason
     assert run.world.loop.now < 5 + timeout_seconds + 30
     run.world.loop.run_until(lambda: False, 400)

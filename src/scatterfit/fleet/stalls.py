@@ -8,13 +8,19 @@ from contextlib import suppress
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.errors import StoreError
 from scatterfit.protocol.control import Control
-from scatterfit.protocol.progress import read_round_start_time, read_stall_time, read_store_time
+from scatterfit.protocol.progress import (
+    read_object_age,
+    read_round_start_time,
+    read_stall_time,
+    read_store_time,
+)
 from scatterfit.protocol.run import Run
 
 OBSERVER_MARGIN_SECONDS = 15.0
 """What clients and the watchdog add to the stall timeout, so that a worker records it first."""
 CHECK_TIMEOUT_SECONDS = 8.0
 CLOCK_RETRY_SECONDS = 4.0
+MAX_START_SECONDS = 10.0
 TICK_SECONDS = 0.5
 
 _OpenRound = tuple[int, int]
@@ -28,12 +34,14 @@ async def wait_for_stall(
     refresh_seconds: float = math.inf,
     max_round_age_seconds: float = 0.0,
     is_refresh_suspended: Callable[[], bool] = lambda: False,
+    predecessor_id: str | None = None,
 ) -> Control:
     """Return the control record under which `run` has stalled. The caller keeps `run` current.
 
     The store's time is the round's start plus the time for which this call has seen the round
     open, so no wall clock is trusted. A caller that may have joined late passes
-    `max_round_age_seconds`, and the store's clock then gives the age of the round.
+    `max_round_age_seconds`, and the store's clock then gives the age of the round, without
+    the time that the caller was queued after `predecessor_id` had exited.
 
     Otherwise, a round that is shorter than the stall timeout and `refresh_seconds` causes no
     request. A caller that sets `refresh_seconds` gets `TimeoutError` if the store is unavailable
@@ -41,7 +49,8 @@ async def wait_for_stall(
     stall too.
     """
     start_times: dict[_OpenRound, float] = {}
-    min_start_time = get_monotonic_time() - max_round_age_seconds
+    call_time = get_monotonic_time()
+    min_start_time = call_time - max_round_age_seconds
 
     async def date_first_round() -> None:
         await run.find_latest_commit()
@@ -50,7 +59,8 @@ async def wait_for_stall(
         first_seen_time = start_times.setdefault(open_round, get_monotonic_time())
         while _get_open_round(run, get_control()) == open_round:
             with suppress(TimeoutError, StoreError):
-                age_seconds = await _read_stored_round_age(run, control)
+                queue_seconds = await _read_queue_seconds(run, predecessor_id, call_time)
+                age_seconds = await _read_stored_round_age(run, control) - queue_seconds
                 start_time = max(min_start_time, get_monotonic_time() - age_seconds)
                 start_times[open_round] = min(first_seen_time, start_time)
                 return
@@ -59,10 +69,45 @@ async def wait_for_stall(
     async with TaskScope() as scope:
         if max_round_age_seconds:
             scope.start(date_first_round())
+        if refresh_seconds == math.inf and get_control().launch_epoch > get_control().start_epoch:
+            scope.start(_date_blocked_restart(run, get_control, start_times))
         polling = _poll_for_stall(
             run, get_control, margin_seconds, refresh_seconds, is_refresh_suspended, start_times
         )
         return await scope.wait_for(scope.start(polling))
+
+
+async def _read_queue_seconds(run: Run, predecessor_id: str | None, start_time: float) -> float:
+    """Return the time from a predecessor's exit to `start_time`, or 0 for a mere cold start."""
+    if predecessor_id is None:
+        return 0.0
+    async with asyncio.timeout(CHECK_TIMEOUT_SECONDS):
+        age_seconds = await read_object_age(run, run.keys.get_report(predecessor_id))
+    seconds = age_seconds - (get_monotonic_time() - start_time)
+    return seconds if seconds > MAX_START_SECONDS else 0.0
+
+
+async def _date_blocked_restart(
+    run: Run, get_control: Callable[[], Control], start_times: dict[_OpenRound, float]
+) -> None:
+    """Let a worker of a restart inherit the age of its round once the store blocks it too.
+
+    Blocked workers are silent, so the watchdog replaces them before they can record the stall. A
+    restart after the timeout may have ended an outage, and so has a whole timeout of its own.
+    """
+    call_time = get_monotonic_time()
+    control = get_control()
+    open_round = _get_open_round(run, control)
+    timeout_seconds = control.limits.stall_timeout_seconds + OBSERVER_MARGIN_SECONDS
+    while _get_open_round(run, get_control()) == open_round:
+        if run.client.get_retried_error() is not None:
+            with suppress(TimeoutError, StoreError):
+                age_seconds = await _read_stored_round_age(run, control)
+                start_time = min(call_time, get_monotonic_time() - age_seconds)
+                if call_time - start_time < timeout_seconds:
+                    start_times[open_round] = start_time
+                return
+        await asyncio.sleep(TICK_SECONDS)
 
 
 def _get_open_round(run: Run, control: Control) -> _OpenRound:
