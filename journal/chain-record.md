@@ -24,7 +24,7 @@ scratch stores nothing, and the chain of an earlier release is the same fold ove
 | **A record of its own, copied with the model** | Two more PUTs for each warm start, and two for each copy |
 | Only cumulative intervals | A late file in a trained day is dropped, and `train/` and `holdout/` of one day look alike |
 | Intervals by file, without recording replacements | A compacted day's old files stay gone for ever, so each later file of that day counts as their copy |
-| **Intervals by file, which replacements take over** | A late row is lost only if it is first listed together with a rewrite of its time. Only row ids could tell those apart |
+| **Intervals by file, which replacements take over** | A late row is ambiguous only if it is first listed together with a rewrite of its time. The counts below reveal it |
 | A symbolic comparison of filters | `day >= '{date}'` overlaps with every later night, although the rows do not. So one sample still evaluates the chain's filters. It chooses between a warm start, a start from scratch and a refusal, and which files may hold out rows |
 | Every date range in a path starts from scratch | It would discard a chain whose operator catches up with `{date-2..date-1}`. So only a base that was itself a window is declined. A new weekly job of disjoint ranges needs `data.train_range` |
 
@@ -34,6 +34,36 @@ A larger `data.holdout_fraction` applies to a new file only if its times are new
 That limit was rejected earlier, since it lasted for ever. `data.time` or a dated path now lifts it. If the hash has
 changed too, a copy under another path remains undetected: limiting all files to 0 would refuse every job that
 fine-tunes on a new undated file.
+
+## Late rows and copies
+
+An [audit](stage-and-mirror-audit.md) lost late rows in 3 of 62 nights, and its smallest case trained 10,000 of 10,333 rows. With a
+registry, the tasks now count the rows of each hour and file, with one additive checksum of their times and one of their
+times, labels and features. The reader counts, so held-out rows are included and no order matters.
+
+| Option | Result |
+| --- | --- |
+| Row counts from Parquet footers | Text has none, and with late records a range cuts every row group |
+| The client counts every night | It would download the time column of each new day |
+| **The tasks count, and the client counts again only rewritten files** | A night without a rewrite or a late file reads nothing more |
+| A fingerprint of every row | Separates mixed files exactly, but takes 8 bytes a row, or 40 GB for 5 billion rows (computed) |
+| Start from scratch on a mixed file | Trains each row once, but the gate may refuse that model every night until the range has passed the file |
+
+Only the chosen option was built. For each hour, the rewritten files must have the trained rows that the unchanged ones lack:
+
+| The rewritten files have | Meaning |
+| --- | --- |
+| That count and time checksum | A compaction or an update |
+| A subset of files with exactly that sum | The others are late, and are trained. If the times are dates, the checksum of the values must agree too |
+| Fewer rows, and none has late rows in another hour | A deletion. A deletion with fewer late rows gives the same counts, and refusing both would refuse every erasure request |
+| Anything else | Two readings, so `registry.late_rows` decides |
+
+A new file is a copy if it has all three values of a trained file, or the new files have those of a trained hour. The client
+reads only files without a new time, unless the whole input is new. A copy of a part of both a file and an hour stays unknown.
+
+The first version let a fraction hold out rows of an hour that it trained again, which the property test found. That test no longer
+exempts late rows, and passed 50 seeds of 12 nights with ranges. Counting CSV without its features corrupted the heap,
+because the parser had a token for a field without a buffer.
 
 ## Figures
 

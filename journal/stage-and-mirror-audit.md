@@ -59,4 +59,5 @@ that of the earlier `stalled`, and a new rule requires a control record for each
 - Of those, seed 237 failed with "all 0 training rows have the label 0". A round that only counts labels dropped
   `excluded_row_count` but kept `OpenRows`, so its filtered count was negative, and it was taken for a trained round. It now drops both.
 - The outage test asserts the exact state for each timeout. The guides state the stall's delay and the wider limit on late rows.
-- Still open: late rows after a rewrite, which need row ids, and the error of `iterate_versions` beyond the last version.
+- [Row counts](chain-record.md#late-rows-and-copies) now reveal late rows after a rewrite, and the stall is [on time](bugs/second-bucket-outage-records-no-stall.md) again.
+- Still open: the error of `iterate_versions` beyond the last version.

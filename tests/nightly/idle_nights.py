@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 from collections import Counter
+from fractions import Fraction
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,7 +18,8 @@ from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant
 from scatterfit.data.batches import collect_batches
 from scatterfit.data.holdout.split import select_held_out
 from scatterfit.data.holdout.split_cursor import hash_as_one_sequence
-from scatterfit.data.reader import RangeReader, list_whole_ranges
+from scatterfit.data.profile.row_counts import ROW_COUNTS
+from scatterfit.data.reader import RangeReader, RowReader, list_whole_ranges
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.protocol.control import find_latest_control
@@ -84,20 +86,30 @@ def write_rows(path, times):
     parquet.write_table(pa.table(columns), path)
 
 
-def create_job(**data):
+def create_job(late_rows=None, **data):
     holdout = {} if {"holdout", "holdout_range"} & set(data) else {"holdout_fraction": 0.2}
     return {
         "data": {"train": "logs", "categorical": ["user"]} | holdout | data,
         "model": {"type": "linear", "parameter_count": 4096},
         "training": {"shard_count": 1, "round_count": 1, "epoch_count": 1, "tune": False},
         "workers": {"count": 1},
-        "registry": {},
+        "registry": {"late_rows": late_rows},
     }
 
 
+def count_rows(dataset):
+    """Return the part of the profile that the record of a chain needs."""
+    files = tuple(replace(file, bucket="", key="") for file in dataset.files)
+    counter = ROW_COUNTS.create_counter(None)
+    reader = RowReader(replace(dataset, files=files), 1, LocalStorage())
+    for batch in reader.read_rows((Fraction(0), Fraction(1))) if dataset.has_row_counts else ():
+        counter.add_rows(batch)
+    return msgspec.json.decode(msgspec.json.encode({ROW_COUNTS.name: counter.get_value()}))
+
+
 async def finish_run(run):
-    row_count = msgspec.json.decode(run.spec.inputs, type=Inputs).train.summary.row_count
-    await commit_result(run, row_count=row_count)
+    train = msgspec.json.decode(run.spec.inputs, type=Inputs).train
+    await commit_result(run, row_count=train.summary.row_count, profile=count_rows(train))
     await record_success(run, await find_latest_control(run), "worker", 0.0)
     promotion = await promote_run(run, compare_stored_metrics, 0.0)
     assert promotion.is_promoted, promotion.failures

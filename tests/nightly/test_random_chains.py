@@ -7,6 +7,8 @@ from typing import NamedTuple
 
 import pytest
 
+from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR
+from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.manual_entries import roll_back_registry
 from scatterfit.service.connection import Connection
 from tests.nightly.idle_nights import (
@@ -33,7 +35,6 @@ class Logs:
         self.is_partitioned = is_partitioned
         self.files = {}
         self.day_count = 0
-        self.rewrite_count = 0
         self.late_rows = set()
 
     def add_rows(self, times):
@@ -55,16 +56,17 @@ class Logs:
         self.add_rows(times)
 
     def rewrite_files(self):
-        """Compact or split some files, and erase a row."""
+        """Compact or split some files, and erase a row of a day without late rows."""
         paths = self.random.sample(sorted(self.files), self.random.randint(1, len(self.files)))
         times = sorted(set().union(*map(self.files.pop, paths)))
         for path in paths:
             Path(path).unlink()
-        del times[self.random.randrange(len(times))]
+        index = self.random.randrange(len(times))
+        if get_day(times[index]) not in set(map(get_day, self.late_rows)):
+            del times[index]
         split_index = self.random.choice([0, self.random.randint(0, len(times))])
         for part in filter(None, (times[:split_index], times[split_index:])):
             self.add_rows(part)
-        self.rewrite_count += 1
 
     def select_rows(self, days):
         return {time for times in self.files.values() for time in times if get_day(time) in days}
@@ -75,8 +77,7 @@ class Model(NamedTuple):
     day: int = 0
     trained: frozenset = frozenset()
     exempt: frozenset = frozenset()
-    """Held out by a fraction, or late and first listed together with rewritten files."""
-    rewrite_count: int = 0
+    """Held out by a fraction."""
 
 
 def draw_holdout(random, data):
@@ -93,6 +94,7 @@ def test_rows_are_trained_once_and_evaluated_before_that(name, seed):
     data = JOBS[name]
     platform = IdlePlatform()
     logs = Logs(random, is_partitioned="path" in name)
+    period = MICROSECONDS_PER_HOUR if "time" in data else MICROSECONDS_PER_DAY
     lineage = [Model()]
     day = 6
     for _ in range(12):
@@ -107,15 +109,21 @@ def test_rows_are_trained_once_and_evaluated_before_that(name, seed):
             asyncio.run(roll_back_registry(client, platform.buckets, "job", None))
             lineage.pop()
         base = next(model for model in reversed(lineage) if model.day < day)
-        night = run_night(platform, day, **data, **(holdout := draw_holdout(random, data)))
+        holdout = draw_holdout(random, data)
+        late_periods = set()
+        try:
+            night = run_night(platform, day, **data, **holdout)
+        except InvalidJobError as error:
+            assert "registry.late_rows" in str(error)
+            late_periods = {time // period for time in logs.late_rows - base.trained - base.exempt}
+            assert late_periods
+            night = run_night(platform, day, **data, **holdout, late_rows="train")
         assert night.base_run_id == base.run_id
         trained = base.trained | night.trained
-        assert not night.trained & base.trained
+        assert {time // period for time in night.trained & base.trained} <= late_periods
         assert night.evaluated and not night.evaluated & trained
         exempt = base.exempt | (night.evaluated if "holdout_fraction" in holdout else set())
-        if base.run_id and base.rewrite_count < logs.rewrite_count:
-            exempt |= {time for time in logs.late_rows if get_day(time) < base.day - 1}
         selected = logs.select_rows(range(day - (6 if "train_range" in data else 2), day - 1))
         assert night.trained <= selected
         assert not selected - trained - exempt
-        lineage.append(Model(night.run_id, day, trained, exempt, logs.rewrite_count))
+        lineage.append(Model(night.run_id, day, trained, exempt))

@@ -68,10 +68,12 @@ async def write_slices(run, statistics):
     return (payloads.digest,) * run.spec.shard_count
 
 
-async def commit_result(run, log_loss=0.4, row_count=1000):
+async def commit_result(run, log_loss=0.4, row_count=1000, profile=None):
     """Commit the remaining manifests of an idle run, but no control record."""
     history = (Statistics(row_count, row_count // 5, 2 * row_count * LOSS_SCALE // 5),)
-    evaluation = Evaluation(run.spec.run_id, Metrics(log_loss, 0.8, 0.75, 1.0))
+    evaluation = Evaluation(
+        run.spec.run_id, Metrics(log_loss, 0.8, 0.75, 1.0), profile=profile or {}
+    )
     version_fields = {"slice_digests": await write_slices(run, history[0])}
     for round_index, fields in ((1, version_fields), (2, {"evaluation": evaluation})):
         fields |= {"parent_digest": run.latest.digest, "commit_time": 0.0, "history": history}

@@ -3,7 +3,7 @@
 import datetime
 import re
 from collections.abc import Iterable
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -42,6 +42,9 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     warm_start: bool = True
     """Whether to continue from the last promoted model. A run that repeats its rows, as with a date
     range in a path, starts from scratch regardless. `data.train_range` skips those rows instead."""
+    late_rows: Literal["train", "skip"] | None = None
+    """For rewritten files that mix late rows with trained ones: whether to `train` on their hours
+    again, or to `skip` the late rows. By default, such a night is refused."""
     require_comparison: bool = True
     """Whether to refuse a model if the incumbent cannot be scored on the new holdout. With false,
     such a model only has to meet the other bounds. A comparison that is possible always counts."""

@@ -42,3 +42,9 @@ def merge_counts(parts: Iterable[Mapping[int, RowCount]]) -> dict[int, RowCount]
         for key, count in part.items():
             groups[key].append(count)
     return {key: sum_counts(groups[key]) for key in sorted(groups)[-MAX_KEY_COUNT:]}
+
+
+def subtract_count(total: RowCount, part: RowCount) -> RowCount:
+    """The result has a negative `row_count` if `part` has more rows."""
+    checksums = ((a - b) % CHECKSUM_MODULUS for a, b in zip(total[1:], part[1:], strict=True))
+    return RowCount(total.row_count - part.row_count, *checksums)

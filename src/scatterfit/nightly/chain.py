@@ -20,6 +20,7 @@ from scatterfit.config.job import Job
 from scatterfit.config.sql.program import list_steps
 from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant, parse_time_range
 from scatterfit.core.input_files import InputFile, TimeKind
+from scatterfit.core.row_counts import RowCounts
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.labels.maturity import get_open_start
@@ -31,6 +32,7 @@ from scatterfit.data.order.intervals import (
 )
 from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.data.order.times import MAX_TIME, merge_intervals
+from scatterfit.nightly.chain_counts import ChainCounts
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 
@@ -93,10 +95,11 @@ class Chain(msgspec.Struct, frozen=True):
     """The number of final `files` that the last submission has listed."""
     intervals: dict[str, Intervals] = {}
     """By label, the union of all `data.train_range`, or else of the instants of the files."""
+    counts: ChainCounts = msgspec.field(default_factory=ChainCounts)
 
 
-def add_run(chain: Chain, spec: RunSpec) -> Chain:
-    """Return the record of a run, given that of its base."""
+def add_run(chain: Chain, spec: RunSpec, counts: RowCounts | None = None) -> Chain:
+    """Return the record of a run, given that of its base and the `counts` of its tasks."""
     train = msgspec.json.decode(spec.inputs, type=Inputs).train
     config = train.config
     files = [file for file in train.files if file.size]
@@ -120,17 +123,32 @@ def add_run(chain: Chain, spec: RunSpec) -> Chain:
         )
         for file in files
     ]
-    times = [get_range_times(config)]
-    if not config.train_range:
-        times = [file.intervals for file in added if file.time_kind == "instant"]
-    intervals = merge_intervals(chain.intervals.get(config.label, ()), *times)
+    times = get_range_times(config) if config.train_range else unite_instants(added)
+    intervals = merge_intervals(chain.intervals.get(config.label, ()), times)
     merged = merge_files([*chain.files, *added])
     old_count = max(0, len(merged) - len(added) - chain.listed_count - MAX_OLD_FILE_COUNT)
     return Chain(
         readings=tuple(readings),
         files=(*_merge_by_day(merged[:old_count]), *merged[old_count:]),
         intervals=chain.intervals | {config.label: intervals},
+        counts=get_comparable_counts(chain, config).add_counts(counts, unite_instants(added)),
     )
+
+
+def get_comparable_counts(chain: Chain, config: DataConfig) -> ChainCounts:
+    """Return the counts of `chain`, or none if `config` has another filter or another time."""
+    steps = list_steps(config, [config.time], False) if config.time in config.derived else []
+    time = config.time, [config.derived[step.name] for step in steps if step.name]
+    row_filter = describe_row_filter(replace(config, weight=None))
+    digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode([row_filter, time]))
+    if digest == chain.counts.selection_digest:
+        return chain.counts
+    return ChainCounts(digest, uncounted_times=unite_instants(chain.files))
+
+
+def unite_instants(files: Iterable[TrainedFile]) -> Intervals:
+    """Return the known instants of the trained rows of `files`."""
+    return merge_intervals(*(file.intervals for file in files if file.time_kind == "instant"))
 
 
 def measure_new_duration(chain: Chain, config: DataConfig) -> float:

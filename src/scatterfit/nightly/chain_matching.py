@@ -15,7 +15,12 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.job import CATALOG_URL, Job, list_patterns
 from scatterfit.core.input_files import InputFile, TimeKind
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.order.intervals import ALL_TIMES, intersect_intervals, subtract_intervals
+from scatterfit.data.order.intervals import (
+    ALL_TIMES,
+    Intervals,
+    intersect_intervals,
+    subtract_intervals,
+)
 from scatterfit.data.order.times import merge_intervals
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.data.sources.patterns import get_listing_prefix, match_key
@@ -46,6 +51,10 @@ class FileMatch(NamedTuple):
     @property
     def is_certain(self) -> bool:
         return all(part.is_certain for part in self.rows)
+
+    def remove_times(self, times: Intervals) -> "FileMatch":
+        """Return the match without the rows at `times`. It may have no `rows`."""
+        return self._replace(rows=_select_rows(self.rows, subtract_intervals(ALL_TIMES, times)))
 
     def get_split_digest(self, hashed: DataConfig, digest: str) -> str:
         """Return `digest`, or "" if the hashes depend on an order that may have changed."""
@@ -78,6 +87,13 @@ class ChainMatcher:
         """By index in `files`."""
         self._match_bytes()
         self._match_replacements(list_patterns(patterns))
+
+    def add_copies(self, copied_times: Mapping[int, Intervals]) -> None:
+        """Match the files whose rows at `copied_times` equal trained ones, by file index."""
+        timed_files = [file for file in self._chain.files if file.time_kind == "instant"]
+        rows = _list_replaced_rows(timed_files, "instant") if copied_times else ()
+        for index, times in copied_times.items():
+            self.matches[index] = FileMatch(_select_rows(rows, times), is_rewritten=True)
 
     def update_record(self, job: Job) -> Chain:
         """Return the record with the matched files, which take over the rows of replaced ones.
@@ -192,8 +208,11 @@ def select_matches(
 def _select_file_rows(
     config: DataConfig, file: InputFile, rows: Iterable[TrainedRows]
 ) -> tuple[TrainedRows, ...]:
-    if (times := get_file_times(config, file)) == ALL_TIMES:
-        return tuple(rows)
+    times = get_file_times(config, file)
+    return tuple(rows) if times == ALL_TIMES else _select_rows(rows, times)
+
+
+def _select_rows(rows: Iterable[TrainedRows], times: Intervals) -> tuple[TrainedRows, ...]:
     parts = (replace(part, intervals=intersect_intervals(part.intervals, times)) for part in rows)
     return tuple(part for part in parts if part.intervals)
 

@@ -3,13 +3,17 @@
 import asyncio
 import logging
 from contextlib import suppress
-from functools import reduce
 
+import msgspec
+
+from scatterfit.core.row_counts import PROFILE_KEY, RowCounts
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.nightly.chain import Chain, add_run
 from scatterfit.protocol.backups import read_either_copy
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
-from scatterfit.protocol.model_copies import open_model
+from scatterfit.protocol.model_copies import open_model, read_model
+from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
 
 _logger = logging.getLogger(__name__)
@@ -21,7 +25,7 @@ async def read_chain(model: Run) -> Chain:
     If the record is damaged, or of an earlier release and thus absent, it is derived from the specs
     of the ancestors. The next warm start stores the result.
     """
-    specs = [model.spec]
+    runs = [(model.spec, await _read_row_counts(model))]
     chain = None
     while (run_id := model.spec.job.warm_start_run) and not (chain := await _read_record(model)):
         try:
@@ -29,8 +33,18 @@ async def read_chain(model: Run) -> Chain:
         except (CorruptObjectError, InvalidJobError) as error:
             _logger.warning("note: the training rows of ancestor %s are unknown: %s", run_id, error)
             break
-        specs.append(model.spec)
-    return await asyncio.to_thread(reduce, add_run, reversed(specs), chain or Chain())
+        runs.append((model.spec, await _read_row_counts(model)))
+    chain = chain or Chain()
+    for spec, counts in reversed(runs):
+        chain = await asyncio.to_thread(add_run, chain, spec, counts)
+    return chain
+
+
+async def _read_row_counts(model: Run) -> RowCounts | None:
+    if not msgspec.json.decode(model.spec.inputs, type=Inputs).train.has_row_counts:
+        return None
+    counts = (await read_model(model, read_evaluation)).profile.get(PROFILE_KEY)
+    return msgspec.convert(counts, RowCounts, str_keys=True) if counts else None
 
 
 async def _read_record(model: Run) -> Chain | None:

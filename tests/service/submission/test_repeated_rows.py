@@ -69,7 +69,7 @@ def test_files_in_a_moved_directory_are_known_by_their_bytes(tmp_path, train_nig
     (tmp_path / "moved").mkdir()
     for day in (3, 4, 5):
         text = (tmp_path / f"2026-01-0{min(day, 4)}.csv").read_text()
-        text = text.replace("2026", "2027") if has_other_rows or day == 5 else text
+        text = text.replace("-", "_") if has_other_rows or day == 5 else text
         (tmp_path / f"moved/2026-01-0{day}.csv").write_text(text)
     result = train_night(5, train="moved")
     assert result.warm_start_run == (base.run_id if has_other_rows else None)

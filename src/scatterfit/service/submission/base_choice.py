@@ -13,6 +13,7 @@ from scatterfit.nightly.warm_start import create_warm_start_error
 from scatterfit.protocol.run import Run
 from scatterfit.service.submission.continuation import (
     Continuation,
+    LateRowsError,
     NoUnseenRowsError,
     ReplacedFilesError,
     UnusableBaseError,
@@ -42,7 +43,7 @@ def reject_base(job: Job, selection: Selection, base: Run, error: UnusableBaseEr
             if job.data.time:
                 remedy = "set data.train_range, because the files have no bounds of data.time"
             raise create_warm_start_error(job, base, f"{error}: {remedy}") from None
-    if job.warm_start_run is not None or isinstance(error, NoUnseenRowsError):
+    if job.warm_start_run is not None or isinstance(error, NoUnseenRowsError | LateRowsError):
         raise create_warm_start_error(job, base, str(error)) from None
     note = f"note: this run starts from scratch, and not from run {base.spec.run_id}: {error}"
     if isinstance(error, ReplacedFilesError):

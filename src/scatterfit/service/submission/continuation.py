@@ -1,24 +1,32 @@
 """Applies the record of a chain to the training rows and the holdout of its next run."""
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 from functools import cache
 
+import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job
+from scatterfit.config.times import format_time, parse_time_range
 from scatterfit.core.input_files import FileSource, InputFile, TimeKind
+from scatterfit.core.row_counts import RowCount
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.order.intervals import Intervals, intersect_intervals, subtract_intervals
 from scatterfit.data.order.times import exclude_times, merge_intervals
+from scatterfit.errors import InvalidInputError
 from scatterfit.nightly.chain import (
     Chain,
     Reading,
     compute_split_digest,
     describe_row_filter,
+    get_comparable_counts,
     get_comparable_kind,
     get_file_times,
+    unite_instants,
 )
+from scatterfit.nightly.chain_counts import convert_hours
 from scatterfit.nightly.chain_matching import (
     ChainMatcher,
     FileMatch,
@@ -26,7 +34,10 @@ from scatterfit.nightly.chain_matching import (
     select_matches,
     select_readings,
 )
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.spec import RunSpec
 from scatterfit.service.submission.inputs import Selection
+from scatterfit.service.submission.recounting import FileTimes, LateRows, Recounter
 from scatterfit.service.submission.trained_rows import TrainedRowMeter
 
 MAX_REPEATED_SHARE = 0.25
@@ -55,35 +66,59 @@ class NoUnseenRowsError(UnusableBaseError):
     """The chain has trained on all of `data.train_range`, whose new logs may still arrive."""
 
 
+class LateRowsError(UnusableBaseError):
+    """Only `registry.late_rows` decides between repeating trained rows and losing late ones."""
+
+    def __init__(self, files: Sequence[InputFile], late_rows: LateRows) -> None:
+        hours = late_rows.mixed_indices
+        names = describe_files([files[index] for index in sorted(set().union(*hours.values()))])
+        start_time = format_time(convert_hours(hours)[0][0])
+        super().__init__(
+            f"{names} replaced files that its chain has trained on, with at least "
+            f"{late_rows.min_mixed_count:,} late rows among the trained ones since "
+            f"{start_time}: set registry.late_rows "
+            'to "train" to train on the affected hours again, or to "skip" to leave those rows out'
+        )
+
+
 class Continuation:
     """A job, its listed files and the record of its base. The methods block."""
 
     def __init__(self, job: Job, selection: Selection, chain: Chain, source: FileSource) -> None:
         self._job = job
         self._config = replace(job.data, table_schemas=selection.table_schemas)
+        self._row_filter = describe_row_filter(self._config)
         self._selection = selection
         self._chain = chain
         self._source = source
         self._matcher = ChainMatcher(chain, job.data, job.data.train, selection.train)
         self._matches = select_matches(self._config, selection.train, self._matcher.matches)
+        self._trained_counts: dict[int, RowCount] = {}
 
     def update_record(self) -> Chain:
         """Return the record that the run stores."""
-        return self._matcher.update_record(self._job)
+        counts = self._chain.counts
+        counts = replace(counts, hours=counts.hours | self._trained_counts)
+        return replace(self._matcher.update_record(self._job), counts=counts)
 
     def has_trained_rows(self) -> bool:
         """Return whether the chain may have trained on a row of `data.train`."""
         return any(self._create_meter(self._selection.train).measure_shares(self._matches).values())
 
-    def select_unseen_rows(self) -> Selection:
+    def select_unseen_rows(self, base: RunSpec) -> Selection:
         """Return the job's files, with a registry without the times that were trained on."""
         config = self._config
+        files = self._selection.train
+        copies = self._match_copies(base, self._matcher, files)
+        self._matches = select_matches(config, files, self._matcher.matches)
         if not config.train_range:
             self._check_repeated_share()
         if self._job.registry and (config.time or config.train_range):
-            self._exclude_trained_times()
-            self._check_repeated_share()
-        self._check_holdout()
+            repeated_times = self._select_late_rows(base, copies)
+            self._exclude_trained_times(repeated_times)
+            if not repeated_times:
+                self._check_repeated_share()
+        self._check_holdout(base)
         return self._selection
 
     def limit_held_out_rows(self, train: Dataset) -> Dataset:
@@ -170,20 +205,71 @@ class Continuation:
         ):
             raise ReplacedFilesError(files, self._matches)
 
-    def _exclude_trained_times(self) -> None:
-        row_filter = describe_row_filter(self._config)
+    def _match_copies(
+        self, base: RunSpec, matcher: ChainMatcher, files: Sequence[InputFile]
+    ) -> Collection[int]:
+        """Add the re-encoded copies among `files` to `matcher`, and return their indices.
+
+        A file that also has new times is usually the next log, so only a new input's are read.
+        """
+        trained_times = unite_instants(self._chain.files)
+        is_new_input = not (matcher.matches or self._config.path_templates)
+        candidates = {}
+        for index, file in enumerate(files):
+            if file.size and file.time_kind == "instant" and index not in matcher.matches:
+                times = get_file_times(self._config, file)
+                shared_times = intersect_intervals(times, trained_times)
+                if shared_times and (is_new_input or shared_times == times):
+                    candidates[index] = shared_times
+        copies = {}
+        if candidates:
+            with suppress(InvalidInputError):  # A file that lacks the base's columns is no copy.
+                copies = self._create_recounter(base, files).find_copies(candidates)
+        matcher.add_copies(copies)
+        return copies.keys()
+
+    def _select_late_rows(self, base: RunSpec, copies: Collection[int]) -> FileTimes:
+        """Remove the late rows from the matches, and return the times to train on again."""
+        policy = self._job.registry and self._job.registry.late_rows
+        files = self._selection.train
+        times = {i: self._get_trained_times(i) for i in self._matches if i not in copies}
+        rewritten = {i: times.pop(i) for i in list(times) if self._matches[i].is_rewritten}
+        if not any(rewritten.values()):
+            return {}
+        recounter = self._create_recounter(base, files)
+        late_rows = recounter.find_late_rows(rewritten, times)
+        if late_rows.mixed_indices and not policy:
+            raise LateRowsError(files, late_rows)
+        for index, new_times in recounter.convert_file_hours(late_rows.new_indices).items():
+            self._matches[index] = self._matches[index].remove_times(new_times)
+        bounds = parse_time_range(self._config.train_range)
+        for hour, count in late_rows.trained_counts.items():
+            is_skipped = hour in late_rows.mixed_indices and policy == "skip"
+            is_cut = bounds and subtract_intervals(convert_hours([hour]), (bounds,))
+            if not (is_skipped or is_cut):
+                self._trained_counts[hour] = count
+        return recounter.convert_file_hours(late_rows.mixed_indices if policy == "train" else {})
+
+    def _get_trained_times(self, index: int) -> Intervals:
+        """Return the times at which the chain has trained on all selected rows of a file."""
+        match = self._matches[index]
+        is_whole = match.is_rewritten or match.share == 1
+        if self._selection.train[index].time_kind != "instant" or not is_whole:
+            return ()
+        filters = (None, self._row_filter)
+        rows = select_readings(self._chain, match.rows, lambda r: r.row_filter in filters)
+        return merge_intervals(*(part.intervals for part in rows if part.is_certain))
+
+    def _exclude_trained_times(self, repeated_times: FileTimes) -> None:
         files: list[InputFile] = []
         matches = {}
         for index, file in enumerate(self._selection.train):
             if (match := self._matches.get(index)) is None:
                 files.append(file)
                 continue
-            rows = select_readings(
-                self._chain, match.rows, lambda r: r.row_filter in (None, row_filter)
+            times = subtract_intervals(
+                self._get_trained_times(index), repeated_times.get(index, ())
             )
-            times = merge_intervals(*(part.intervals for part in rows if part.is_certain))
-            if file.time_kind != "instant" or not (match.is_rewritten or match.share == 1):
-                times = ()
             unseen_times = subtract_intervals(get_file_times(self._config, file), times)
             if unseen_times and (unseen := exclude_times(file, times)):
                 matches[len(files)] = match
@@ -193,14 +279,15 @@ class Continuation:
         self._selection = self._selection._replace(train=files)
         self._matches = select_matches(self._config, files, matches)
 
-    def _check_holdout(self) -> None:
+    def _check_holdout(self, base: RunSpec) -> None:
         config = self._config
         if not (files := self._selection.holdout):
             return
-        matches = ChainMatcher(self._chain, config, config.holdout or config.train, files).matches
+        matcher = ChainMatcher(self._chain, config, config.holdout or config.train, files)
+        self._match_copies(base, matcher, files)
         # Files without rows are equal too.
         matches = self._confirm_matches(
-            files, select_matches(self._config, files, matches), must_sample=True
+            files, select_matches(self._config, files, matcher.matches), must_sample=True
         )
         if shared := [files[index] for index in sorted(matches) if matches[index].is_certain]:
             key = "data.holdout_range" if config.holdout_range else "data.holdout"
@@ -220,3 +307,8 @@ class Continuation:
 
     def _create_meter(self, files: Sequence[InputFile]) -> TrainedRowMeter:
         return TrainedRowMeter(self._chain, self._config, files, self._source)
+
+    def _create_recounter(self, base: RunSpec, files: Sequence[InputFile]) -> Recounter:
+        counts = get_comparable_counts(self._chain, self._config)
+        base_train = msgspec.json.decode(base.inputs, type=Inputs).train
+        return Recounter(counts, self._config, base_train, files, self._source)

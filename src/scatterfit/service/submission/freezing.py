@@ -9,6 +9,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, apply_tuned_settings
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource
+from scatterfit.data.order.times import get_time_kind
 from scatterfit.nightly.chain import Chain, measure_new_duration
 from scatterfit.nightly.chain_storage import read_chain
 from scatterfit.nightly.levels import add_level_forecast
@@ -60,7 +61,10 @@ async def freeze_job(job: Job, connection: Connection | None) -> FrozenJob:
     frozen = await _freeze_warm_start(job, selection, connection) if connection else None
     frozen = frozen or FrozenJob(*await _inspect_job(job, client, selection, None))
     duration = measure_new_duration(frozen.base_chain or Chain(), frozen.inputs.train.config)
-    return frozen._replace(inputs=replace(frozen.inputs, new_duration=duration))
+    train = frozen.inputs.train
+    has_row_counts = job.registry is not None and get_time_kind(train.files) == "instant"
+    train = replace(train, has_row_counts=has_row_counts)
+    return frozen._replace(inputs=replace(frozen.inputs, train=train, new_duration=duration))
 
 
 async def _freeze_warm_start(
@@ -95,7 +99,7 @@ async def _continue_chain(
     check_date_range(job, base.spec.job)
     chain = await read_chain(base)
     continuation = await asyncio.to_thread(Continuation, job, selection, chain, source)
-    selection = await asyncio.to_thread(continuation.select_unseen_rows)
+    selection = await asyncio.to_thread(continuation.select_unseen_rows, base.spec)
     job, inputs = adopt_base(*await _inspect_job(job, base.client, selection, base), base)
     inputs = await add_level_forecast(inputs, job.date, base)
     train = await asyncio.to_thread(continuation.limit_held_out_rows, inputs.train)

@@ -136,6 +136,7 @@ class TextParser(Parser):
         header_hash_sum, is_header_initial = _compute_header_signature(schema)
         features = columns.features
         fields = features.scalar_fields
+        sources = schema.fields[: columns.field_count]  # `remove_fields` leaves one unhashed.
         value_rules = [
             features.get_value_rules(field.name).time_unit
             if field.kind == "numeric"
@@ -148,7 +149,7 @@ class TextParser(Parser):
             label_token_index=-1 if label is None else self._get_token_index(label),
             skips_invalid_values=not is_partial,
             has_real_labels=columns.options.has_real_labels,
-            token_indices=np.array(list(map(self._get_token_index, schema.fields)), np.int64),
+            token_indices=np.array(list(map(self._get_token_index, sources)), np.int64),
             numeric_count=columns.numeric_count,
             is_canonical=features.version > 1,
             hash_keys=np.array([field.hash_key for field in fields], np.int64),

@@ -1,0 +1,123 @@
+"""The counts of a chain's record reveal late rows in rewritten files, and re-encoded copies."""
+
+import asyncio
+from functools import partial
+from pathlib import Path
+
+import pytest
+from pyarrow import csv, parquet
+
+from scatterfit.config.times import MICROSECONDS_PER_HOUR
+from scatterfit.errors import InvalidJobError
+from scatterfit.nightly.manual_entries import roll_back_registry
+from scatterfit.service.connection import Connection
+from tests.nightly import idle_nights
+from tests.nightly.idle_nights import IdlePlatform, draw_times, get_date, get_day, write_rows
+
+RANGE = {"train_range": ["{date-9}", "{date}"]}
+DAYS = [draw_times(day, 400) for day in range(4)]
+LATE_ROWS = draw_times(0, 7, seed=1)
+
+
+def get_path(day, name):
+    return Path(f"logs/dt={get_date(day)}/{name}")
+
+
+def get_rows(night):
+    assert night.base_run_id
+    return night.trained | night.evaluated
+
+
+def replace_day(times):
+    get_path(0, "part").unlink()
+    write_rows(get_path(0, "compacted"), times)
+
+
+@pytest.fixture
+def platform():
+    return IdlePlatform()
+
+
+@pytest.fixture(params=[{"time": "ts"}, {}], ids=["column", "paths"])
+def run_night(request, platform):
+    for day, times in enumerate(DAYS):
+        write_rows(get_path(day, "part"), times)
+    run_night = partial(idle_nights.run_night, platform, **RANGE, **request.param)
+    run_night(1)
+    return run_night
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_late_rows_in_a_compacted_file_need_a_decision(run_night, platform, is_rolled_back):
+    if is_rolled_back:
+        write_rows(get_path(0, "late"), LATE_ROWS)
+        assert get_rows(run_night(2)) == DAYS[1] | LATE_ROWS
+        asyncio.run(roll_back_registry(Connection(platform).client, platform.buckets, "job", None))
+        get_path(0, "late").unlink()
+    replace_day(DAYS[0] | LATE_ROWS)
+    with pytest.raises(InvalidJobError, match=r"compacted .* 7 late rows .* registry\.late_rows"):
+        run_night(3)
+    rows = get_rows(run_night(3, late_rows="train"))
+    assert rows - DAYS[0] == DAYS[1] | DAYS[2] | LATE_ROWS
+    if "time" in run_night.keywords:
+        hours = [
+            {t // MICROSECONDS_PER_HOUR for t in times} for times in (rows & DAYS[0], LATE_ROWS)
+        ]
+        assert hours[0] == hours[1]
+    parquet.write_table(parquet.read_table(get_path(0, "compacted")), "copy", compression="zstd")
+    Path("copy").replace(get_path(0, "compacted"))
+    assert get_rows(run_night(4)) == DAYS[3]
+
+
+def test_late_rows_can_be_skipped(run_night):
+    replace_day(DAYS[0] | LATE_ROWS)
+    assert get_rows(run_night(2, late_rows="skip")) == DAYS[1]
+    assert get_rows(run_night(3)) == DAYS[2]
+
+
+@pytest.mark.parametrize("deleted_count", [0, 30])
+def test_compaction_without_late_rows_needs_no_key(run_night, deleted_count):
+    replace_day(list(DAYS[0])[deleted_count:])
+    assert get_rows(run_night(2)) == DAYS[1]
+
+
+@pytest.mark.parametrize("late_count", [7, 400])
+def test_late_file_beside_a_compaction_is_trained_exactly(run_night, late_count):
+    late_rows = draw_times(0, late_count, seed=1)
+    replace_day(list(DAYS[0])[5:])
+    write_rows(get_path(0, "rest"), list(DAYS[0])[:5])
+    write_rows(get_path(0, "late"), late_rows)
+    assert get_rows(run_night(2)) == DAYS[1] | late_rows
+    assert get_rows(run_night(3)) == DAYS[2]
+
+
+def test_equal_row_count_does_not_identify_the_trained_file(run_night):
+    times = sorted(DAYS[0] | LATE_ROWS)
+    replace_day(times[:400])
+    write_rows(get_path(0, "rest"), times[400:])
+    with pytest.raises(InvalidJobError, match=r"registry\.late_rows"):
+        run_night(2)
+
+
+@pytest.mark.parametrize("has_late_file", [False, True])
+def test_converted_copy_beside_a_trained_file_is_not_trained(run_night, has_late_file):
+    table = parquet.ParquetFile(get_path(0, "part")).read()
+    csv.write_csv(table.sort_by("label"), get_path(0, "copy.csv"))
+    if has_late_file:
+        write_rows(get_path(0, "late"), LATE_ROWS)
+    assert get_rows(run_night(2)) == DAYS[1] | (LATE_ROWS if has_late_file else set())
+    get_path(0, "part").unlink()
+    assert get_rows(run_night(3)) == DAYS[2]
+
+
+def test_merged_copy_under_another_path_is_no_new_input(platform):
+    for day in range(2):
+        write_rows(get_path(day, "part"), DAYS[day])
+    idle_nights.run_night(platform, 2, time="ts")
+    write_rows("merged", DAYS[0] | DAYS[1] | draw_times(2, 4000))
+    night = idle_nights.run_night(platform, 3, train="merged", time="ts")
+    assert set(map(get_day, get_rows(night))) == {2}
+    write_rows("holdout", list(DAYS[0] | DAYS[1]))
+    write_rows("next", draw_times(3, 4000))
+    night = idle_nights.run_night(platform, 4, train="next", holdout="holdout", time="ts")
+    assert night.base_run_id is None
