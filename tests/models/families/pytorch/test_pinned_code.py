@@ -209,15 +209,23 @@ def test_settings_apply_only_to_the_module_that_selects_them(tmp_path, statement
     assert scatterfit.train_reference(create_job(tmp_path, "dcn")).model_digest == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="all builders of a process share one torch package"
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "nn.ReLU.forward = nn.Tanh.forward",
+        "nn.functional.relu = lambda x, inplace=False: x.tanh()",
+        "nn.modules.module.register_module_forward_hook(lambda module, x, y: 2 * y)",
+    ],
 )
-def test_patch_of_pytorch_does_not_reach_another_run(tmp_path, monkeypatch):
-    monkeypatch.setattr(torch.nn.ReLU, "forward", torch.nn.ReLU.forward)  # Restores it afterwards.
+def test_patch_of_pytorch_does_not_reach_another_run(tmp_path, statement):
     expected = scatterfit.train_reference(create_job(tmp_path, "dcn")).model_digest
     job = create_job(tmp_path)
-    edit_module(tmp_path, "\nROW_", "\nnn.ReLU.forward = nn.Tanh.forward\nROW_")
-    scatterfit.train_reference(job)
+    edit_module(tmp_path, "\nROW_", f"\n{statement}\nROW_")
+    check = "        assert nn.ReLU()(torch.ones(1)) != 1\n"
+    edit_module(tmp_path, "        match ", f"{check}        match ")
+    scatterfit.train_reference(job, tmp_path)
+    assert len(predict_holdout(tmp_path)) == 1000
+    assert torch.nn.ReLU()(torch.ones(1)) == 1
     assert scatterfit.train_reference(create_job(tmp_path, "dcn")).model_digest == expected
 
 

@@ -11,7 +11,11 @@ from typing import Any
 import numpy as np
 import torch
 
+from scatterfit.models.families.pytorch.patches import PatchRegistry
+
 Settings = dict[str, Any]
+
+_patch_registry = PatchRegistry()
 
 DEFAULT_BACKEND_SETTINGS = {
     "backends.mkldnn.enabled": True,
@@ -32,6 +36,7 @@ FUNCTION_SETTINGS: dict[str, tuple[Any, Any, Any]] = {
     "mha": (torch.backends.mha.get_fastpath_enabled, torch.backends.mha.set_fastpath_enabled, True),
     "flash": (torch.backends.cuda.flash_sdp_enabled, torch.backends.cuda.enable_flash_sdp, True),
     "math": (torch.backends.cuda.math_sdp_enabled, torch.backends.cuda.enable_math_sdp, True),
+    "patches": (_patch_registry.read_patches, _patch_registry.write_patches, {}),
 }
 """The getter, the setter and the default. The deterministic mode 2 is "error". The attention
 switches of `cuda` apply to CPUs too."""
@@ -111,6 +116,7 @@ class _SettingsLock:
                 self._key = key
                 self._caller_settings = read_settings()
                 _write_settings(settings)
+                _patch_registry.set_recording(is_exclusive)
             self._holder_count += 1
 
     def _release(self) -> None:
@@ -118,6 +124,7 @@ class _SettingsLock:
             self._holder_count -= 1
             if not self._holder_count:
                 _write_settings(self._caller_settings)
+                _patch_registry.set_recording(False)
                 self._condition.notify_all()
 
 
