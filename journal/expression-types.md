@@ -87,3 +87,7 @@ decide which rows count.
 
 A `linear` job on 2M rows of CSV with `hour >= '14102300'` first took 11% to 39% more CPU time than at a154f47. Digits of one
 width now skip the queries, which leaves 5% to 17% (measured, three alternating runs each, on a loaded machine).
+
+Stored integers of Parquet keep the numeric order for `hour >= '141025'`, as in DuckDB. Extending the refusal of dates of another
+length to two-digit years was built and undone: it refused the identifiers 10010101 against `'100501'`, which have the same form.
+The file declares the type, so that decides, and `data.column_types` selects the order of strings.

@@ -488,14 +488,6 @@ def test_compact_time_is_not_compared_with_a_shorter_date_as_a_number(kind, tmp_
     assert count_values(path, "x >= '20000000'") == 3
 
 
-def test_stored_hour_without_a_century_is_not_compared_with_a_shorter_date(tmp_path):
-    path = write_values(tmp_path, "parquet", [14102401, 14102500, 14102501])
-    with pytest.raises(InvalidInputError, match="different numbers of digits"):
-        count_values(path, "x >= '141025'")
-    assert count_values(path, "x >= '141025'", column_types={"x": "string"}) == 2
-    assert [count_values(path, f"x >= {bound}") for bound in ("'14102500'", 141025)] == [2, 3]
-
-
 @pytest.mark.parametrize("kind", ["csv", "parquet"])
 @pytest.mark.parametrize(
     ("values", "literal"),
