@@ -4,6 +4,9 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Literal, NamedTuple
 
+NARROW_ROW_SIZE = 10
+"""The bytes of a row of `exchange/narrow_rows.py`."""
+
 
 class Kind(IntEnum):
     SIGNED = 0

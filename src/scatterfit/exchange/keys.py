@@ -15,13 +15,12 @@ from scatterfit.exchange.sparse_rows import PayloadReader
 from scatterfit.kernels.arithmetic import count_set_bits, prefetch_row
 from scatterfit.kernels.arrays import Bytes, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.pages import map_pages
+from scatterfit.kernels.page_pool import PagePool
 
 Words = NDArray[np.uint64]
 
 HEADER = struct.Struct("<II")
 PREFETCH_DISTANCE = 128
-MIN_MAPPED_WORD_COUNT = 2**19
 IDENTITY_SCALE = 2**32
 """A value selects the key `value * scale >> 32`, so this scale makes it its own key."""
 _SHIFT = np.uint64(32)
@@ -33,14 +32,12 @@ class KeySet:
     A word has the membership bits of 32 keys, and above them the number of smaller members.
     """
 
-    def __init__(self, row_count: int) -> None:
+    def __init__(self, row_count: int, pool: PagePool | None = None) -> None:
         self._row_count = row_count
-        word_count = row_count // 32 + 1
-        self._words: Words = (
-            np.zeros(word_count, np.uint64)
-            if word_count < MIN_MAPPED_WORD_COUNT
-            else np.frombuffer(map_pages(8 * word_count), np.uint64)
-        )
+        size = 8 * (row_count // 32 + 1)
+        data = pool.allocate_bytes(size) if pool else np.empty(size, np.uint8)
+        data.fill(0)
+        self._words = data.view(np.uint64)
 
     def add_keys(self, keys: Indices) -> None:
         _set_bits(self._words, view_read_only(keys), IDENTITY_SCALE)

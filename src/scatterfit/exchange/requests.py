@@ -1,12 +1,12 @@
 """The requests for rows of one table, and their responses. `WorkingSetModel` has the contracts.
 
 A payload for several slices concatenates one record per slice. The record of a request has the
-keys, relative to the slice. A response adds one bit per key, and the stored values of the keys
+keys, relative to the slice. A response adds one bit per key, and the values of the keys
 whose bit is set. The other rows are those of version 0.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -19,10 +19,10 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.exchange.keys import KeySet, encode_keys, read_keys
 from scatterfit.exchange.partition import TablePartition
-from scatterfit.exchange.slice_layout import SliceLayout, read_flags
+from scatterfit.exchange.slice_layout import SentRows, SliceLayout, read_flags
 from scatterfit.exchange.sparse_rows import PayloadReader, check_consumed, open_payloads
-from scatterfit.exchange.stored_matrix import StoredMatrix
 from scatterfit.kernels.arrays import Indices
+from scatterfit.kernels.page_pool import PagePool
 
 
 class PulledRows(NamedTuple):
@@ -30,7 +30,7 @@ class PulledRows(NamedTuple):
 
     offsets: Indices
     is_stored: NDArray[np.bool_]
-    values: StoredMatrix
+    values: SentRows
 
     def list_parts(self) -> list[Buffer]:
         return [
@@ -42,14 +42,18 @@ class PulledRows(NamedTuple):
 
 @dataclass(frozen=True)
 class RowRequests:
-    """Stateless and thread-safe."""
+    """Thread-safe. No result depends on an earlier call."""
 
     partition: TablePartition
     grid: Grid
     layout: SliceLayout
+    index_pool: PagePool = field(default_factory=PagePool)
+    """For a `KeySet` of the whole table."""
+    row_pool: PagePool = field(default_factory=PagePool)
+    """For the rows of a working set."""
 
     def list_keys(self, batches: Iterable[RowBatch]) -> list[Buffer]:
-        key_set = KeySet(self.partition.row_count)
+        key_set = KeySet(self.partition.row_count, self.index_pool)
         for batch in batches:
             key_set.add_hashes(batch.hashes)
             if batch.list_hashes is not None:
@@ -87,7 +91,7 @@ class RowRequests:
             is_stored = np.zeros(len(offsets), np.bool_)
             if parameters is not None:
                 is_stored = self.layout.find_changed(rows, values, offsets)
-            stored_values = values.take_rows(offsets.compress(is_stored))
+            stored_values = self.layout.encode_values(values, offsets.compress(is_stored))
             responses.append(PulledRows(offsets, is_stored, stored_values).list_parts())
         check_consumed(readers)
         return responses

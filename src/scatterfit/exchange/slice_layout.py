@@ -13,6 +13,8 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import SliceState
+from scatterfit.exchange.columns import NARROW_ROW_SIZE
+from scatterfit.exchange.narrow_rows import NarrowRows, encode_narrow_rows
 from scatterfit.exchange.partition import split_into_blocks
 from scatterfit.exchange.sparse_rows import PayloadReader
 from scatterfit.exchange.stored_matrix import StoredMatrix
@@ -21,6 +23,7 @@ from scatterfit.kernels.arrays import Floats, Indices
 BLOCK_VALUE_COUNT = 2**17
 SEED_SIZE = 8
 
+SentRows = StoredMatrix | NarrowRows
 Initializer = Callable[[Floats, Indices | range, int], None]
 """`initialize(rows, indices, seed)` writes version 0 of the rows `indices` over zeros."""
 
@@ -36,6 +39,8 @@ class SliceLayout:
     has_bfloat16_state: bool
     initializer: Initializer
     seed: int
+    has_narrow_rows: bool
+    """If so, a version's values are the stored ones as `NarrowRows`, except for their owner."""
 
     def initialize_rows(self, rows: Floats, indices: Indices | range) -> None:
         """Write version 0 of the table rows `indices` into `rows`, which must be 0."""
@@ -90,15 +95,37 @@ class SliceLayout:
         self, rows: range, values: StoredMatrix, offsets: Indices
     ) -> NDArray[np.bool_]:
         """Return whether each of the slice's rows `offsets` differs from version 0."""
-        is_changed = np.empty(len(offsets), np.bool_)
-        for part in self._split_rows(len(offsets)):
-            initial_rows = self._create_initial_rows(offsets[part] + np.uint32(rows.start))
-            is_changed[part] = values.compare_rows(offsets[part], initial_rows)
+        # An initial linear weight is 0, so few other rows need the comparison.
+        is_changed: NDArray[np.bool_] = values.bits[:, 0][offsets.astype(np.intp)] != 0
+        candidates = np.flatnonzero(~is_changed)
+        for part in self._split_rows(len(candidates)):
+            compared = offsets[candidates[part]]
+            initial_rows = self._create_initial_rows(compared + np.uint32(rows.start))
+            is_changed[candidates[part]] = values.compare_rows(compared, initial_rows)
         return is_changed
 
-    def read_values(self, reader: PayloadReader, row_count: int) -> StoredMatrix:
-        """Return the next `row_count` rows of stored values."""
+    def encode_values(self, values: StoredMatrix, offsets: Indices) -> SentRows:
+        """Return the version's values of the slice's rows `offsets`."""
+        if self.has_narrow_rows:
+            return encode_narrow_rows(values, offsets)
+        return values.take_rows(offsets)
+
+    def read_values(self, reader: PayloadReader, row_count: int) -> SentRows:
+        """Return the next result of `encode_values`."""
+        if self.has_narrow_rows:
+            data = reader.read_bytes(row_count * NARROW_ROW_SIZE)
+            return NarrowRows(data.reshape(row_count, NARROW_ROW_SIZE))
         return _read_matrix(reader, (row_count, self.value_count), self.has_bfloat16_values)
+
+    def load_rows(self, values: StoredMatrix, first_offset: int, table: Floats) -> None:
+        """Write the version's values from `first_offset` on into the first columns of `table`."""
+        if self.has_narrow_rows:
+            indices = np.arange(len(table), dtype=np.uint32)
+            narrow_rows = encode_narrow_rows(values, indices + np.uint32(first_offset))
+            narrow_rows.scatter_rows(table, indices)
+        else:
+            part = slice(first_offset, first_offset + len(table))
+            table[:, : self.value_count] = values.read_block(part)
 
     def _create_initial_rows(self, indices: Indices | range) -> Floats:
         initial_rows = np.zeros((len(indices), self.value_count), np.float32)

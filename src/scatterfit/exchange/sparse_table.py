@@ -27,9 +27,11 @@ MERGED_ROW_COUNT = 4096
 class SparseTableExchange(TableExchange):
     """For a rule that leaves a row without an update unchanged.
 
-    A delta has the keys and the stored values of all updated rows, so a residual is only what
+    A delta has the keys and the new values of all updated rows, so a residual is only what
     rounding to bfloat16 has removed. The rule's state starts as 0 in a warm start too.
     """
+
+    has_narrow_rows = True
 
     def _choose_block_row_count(self) -> int:
         return max(
@@ -57,7 +59,7 @@ class SparseTableExchange(TableExchange):
                 part = slice(start, start + MERGED_ROW_COUNT)
                 self._merge_rows(values, state, offsets[part], totals[part], history, description)
                 delta += offsets[start].tobytes(), encode_keys(offsets[part] - offsets[start])
-                delta.append(values.take_rows(offsets[part]).get_bytes())
+                delta.append(self.layout.encode_values(values, offsets[part]).get_bytes())
         check_consumed(readers)
         return SliceState(values.get_bytes(), state.get_bytes()), b"".join(delta)
 

@@ -58,7 +58,7 @@ class StoredMatrix:
     def read_rows(self, indices: Indices, first_column: int, column_count: int) -> Floats:
         """Return a copy of some columns of the rows `indices`, which must exist."""
         rows = np.empty((len(indices), column_count), np.uint32)
-        _read_rows(self._view_bits(), view_read_only(indices), first_column, rows)
+        _read_rows(self.view_bits(), view_read_only(indices), first_column, rows)
         return rows.view(np.float32)
 
     def write_rows(self, indices: Indices, first_column: int, rows: Floats) -> None:
@@ -67,22 +67,23 @@ class StoredMatrix:
 
     def take_rows(self, indices: Indices) -> "StoredMatrix":
         """Return a copy of the rows `indices`."""
-        data = self.bits.view(np.uint8).take(indices, axis=0)  # NumPy copies an unaligned source.
-        return StoredMatrix((len(data), self.bits.shape[1]), self.is_bfloat16, view_bytes(data))
+        rows = StoredMatrix((len(indices), self.bits.shape[1]), self.is_bfloat16, None)
+        _copy_rows(self.view_bits(), view_read_only(indices), rows.bits)
+        return rows
 
     def scatter_rows(self, table: Floats, indices: Indices) -> None:
         """Write this matrix into the first columns of `table[indices]`, which must exist."""
-        _scatter_rows(self._view_bits(), view_read_only(indices), table.view(np.uint32))
+        _scatter_rows(self.view_bits(), view_read_only(indices), table.view(np.uint32))
 
     def compare_rows(self, indices: Indices, rows: Floats) -> NDArray[np.bool_]:
         """Return whether the bits of each of the rows `indices` differ from its row of `rows`."""
-        return _compare_rows(self._view_bits(), view_read_only(indices), rows.view(np.uint32))
+        return _compare_rows(self.view_bits(), view_read_only(indices), rows.view(np.uint32))
 
     def find_nonzero(self) -> NDArray[np.bool_]:
         """Return whether each row has a set bit."""
-        return _find_nonzero(self._view_bits())
+        return _find_nonzero(self.view_bits())
 
-    def _view_bits(self) -> Bits:
+    def view_bits(self) -> Bits:
         """Unlike `view_read_only`, this never copies. The kernels need no alignment."""
         view = self.bits.view()
         view.flags.writeable = False
@@ -95,7 +96,7 @@ def _load_value(bits: Bits, row: np.uint32, column: int) -> np.uint32:
 
 
 @inline_kernel_without_refcounts
-def _prefetch_later_row(bits: Bits, indices: Indices, entry: int) -> None:
+def prefetch_later_row(bits: Bits, indices: Indices, entry: int) -> None:
     index = indices[min(entry + PREFETCH_DISTANCE, len(indices) - 1)]
     prefetch_row(bits, index)
     prefetch_row(bits, index + 1)  # A row can end in the next cache line.
@@ -104,9 +105,17 @@ def _prefetch_later_row(bits: Bits, indices: Indices, entry: int) -> None:
 @kernel
 def _read_rows(bits: Bits, indices: Indices, first_column: int, rows: Indices) -> None:
     for entry, index in enumerate(indices):
-        _prefetch_later_row(bits, indices, entry)
+        prefetch_later_row(bits, indices, entry)
         for column in range(rows.shape[1]):
             rows[np.uint64(entry), column] = _load_value(bits, index, first_column + column)
+
+
+@kernel
+def _copy_rows(bits: Bits, indices: Indices, rows: Bits) -> None:
+    for entry, index in enumerate(indices):
+        prefetch_later_row(bits, indices, entry)
+        for column in range(rows.shape[1]):
+            rows[np.uint64(entry), column] = bits[index, column]
 
 
 @kernel
@@ -131,7 +140,7 @@ def _scatter_rows(bits: Bits, indices: Indices, table: Indices) -> None:
 def _compare_rows(bits: Bits, indices: Indices, rows: Indices) -> NDArray[np.bool_]:
     is_different = np.empty(len(indices), np.bool_)
     for entry, index in enumerate(indices):
-        _prefetch_later_row(bits, indices, entry)
+        prefetch_later_row(bits, indices, entry)
         difference = np.uint32(0)
         for column in range(bits.shape[1]):
             difference |= _load_value(bits, index, column) ^ rows[np.uint64(entry), column]

@@ -64,6 +64,9 @@ class TableExchange:
     the rule has added to the values and no delta has carried yet.
     """
 
+    has_narrow_rows = False
+    """Whether `SliceLayout.has_narrow_rows` is set for bfloat16 values."""
+
     def __init__(
         self,
         partition: TablePartition,
@@ -84,10 +87,11 @@ class TableExchange:
         self.layout = SliceLayout(
             value_count,
             state_count,
-            settings.is_bfloat16,
-            settings.is_quantized,
-            initialize_rows,
-            seed,
+            has_bfloat16_values=settings.is_bfloat16,
+            has_bfloat16_state=settings.is_quantized,
+            initializer=initialize_rows,
+            seed=seed,
+            has_narrow_rows=self.has_narrow_rows and settings.is_bfloat16,
         )
         self.is_bfloat16 = settings.is_bfloat16
         self._update_codec = RowCodec(rule.update_encodings, settings)
@@ -186,8 +190,7 @@ class TableExchange:
         rows = self.partition.slices[slice_index]
         values = self.layout.open_values(rows, parameters)
         for block in self._blocks[slice_index]:
-            part = slice(block.start - rows.start, block.stop - rows.start)
-            table[block.start : block.stop, : self.layout.value_count] = values.read_block(part)
+            self.layout.load_rows(values, block.start - rows.start, table[block.start : block.stop])
 
     def apply_delta(self, table: Floats, slice_index: int, delta: Buffer) -> None:
         """Advance the first columns of a slice of `table`, which is in C order."""

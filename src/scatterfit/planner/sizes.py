@@ -70,7 +70,9 @@ def estimate_payloads(
     reported_count = count_hash_buckets(task_row_count, probability)
     summed_count = count_hash_buckets(task_row_count * len(grid.shard_groups[0]), probability)
     changed_count = count_hash_buckets(fraction * row_count)
-    if encoding.is_quantized:  # A residual keeps a hash bucket in the deltas of later rounds.
+    if model.has_sparse_merge:
+        changed_count = count_hash_buckets(fraction * row_count, probability)
+    elif encoding.is_quantized:  # A residual keeps a hash bucket in the deltas of later rounds.
         changed_count = min(
             count_hash_buckets(row_count / 2), encoding.delta_row_fraction * hash_bucket_count
         )

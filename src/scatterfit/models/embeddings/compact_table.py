@@ -8,7 +8,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.exchange.keys import KeySet
 from scatterfit.exchange.requests import RowRequests
 from scatterfit.exchange.slice_layout import list_flagged
-from scatterfit.kernels.arrays import Floats, Indices, allocate_rows
+from scatterfit.kernels.arrays import Floats, Indices
 
 
 class CompactTable:
@@ -21,16 +21,18 @@ class CompactTable:
         self._keys = np.concatenate(
             [record.offsets + np.uint32(rows.start) for rows, record in records]
         )
-        self._key_set = KeySet(requests.partition.row_count)
+        self._key_set = KeySet(requests.partition.row_count, requests.index_pool)
         self._key_set.add_keys(self._keys)
         self._key_set.number_keys()
         # With a power of two, a shifted index is a hash of its row. Unused rows take no memory.
         bit_count = max(len(self._keys), 1).bit_length()
         self._left_shift = 32 - bit_count
-        self.rows = allocate_rows(1 << bit_count, column_count)
+        data = requests.row_pool.allocate_bytes(4 * column_count << bit_count)
+        self.rows = data.view(np.float32).reshape(-1, column_count)
         start = 0
         for _, record in records:
             part = slice(start, start := start + len(record.offsets))
+            self.rows[part].view(np.uint8).fill(0)
             requests.layout.initialize_rows(self.rows[part], self._keys[part])
             record.values.scatter_rows(self.rows[part], list_flagged(record.is_stored))
 

@@ -96,10 +96,12 @@ class TableModel(CompositeModel):
     def export_rows(self, slice_index: int, parameters: Buffer) -> Iterator[tuple[int, Floats]]:
         """Yield a slice of the exported table in blocks, each after the index of its first row."""
         rows = self.requests.partition.slices[slice_index]
-        values = self.requests.layout.open_values(rows, self._split_payloads(parameters)[0])
+        layout = self.requests.layout
+        values = layout.open_values(rows, self._split_payloads(parameters)[0])
         for block in split_into_blocks(range(len(rows)), DIGEST_BLOCK_ROW_COUNT):
-            offsets = np.arange(block.start, block.stop, dtype=np.uint32)
-            yield rows[block.start], values.read_rows(offsets, 0, self.exported_column_count)
+            table = np.empty((len(block), layout.value_count), np.float32)
+            layout.load_rows(values, block.start, table)
+            yield rows[block.start], table[:, : self.exported_column_count].copy()
 
     def summarize_slice(self, slice_index: int, parameters: Buffer) -> Buffer:
         if not self.has_row_checksum:

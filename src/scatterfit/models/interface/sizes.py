@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from scatterfit.exchange.columns import EncodingSettings
+from scatterfit.exchange.columns import NARROW_ROW_SIZE, EncodingSettings
 
 MB = 2**20
 PACKED_FRACTION = 0.7
@@ -32,7 +32,7 @@ class ModelSizes:
     has_working_sets: bool = False
     """Whether the model is a `WorkingSetModel`."""
     has_sparse_merge: bool = False
-    """If so, a merge visits only the updated rows, and its delta has their stored values."""
+    """If so, a merge visits only the updated rows, and its delta has their new values."""
 
     @property
     def stored_value_size(self) -> int:
@@ -41,10 +41,11 @@ class ModelSizes:
     @property
     def response_size(self) -> float:
         """The bytes of one key in a response. A key whose row is initial takes `KEY_SIZE`."""
-        return KEY_SIZE + self.stored_value_size
+        is_narrow = self.has_sparse_merge and self.is_bfloat16
+        return KEY_SIZE + (NARROW_ROW_SIZE if is_narrow else self.stored_value_size)
 
     def estimate_working_set_size(self, key_count: float) -> int:
-        """Return the peak bytes of a working set during training, without its responses."""
+        """Return the bytes of a working set without its responses. The model retains them."""
         undo_size = 4 * self.value_count
         key_size = self.resident_size + undo_size + 8
         return int(KEY_INDEX_SIZE * self.hash_bucket_count + key_size * key_count)

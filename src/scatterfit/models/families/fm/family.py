@@ -66,6 +66,7 @@ class HashedFamily(ModelFamily):
             resident_size=4 * shape.get_column_count(is_bfloat16, is_sequential),
             is_quantized=training.is_quantized,
             is_bfloat16=is_bfloat16,
+            has_working_sets=True,
         )
 
     def profile_model(

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from scatterfit.exchange.narrow_rows import round_initial_values
 from scatterfit.exchange.stored_matrix import round_to_bfloat16
 from scatterfit.kernels.arithmetic import compute_log, hash_key, mix_bits
 from scatterfit.kernels.arrays import Floats, Indices
@@ -26,11 +27,14 @@ def initialize_values(
     shape: RowShape,
     seed: int,
     is_bfloat16: bool = False,
+    has_narrow_rows: bool = False,
 ) -> None:
     """Write version 0 of `hash_buckets` into `rows`, whose linear weights must be 0."""
     factors = (np.arange(256, dtype=np.float32) - 127.5) * np.float32(MAX_INITIAL_FACTOR / 127.5)
     accumulators = np.array([INITIAL_LINEAR_ACCUMULATOR, INITIAL_FACTOR_ACCUMULATOR], np.float32)
-    if is_bfloat16:
+    if is_bfloat16 and has_narrow_rows:
+        round_initial_values(factors, accumulators)
+    elif is_bfloat16:
         round_to_bfloat16(factors)
         round_to_bfloat16(accumulators)
     if shape.group_count == 1:

@@ -64,7 +64,9 @@ def create_table_spec(
     partition = partition_table(hash_bucket_count, grid)
 
     def initialize_rows(rows: Floats, hash_buckets: Indices | range, seed: int) -> None:
-        initialize_values(rows, hash_buckets, shape, seed, encoding.is_bfloat16)
+        initialize_values(
+            rows, hash_buckets, shape, seed, encoding.is_bfloat16, exchange_type.has_narrow_rows
+        )
 
     exchange = exchange_type(
         partition, grid, rule, shape.value_encodings, initialize_rows, encoding, training.seed

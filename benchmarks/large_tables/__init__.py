@@ -1,0 +1,1 @@
+"""The cost and the quality of tables that are larger than a worker."""
