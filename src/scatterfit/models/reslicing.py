@@ -1,0 +1,166 @@
+"""Divides the base of a warm start into the slices of another shard count."""
+
+import threading
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Protocol, runtime_checkable
+from weakref import WeakValueDictionary
+
+from msgspec.structs import replace
+
+from scatterfit.config.model import ModelConfig, ResolvedTraining
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.grid import create_grid, split_evenly
+from scatterfit.core.model import SliceState
+from scatterfit.core.rows import InputSummary
+from scatterfit.errors import ModelError
+from scatterfit.exchange.dense import DenseExchange
+from scatterfit.exchange.stored_matrix import StoredMatrix
+from scatterfit.exchange.table import TableExchange
+from scatterfit.models.factory import create_model
+from scatterfit.models.interface.composite import CompositeModel, Exchange, join_parts, split_payloads
+from scatterfit.models.interface.warm_start import BaseVersion
+
+RowSelector = Callable[[Exchange, Exchange, range, slice, Buffer], Buffer]
+"""Takes the base's exchange, the new one, the rows of a base slice, a part, and their payload."""
+
+
+@runtime_checkable
+class HeaderModel(Protocol):
+    """A model whose `SliceState.parameters` begin with a header."""
+
+    def split_parameters(self, parameters: Buffer) -> tuple[bytes, Buffer]:
+        """Return the header and the joined payloads of a base's slice."""
+
+
+class _SharedRead:
+    """A download that happens once for all threads that hold this object."""
+
+    def __init__(self, read: Callable[[], Buffer]) -> None:
+        self._read = read
+        self._lock = threading.Lock()
+        self._data: Buffer | None = None
+
+    def get_data(self) -> Buffer:
+        with self._lock:
+            if self._data is None:
+                self._data = self._read()
+            return self._data
+
+
+class StoredBase(BaseVersion, Protocol):
+    def read_optimizer_state(self, slice_index: int) -> Buffer: ...
+
+
+class ReslicedBase:
+    """Implements `BaseVersion` for `training.shard_count` slices.
+
+    A read holds one section of one overlapping slice of `base` at a time. Every row keeps its
+    values and its optimizer state. A single shard has no momentum and no residuals, so these are
+    0 in a table that it takes over or passes on.
+    """
+
+    def __init__(
+        self, base: StoredBase, model: ModelConfig, training: ResolvedTraining, summary: InputSummary
+    ) -> None:
+        assert summary.base_shard_count is not None
+        self.slice_count = training.shard_count
+        self._base = base
+        self._base_count = summary.base_shard_count
+        self._base_model = _create_model(model, training, summary, self._base_count)
+        self._model = _create_model(model, training, summary, self.slice_count)
+        self._reads: WeakValueDictionary[int, _SharedRead] = WeakValueDictionary()
+        self._lock = threading.Lock()
+
+    def read_parameters(self, slice_index: int) -> Buffer:
+        header = b""
+
+        def iterate_sections(indices: range) -> Iterator[Buffer]:
+            nonlocal header
+            for index in indices:
+                with self._lock:
+                    read = _SharedRead(partial(self._base.read_parameters, index))
+                    read = self._reads.setdefault(index, read)
+                if isinstance(self._model, HeaderModel):
+                    header = self._model.get_base_header(read.get_data())
+                yield memoryview(read.get_data())[len(header) :]
+
+        parameters = self._join_rows(slice_index, iterate_sections, _select_values)
+        return bytearray().join((header, parameters)) if header else parameters
+
+    def read_state(self, slice_index: int) -> SliceState:
+        iterate_sections = partial(map, self._base.read_optimizer_state)
+        optimizer_state = self._join_rows(slice_index, iterate_sections, _select_state)
+        return SliceState(self.read_parameters(slice_index), optimizer_state)
+
+    def _join_rows(
+        self,
+        slice_index: int,
+        iterate_sections: Callable[[range], Iterator[Buffer]],
+        select_rows: RowSelector,
+    ) -> Buffer:
+        exchanges = list(zip(self._base_model.exchanges, self._model.exchanges, strict=True))
+
+        def select_parts(base_index: int, section: Buffer) -> list[Buffer]:
+            parts = []
+            payloads = split_payloads(section, len(exchanges))
+            for (base_exchange, exchange), payload in zip(exchanges, payloads, strict=True):
+                row_count = _count_rows(exchange)
+                base_rows = split_evenly(row_count, self._base_count)[base_index]
+                rows = split_evenly(row_count, self.slice_count)[slice_index]
+                part = slice(*(max(row - base_rows.start, 0) for row in (rows.start, rows.stop)))
+                parts.append(select_rows(base_exchange, exchange, base_rows, part, payload))
+            return parts
+
+        # Every array is split evenly, so these slices cover the rows of each.
+        start = slice_index * self._base_count // self.slice_count
+        indices = range(start, -(-(slice_index + 1) * self._base_count // self.slice_count))
+        return join_parts(list(zip(*map(select_parts, indices, iterate_sections(indices)), strict=True)))
+
+
+def _create_model(
+    model: ModelConfig, training: ResolvedTraining, summary: InputSummary, shard_count: int
+) -> CompositeModel:
+    training = replace(training, shard_count=shard_count)
+    instance = create_model(model, training, summary, create_grid(shard_count))
+    assert isinstance(instance, CompositeModel)
+    return instance
+
+
+def _count_rows(exchange: Exchange) -> int:
+    if isinstance(exchange, TableExchange):
+        return exchange.partition.row_count
+    if isinstance(exchange, DenseExchange):
+        return len(exchange.initial_values)
+    raise ModelError(
+        f"a model with a {type(exchange).__name__} must keep the training.shard_count of its base"
+    )
+
+
+def _select_values(
+    base_exchange: Exchange, exchange: Exchange, rows: range, part: slice, payload: Buffer
+) -> Buffer:
+    if not (isinstance(base_exchange, TableExchange) and isinstance(exchange, TableExchange)):
+        return _select_dense_values(rows, part, payload)
+    values = base_exchange.layout.open_values(rows, payload)
+    if values.is_bfloat16 == exchange.is_bfloat16:
+        return values.bits[part].tobytes()
+    converted = StoredMatrix((len(rows[part]), exchange.layout.value_count), exchange.is_bfloat16, None)
+    converted.write_block(slice(None), values.read_block(part))
+    return converted.get_bytes()
+
+
+def _select_state(
+    base_exchange: Exchange, exchange: Exchange, rows: range, part: slice, payload: Buffer
+) -> Buffer:
+    if not (isinstance(base_exchange, TableExchange) and isinstance(exchange, TableExchange)):
+        return _select_dense_values(rows, part, payload)
+    if 1 in (len(base_exchange.partition.slices), len(exchange.partition.slices)):
+        return exchange.layout.open_owner_state(rows[part], None).get_bytes()
+    return base_exchange.layout.open_owner_state(rows, payload).bits[part].tobytes()
+
+
+def _select_dense_values(rows: range, part: slice, payload: Buffer) -> bytes:
+    """The payload is empty for a velocity without momentum."""
+    value_size = len(payload) // max(len(rows), 1)
+    return bytes(payload[part.start * value_size : part.stop * value_size])
