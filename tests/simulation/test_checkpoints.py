@@ -7,11 +7,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from scatterfit.errors import DamagedVersionError, VersionPrunedError
+from scatterfit.protocol.garbage import prune_versions
 from scatterfit.protocol.stages import Stage, Topology, list_training_stages
+from scatterfit.service.maintenance import pruning
 from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.maintenance.verification import verify_run
-from scatterfit.protocol.garbage import prune_versions
-from scatterfit.service.maintenance import pruning
 from scatterfit.service.runs.lifecycle import resume_run
 from simulation.models import SumModel
 from simulation.scenario import Scenario

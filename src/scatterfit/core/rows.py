@@ -59,6 +59,8 @@ class InputSummary(msgspec.Struct, frozen=True):
     """The click rate that a chain's earlier weeks forecast, over that of these rows."""
     heads: tuple[HeadSummary, ...] = ()
     """One per label, if there are several."""
+    base_shard_count: int | None = None
+    """That of a warm start's base. Earlier releases stored none, and kept the shard count."""
 
     @property
     def total_field_count(self) -> int:

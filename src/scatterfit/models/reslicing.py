@@ -1,5 +1,6 @@
 """Divides the base of a warm start into the slices of another shard count."""
 
+import dataclasses
 import threading
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -18,7 +19,12 @@ from scatterfit.exchange.dense import DenseExchange
 from scatterfit.exchange.stored_matrix import StoredMatrix
 from scatterfit.exchange.table import TableExchange
 from scatterfit.models.factory import create_model
-from scatterfit.models.interface.composite import CompositeModel, Exchange, join_parts, split_payloads
+from scatterfit.models.interface.composite import (
+    CompositeModel,
+    Exchange,
+    join_parts,
+    split_payloads,
+)
 from scatterfit.models.interface.warm_start import BaseVersion
 
 RowSelector = Callable[[Exchange, Exchange, range, slice, Buffer], Buffer]
@@ -29,8 +35,8 @@ RowSelector = Callable[[Exchange, Exchange, range, slice, Buffer], Buffer]
 class HeaderModel(Protocol):
     """A model whose `SliceState.parameters` begin with a header."""
 
-    def split_parameters(self, parameters: Buffer) -> tuple[bytes, Buffer]:
-        """Return the header and the joined payloads of a base's slice."""
+    def get_base_header(self, parameters: Buffer) -> bytes:
+        """Return the header of a base's slice. Raises `ModelError` if it names other arrays."""
 
 
 class _SharedRead:
@@ -61,7 +67,11 @@ class ReslicedBase:
     """
 
     def __init__(
-        self, base: StoredBase, model: ModelConfig, training: ResolvedTraining, summary: InputSummary
+        self,
+        base: StoredBase,
+        model: ModelConfig,
+        training: ResolvedTraining,
+        summary: InputSummary,
     ) -> None:
         assert summary.base_shard_count is not None
         self.slice_count = training.shard_count
@@ -115,7 +125,18 @@ class ReslicedBase:
         # Every array is split evenly, so these slices cover the rows of each.
         start = slice_index * self._base_count // self.slice_count
         indices = range(start, -(-(slice_index + 1) * self._base_count // self.slice_count))
-        return join_parts(list(zip(*map(select_parts, indices, iterate_sections(indices)), strict=True)))
+        return join_parts(
+            list(zip(*map(select_parts, indices, iterate_sections(indices)), strict=True))
+        )
+
+
+def reslice_base(
+    base: StoredBase | None, model: ModelConfig, training: ResolvedTraining, summary: InputSummary
+) -> BaseVersion | None:
+    """Return `base` with the slices of `training.shard_count`."""
+    if base is None or summary.base_shard_count in (None, training.shard_count):
+        return base
+    return ReslicedBase(base, model, training, summary)
 
 
 def _create_model(
@@ -145,7 +166,9 @@ def _select_values(
     values = base_exchange.layout.open_values(rows, payload)
     if values.is_bfloat16 == exchange.is_bfloat16:
         return values.bits[part].tobytes()
-    converted = StoredMatrix((len(rows[part]), exchange.layout.value_count), exchange.is_bfloat16, None)
+    converted = StoredMatrix(
+        (len(rows[part]), exchange.layout.value_count), exchange.is_bfloat16, None
+    )
     converted.write_block(slice(None), values.read_block(part))
     return converted.get_bytes()
 
@@ -156,8 +179,10 @@ def _select_state(
     if not (isinstance(base_exchange, TableExchange) and isinstance(exchange, TableExchange)):
         return _select_dense_values(rows, part, payload)
     if 1 in (len(base_exchange.partition.slices), len(exchange.partition.slices)):
-        return exchange.layout.open_owner_state(rows[part], None).get_bytes()
-    return base_exchange.layout.open_owner_state(rows, payload).bits[part].tobytes()
+        shape = len(rows[part]), exchange.layout.state_count
+        return StoredMatrix(shape, exchange.layout.has_bfloat16_state, None).get_bytes()
+    layout = dataclasses.replace(base_exchange.layout, value_count=0)
+    return layout.open_state(rows, SliceState(b"", payload))[1].bits[part].tobytes()
 
 
 def _select_dense_values(rows: range, part: slice, payload: Buffer) -> bytes:

@@ -11,7 +11,7 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.model import SliceState
 from scatterfit.protocol.model_copies import open_model, read_model
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import PARAMETER_SECTION
+from scatterfit.protocol.topology import OPTIMIZER_SECTION, PARAMETER_SECTION
 from scatterfit.protocol.versions import Version, open_version
 from scatterfit.storage.client import StoreClient
 
@@ -38,6 +38,11 @@ class StoredBaseVersion:
     def read_parameters(self, slice_index: int) -> Buffer:
         return self._read(
             slice_index, lambda version: version.read_section(slice_index, PARAMETER_SECTION)
+        )
+
+    def read_optimizer_state(self, slice_index: int) -> Buffer:
+        return self._read(
+            slice_index, lambda version: version.read_section(slice_index, OPTIMIZER_SECTION)
         )
 
     def read_state(self, slice_index: int) -> SliceState:

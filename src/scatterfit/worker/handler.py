@@ -114,8 +114,13 @@ class LambdaRuntime(LambdaLauncher):
         inputs = run.get_inputs(stage)
         model = await self.run_serially(lambda: _create_model(run, inputs.train.summary))
         self._has_kernels.set()
-        base = open_base_version(run.client, self.buckets, run.spec.job, self._bridge)
-        return apply_warm_start(model, base)
+        job = run.spec.job
+        if (stored := open_base_version(run.client, self.buckets, job, self._bridge)) is None:
+            return model
+        from scatterfit.models.reslicing import reslice_base  # Loads Numba.
+
+        arguments = (stored, job.model, job.training, inputs.train.summary)
+        return apply_warm_start(model, await self.run_serially(lambda: reslice_base(*arguments)))
 
     async def open_rows(self, run: Run) -> RowSource:
         return StoreRowSource(run, self._bridge, self._input_executor, self._has_kernels)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import TaskScope
-from scatterfit.core.model import SliceState
+from scatterfit.core.model import SliceState, WorkingSetModel
 from scatterfit.protocol.coverage import get_max_payload_sizes
 from scatterfit.protocol.restoration import create_slice_payloads
 from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
@@ -16,6 +16,8 @@ from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import CachedSlice, SliceIdentity, WorkerContext
 from scatterfit.worker.rounds.tasks import TaskOperations, get_max_size
 from scatterfit.worker.slices import load_state, lock_slice
+
+MIN_PACKED_PARAMETER_BYTES = 2**20
 
 
 class MergedSlice(NamedTuple):
@@ -76,7 +78,7 @@ async def _compute_slice(
         task, lambda: worker.model.merge_slice(index, parent, updates, history)
     )
     if worker.stage.is_checkpoint(version):
-        payloads = create_slice_payloads(delta, state)
+        payloads = create_slice_payloads(delta, await _pack_state(worker, operations, task, state))
     else:  # A delta may be a view of the state.
         payloads = create_slice_payloads(bytes(delta))
     sizes = replace(
@@ -85,3 +87,18 @@ async def _compute_slice(
         parameters=get_max_size([state.parameters]),
     )
     return MergedSlice(state, payloads, coverage, sizes, sections)
+
+
+async def _pack_state(
+    worker: WorkerContext, operations: TaskOperations, task: Task, state: SliceState
+) -> SliceState:
+    """Omit the initial rows of a large slice. That takes a pass, so not every round does it."""
+    model = worker.model
+    stage = worker.stage
+    is_frequent = stage.spec.checkpoint_interval == 1 and task.round_index < stage.rounds[-1]
+    is_small = get_max_size([state.parameters]) < MIN_PACKED_PARAMETER_BYTES
+    if is_frequent or is_small or not isinstance(model, WorkingSetModel):
+        return state
+    return await operations.compute_in_thread(
+        task, lambda: model.pack_state(task.shard_index, state)
+    )

@@ -122,6 +122,12 @@ class UserModel(CompositeModel):
     def create_replica(self) -> UserReplica:
         return UserReplica(**vars(super().create_replica()), model=self)
 
+    def get_base_header(self, parameters: Buffer) -> bytes:
+        header, payload = _split_header(parameters)
+        if header is not None:
+            _check_layout(self.header.layout, header.layout, is_base=True)
+        return bytes(parameters[: len(parameters) - len(payload)])
+
     def merge_slice(
         self,
         slice_index: int,

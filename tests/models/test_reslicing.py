@@ -1,0 +1,84 @@
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.core.grid import create_grid
+from scatterfit.models.factory import create_model
+from scatterfit.models.interface.composite import split_payloads
+from scatterfit.models.interface.defaults import resolve_model
+from scatterfit.models.interface.warm_start import apply_warm_start
+from scatterfit.models.reslicing import reslice_base
+from tests.models.helpers import SUMMARY, generate_batch, misalign, train_rounds
+
+
+def create_job(model_type, shard_count, parameter_count=40_000, **keys):
+    model = ModelConfig(type=model_type, parameter_count=parameter_count)
+    training = TrainingConfig(shard_count=shard_count, round_count=6, **keys)
+    tables = resolve_model(model, training, SUMMARY)
+    grid = create_grid(shard_count)
+    return SimpleNamespace(tables=tables, grid=grid, model=create_model(*tables, SUMMARY, grid))
+
+
+def reslice_states(states, job, read_indices=None):
+    def read_parameters(index):
+        if read_indices is not None:
+            read_indices.append(index)
+        return misalign(states[index].parameters)
+
+    base = SimpleNamespace(
+        read_parameters=read_parameters,
+        read_optimizer_state=lambda index: misalign(states[index].optimizer_state),
+    )
+    return reslice_base(base, *job.tables, replace(SUMMARY, base_shard_count=len(states)))
+
+
+def join_arrays(model, sections):
+    payloads = (split_payloads(section, len(model.exchanges)) for section in sections)
+    return list(map(b"".join, zip(*payloads, strict=True)))
+
+
+@settings(max_examples=20, deadline=None, derandomize=True)
+@given(
+    st.sampled_from(["fm", "linear", "deepfm"]),
+    st.lists(st.integers(2, 12), min_size=2, max_size=2, unique=True),
+    st.sampled_from([64, 40_000, 2_000_000]),
+    st.sampled_from(["quantized", "float32"]),
+)
+def test_every_row_keeps_its_values_and_its_optimizer_state(model_type, counts, size, encoding):
+    old, new = (
+        create_job(model_type, count, size, encoding=encoding, seed=count) for count in counts
+    )
+    _, states, _ = train_rounds(old.model, old.grid, generate_batch(600), 2)
+    base = reslice_states([old.model.pack_state(*item) for item in enumerate(states)], new)
+    resliced = list(map(base.read_state, range(counts[1])))
+    for name in ("parameters", "optimizer_state"):
+        expected = join_arrays(old.model, [getattr(state, name) for state in states])
+        assert join_arrays(new.model, [getattr(state, name) for state in resliced]) == expected
+
+
+@pytest.mark.parametrize("model_type", ["fm", "linear", "deepfm", "dcn"])
+@pytest.mark.parametrize("counts", [(1, 3), (3, 1)])
+def test_a_single_shard_takes_over_and_passes_on_the_parameters(model_type, counts):
+    if model_type == "dcn":
+        pytest.importorskip("torch")
+    old, new = (create_job(model_type, count, 2_000_000) for count in counts)
+    rows = generate_batch(600)
+    expected, states, _ = train_rounds(old.model, old.grid, rows, 2)
+    model = apply_warm_start(new.model, reslice_states(states, new))
+    for name, tensor in model.create_replica().export_tensors().items():
+        tolerance = 2**-8 if counts[0] == 1 else 0  # Several shards store bfloat16.
+        np.testing.assert_allclose(tensor, expected.export_tensors()[name], tolerance)
+    assert train_rounds(model, new.grid, rows, 1)[0].compute_digest() != expected.compute_digest()
+
+
+def test_an_owner_reads_only_the_slices_that_overlap_its_own():
+    old, new = create_job("fm", 12), create_job("fm", 5)
+    read_indices = []
+    _, states, _ = train_rounds(old.model, old.grid, generate_batch(600), 1)
+    reslice_states(states, new, read_indices).read_state(1)
+    assert read_indices == [2, 3, 4]
