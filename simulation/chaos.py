@@ -114,7 +114,8 @@ def create_chaos_scenario(seed: int) -> Scenario:
 
 def _add_checkpoints(scenario: Scenario, random: Random) -> Scenario:
     """Leave versions between the checkpoints, which are the first and the last at least."""
-    if random.random() >= CHECKPOINT_PROBABILITY:
+    has_user_code = scenario.real_job and scenario.real_job.tables["model"]["type"] == "torch"
+    if has_user_code or random.random() >= CHECKPOINT_PROBABILITY:
         return scenario
     interval = random.choice([2, 3, 8])
     return replace(scenario, round_count=scenario.round_count + 2, checkpoint_interval=interval)

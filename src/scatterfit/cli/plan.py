@@ -50,6 +50,7 @@ def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
         ("shards", str(plan.shard_count)),
         ("rounds", str(plan.round_count)),
         ("workers", f"{plan.worker_count} of {plan.memory_mb} MB"),
+        ("update", plan.update),
         ("peak memory", f"{plan.peak_memory_mb} MB"),
         ("time", f"{plan.wall_seconds:.1f} s"),
         ("longest steps", ", ".join(f"{name} {seconds:.1f} s" for name, seconds in steps)),

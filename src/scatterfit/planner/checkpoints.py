@@ -34,7 +34,7 @@ def plan_checkpoints(
 
     Every version is one if that costs little, or if a worker cannot keep its slices in memory.
     """
-    state_bytes = payloads.version_bytes - payloads.delta_bytes
+    state_bytes = payloads.state_bytes
     input_bytes = payloads.contribution_bytes * grid.shard_count
     if grid.is_two_level:
         input_bytes = payloads.partial_sum_bytes * len(grid.shard_groups)

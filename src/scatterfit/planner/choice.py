@@ -1,4 +1,4 @@
-"""Chooses the shard count, the worker count and the memory size, all by one rule."""
+"""Chooses the shard count, the worker count, the memory size and the update, all by one rule."""
 
 import dataclasses
 import math
@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import PlannedJob, ResolvedJob, WorkersConfig, assign_workers
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
+from scatterfit.errors import InvalidJobError
+from scatterfit.models.interface.family import load_family
 from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, Environment
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import MEMORY_MARGIN, Prediction, predict_run
@@ -26,6 +28,8 @@ NEGLIGIBLE_USD = 0.005
 MEMORY_SIZES_MB = range(128, 10_240 + 1, 64)
 MEMORY_STEPS_MB = (640, 768, 896, 1024, 1280, 1536, 1769, 2048, 2560, 3008, 4096, 6144, 8192, 10240)
 """The sizes that are tried above the smallest one that suffices."""
+MIN_DIVIDED_REPLICA_SIZE = 64 << 20
+"""Working sets save too little memory on a smaller replica to pay for their transfers."""
 MIN_MEMORY_GAIN = 0.01
 """A larger size must save this fraction of the time. Above one vCPU, the search ends otherwise."""
 DEADLINE_MARGIN = 1.15
@@ -100,6 +104,37 @@ def list_larger_memory_sizes(job: PlannedJob, environment: Environment) -> tuple
 
 
 def predict_memory_sizes(
+    job: ResolvedJob, worker_count: int, inputs: InputProfile, environment: Environment
+) -> list[Candidate]:
+    """Return `job` with each kind of update and its memory sizes, the smallest size first."""
+    candidates = [
+        candidate
+        for workers in _list_updates(job)
+        for candidate in _predict_sizes(
+            replace(job, workers=workers), worker_count, inputs, environment
+        )
+    ]
+    return sorted(
+        candidates, key=lambda c: max(c.job.workers.memory_mb, c.prediction.required_memory_mb)
+    )
+
+
+def _list_updates(job: ResolvedJob) -> list[WorkersConfig]:
+    """Return `job.workers` with each `update` that may be the best."""
+    sizes = load_family(job.model).estimate_sizes(job.model, job.training)
+    if job.workers.has_working_sets and not sizes.has_working_sets:
+        raise InvalidJobError(
+            f"workers.update is 'working-sets', but type {job.model.type!r} needs 'broadcast'"
+        )
+    if job.workers.update:
+        return [job.workers]
+    is_large = sizes.hash_bucket_count * sizes.resident_size > MIN_DIVIDED_REPLICA_SIZE
+    has_choice = is_large and sizes.has_working_sets and job.training.shard_count > 1
+    updates = ("broadcast", "working-sets")[: 1 + has_choice]
+    return [replace(job.workers, update=update) for update in updates]
+
+
+def _predict_sizes(
     job: ResolvedJob, worker_count: int, inputs: InputProfile, environment: Environment
 ) -> list[Candidate]:
     """Return `job` with the smallest size that suffices and larger ones, or with the largest."""

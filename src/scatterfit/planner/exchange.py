@@ -6,6 +6,7 @@ from scatterfit.core.grid import Grid
 from scatterfit.models.interface.sizes import ModelProfile
 from scatterfit.planner.sizes import Payloads
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
+from scatterfit.planner.working_sets import estimate_key_listing, list_response_steps
 from scatterfit.protocol.topology import count_bundle_copies
 from scatterfit.worker.budget import MemoryBudget
 
@@ -32,7 +33,11 @@ def list_exchange_steps(
     encoding_seconds = payloads.touched_count * model.update_count * ENCODING_SECONDS
     encoding_seconds += payloads.touched_count * RESTORE_SECONDS
     encoding_seconds = fleet.worker_shard_count * (encoding_seconds + section_seconds)
-    apply_seconds = payloads.changed_count * model.value_count * DECODING_SECONDS + section_seconds
+    if payloads.has_working_sets:
+        update = [estimate_key_listing(fleet, model, payloads)]
+        update += list_response_steps(fleet, model, payloads, grid)
+    else:
+        update = _list_broadcast_steps(fleet, model, payloads, grid)
     task_seconds = fleet.estimate_cpu_time(payloads.task_row_count * model.train_seconds_per_row)
     return [
         fleet.estimate_computation("encode contribution", encoding_seconds),
@@ -41,8 +46,8 @@ def list_exchange_steps(
         ),
         *(_list_partial_sum_steps(fleet, model, payloads, grid) if grid.is_two_level else ()),
         *_list_slice_steps(fleet, model, payloads, grid, budget, checkpoint_fraction),
-        *_list_update_steps(fleet, payloads, grid),
-        fleet.estimate_computation("apply deltas", apply_seconds),
+        *update,
+        fleet.estimate_commit(),
     ]
 
 
@@ -53,7 +58,8 @@ def _list_partial_sum_steps(
     fan_in = grid.shard_count / len(grid.shard_groups)
     task_count = len(grid.shard_groups) * column_count
     count = fleet.worker_shard_count
-    entry_count = fan_in * payloads.reported_count + model.hash_bucket_count
+    entry_count = fan_in * payloads.reported_count
+    entry_count += 0 if model.has_sparse_merge else model.hash_bucket_count
     seconds = entry_count * DECODING_SECONDS + payloads.summed_count * ENCODING_SECONDS
     seconds = seconds * model.update_count / column_count + grid.shard_count * SECTION_SECONDS
     read_bytes = fan_in * payloads.contribution_bytes / column_count
@@ -85,14 +91,19 @@ def _list_slice_steps(
         size = payloads.partial_sum_bytes * fan_in / shard_count
         entry_count = payloads.summed_count * fan_in / shard_count
     seconds = entry_count * model.update_count * DECODING_SECONDS + fan_in * SECTION_SECONDS
-    seconds += model.hash_bucket_count / shard_count * model.value_count * MERGE_SECONDS
+    merged_count = payloads.changed_count if model.has_sparse_merge else model.hash_bucket_count
+    seconds += merged_count / shard_count * model.value_count * MERGE_SECONDS
     merge = fleet.estimate_computation("compute slice", count * seconds, min(count, 2))
-    state_bytes = checkpoint_fraction * (payloads.version_bytes - payloads.delta_bytes)
-    slice_bytes = (state_bytes + payloads.delta_bytes) / shard_count
+    slice_bytes = (checkpoint_fraction * payloads.state_bytes + payloads.delta_bytes) / shard_count
+    write = fleet.estimate_write("write slice", shard_count, slice_bytes, merge.seconds / count)
+    if payloads.has_working_sets:  # Only a checkpoint is written.
+        whole_bytes = payloads.version_bytes / shard_count
+        write = fleet.estimate_write(write.name, shard_count, whole_bytes, merge.seconds / count)
+        write = Step(write.name, *(checkpoint_fraction * value for value in write[1:-1]))
     steps = [
         fleet.estimate_read("read for slice", shard_count, fan_in, size, not grid.is_two_level),
         merge,
-        fleet.estimate_write("write slice", shard_count, slice_bytes, merge.seconds / count),
+        write,
     ]
     if count <= min(budget.merge_count, budget.cached_count):
         return steps
@@ -113,7 +124,9 @@ def _list_slice_steps(
     return [wait, *steps]
 
 
-def _list_update_steps(fleet: FleetModel, payloads: Payloads, grid: Grid) -> list[Step]:
+def _list_broadcast_steps(
+    fleet: FleetModel, model: ModelProfile, payloads: Payloads, grid: Grid
+) -> list[Step]:
     count = len(grid.slice_groups)
     size = payloads.delta_bytes
     task_count = count * count_bundle_copies(grid)
@@ -126,4 +139,6 @@ def _list_update_steps(fleet: FleetModel, payloads: Payloads, grid: Grid) -> lis
             fleet.estimate_write("write bundle", task_count, size / count),
         ]
     deltas = fleet.estimate_read("read deltas", fleet.fleet.worker_count, count, size)
-    return [*steps, deltas, fleet.estimate_commit()]
+    seconds = payloads.changed_count * model.value_count * DECODING_SECONDS
+    seconds += grid.shard_count * SECTION_SECONDS
+    return [*steps, deltas, fleet.estimate_computation("apply deltas", seconds)]

@@ -26,6 +26,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     worker_count: int
     memory_mb: int
     lifetime_seconds: int
+    update: str = "broadcast"
+    """The value of `workers.update`."""
     row_count: int
     """Exact for a small input, otherwise estimated from a sample."""
     row_order: str
@@ -70,6 +72,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         worker_count=workers.count,
         memory_mb=workers.memory_mb,
         lifetime_seconds=workers.lifetime_seconds,
+        update=workers.update or "broadcast",
         row_count=inputs.summary.row_count,
         row_order=inputs.order.describe(),
         tuned=training.tuned,

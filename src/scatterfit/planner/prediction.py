@@ -24,10 +24,15 @@ from scatterfit.core.schedule import (
 )
 from scatterfit.core.set_aside import SAMPLE_ROW_COUNT, plan_set_aside
 from scatterfit.data.order.alignment import list_aligned_tasks
-from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, MAX_JOIN_SECONDS, compute_handover_lead
+from scatterfit.fleet.handover import (
+    EXIT_MARGIN_SECONDS,
+    MAX_JOIN_SECONDS,
+    compute_handover_lead,
+    estimate_load_seconds,
+)
 from scatterfit.models.interface.family import load_family
 from scatterfit.models.interface.sizes import MB
-from scatterfit.planner.checkpoints import plan_checkpoints
+from scatterfit.planner.checkpoints import CheckpointPlan, plan_checkpoints
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
 from scatterfit.planner.gate import predict_gate_usage
@@ -38,8 +43,14 @@ from scatterfit.planner.rows import (
     estimate_resident_load,
     estimate_skip,
 )
-from scatterfit.planner.sizes import estimate_payloads, estimate_peak_bytes
+from scatterfit.planner.sizes import (
+    Payloads,
+    estimate_payloads,
+    estimate_peak_bytes,
+    estimate_slice_bytes,
+)
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
+from scatterfit.planner.working_sets import list_pull_steps
 from scatterfit.protocol.control import Fleet
 from scatterfit.worker.budget import plan_memory_budget
 
@@ -51,6 +62,8 @@ PILOT_TIME_FACTOR = 3
 """A row of the pilot round also pays for page faults, packing and an unsampled contribution."""
 PAGE_FAULT_SECONDS_PER_BYTE = 0.8e-9
 DIGEST_SECONDS_PER_VALUE = 1.0e-9
+MAX_DIGEST_SECONDS = 0.1
+"""With working sets, the owners hash the slices of a larger table."""
 EVALUATION_BYTES = 50_000
 FINAL_FIT_SECONDS = 1.0
 """To score a full sample of the training rows, fit the intercept and compare the holdout."""
@@ -156,12 +169,14 @@ class _RunModel:
         )
         self._rounds = _group_rounds(job.training, inputs.train.file_ends)
         self._max_fraction = max(group.fraction for group in self._rounds)
-        self._max_payloads = estimate_payloads(model, inputs, self._grid, self._max_fraction)
+        self._max_payloads = self._estimate_payloads(self._max_fraction)
         arguments = self._max_payloads, self._grid, self._budget
         exchange = list_exchange_steps(self._fleet, model, *arguments)
-        self._checkpoints = plan_checkpoints(
-            self._fleet, *arguments, exchange, job.training.round_count
-        )
+        self._checkpoints = CheckpointPlan()
+        if load_family(job.model).has_known_size:  # A reader may lack the code of a user's model.
+            self._checkpoints = plan_checkpoints(
+                self._fleet, *arguments, exchange, job.training.round_count
+            )
         train = inputs.train
         self._set_aside = plan_set_aside(
             job.data, job.training, inputs.summary, train.record_size, inputs.holdout.row_count > 0
@@ -172,12 +187,7 @@ class _RunModel:
         )
         self._import_seconds = model.import_seconds + inputs.train.start_seconds
         self._launch = self._fleet.estimate_launch(self._import_seconds)
-        fault_seconds = model.hash_bucket_count * model.resident_size * PAGE_FAULT_SECONDS_PER_BYTE
-        self._creation = self._fleet.estimate_computation("create replica", fault_seconds, 2)
-        version_size = model.hash_bucket_count * model.stored_value_size
-        self._load = self._fleet.estimate_read(
-            "load version", worker_count, shard_count, version_size
-        )
+        self._creation, self._load = self._estimate_model_load()
         self._pilot_seconds = self._pipeline.estimate_single_shard_seconds(
             train,
             float(get_pilot_fraction(job.training)),
@@ -203,14 +213,21 @@ class _RunModel:
         cpu_seconds *= self._job.training.epoch_count
         cpu_seconds += holdout.row_count * self._model.evaluation_seconds_per_row
         fractions = [fraction for count, fraction, _ in self._rounds for _ in range(min(count, 4))]
+        payloads = self._max_payloads
+        if payloads.has_working_sets:  # The evaluation has one too.
+            payloads = self._estimate_payloads(
+                max(self._max_fraction, self._get_evaluated_fraction())
+            )
         peak_bytes = estimate_peak_bytes(
-            self._model, train, self._max_payloads, fleet, self._budget, fractions
+            self._model, train, payloads, fleet, self._budget, fractions
         )
         set_aside_bytes = max(self._set_aside.task_size, self._sample_bytes / fleet.shard_count)
         peak_bytes += SET_ASIDE_COPY_COUNT * set_aside_bytes
+        if (base_count := self._inputs.summary.base_shard_count or 0) not in (0, fleet.shard_count):
+            merge_count = min(fleet.worker_shard_count, self._budget.merge_count)
+            peak_bytes += merge_count * self._max_payloads.state_bytes / base_count
         private_bytes = peak_bytes - self._model.runtime_bytes / 2
-        table_bytes = self._model.hash_bucket_count * self._model.resident_size
-        required_mb = (table_bytes + MEMORY_MARGIN * (peak_bytes - table_bytes)) / MB
+        required_mb = self._estimate_required_bytes(peak_bytes) / MB
         if not load_family(self._job.model).has_known_size:
             required_mb = max(required_mb, UNKNOWN_MODEL_MEMORY_MB)
         return Prediction(
@@ -228,6 +245,46 @@ class _RunModel:
             cpu_seconds=cpu_seconds + holdout.parse_seconds,
             checkpoint_interval=self._checkpoints.interval,
         )
+
+    def _estimate_payloads(self, fraction: float) -> Payloads:
+        has_working_sets = self._job.workers.has_working_sets
+        return estimate_payloads(self._model, self._inputs, self._grid, fraction, has_working_sets)
+
+    def _estimate_model_load(self) -> tuple[Step, Step]:
+        """Return the steps that allocate and download a worker's part of a version."""
+        fleet, model = self._fleet, self._model
+        name, read_count = "create replica", fleet.shard_count
+        resident_size: float = model.hash_bucket_count * model.resident_size
+        stored_size: float = model.hash_bucket_count * model.stored_value_size
+        if self._job.workers.has_working_sets:
+            name, read_count = "create slices", fleet.worker_shard_count
+            stored_size = self._max_payloads.state_bytes * read_count / fleet.shard_count
+            resident_size = stored_size
+        return (
+            fleet.estimate_computation(name, resident_size * PAGE_FAULT_SECONDS_PER_BYTE, 2),
+            fleet.estimate_read("load version", self._limits.worker_count, read_count, stored_size),
+        )
+
+    def _estimate_required_bytes(self, peak_bytes: float) -> float:
+        """With working sets, the slices take the table's place, and a takeover adds one."""
+        exact_bytes: float = self._model.hash_bucket_count * self._model.resident_size
+        takeover_bytes = 0.0
+        if self._job.workers.has_working_sets:
+            payloads = self._max_payloads
+            exact_bytes = estimate_slice_bytes(self._model, payloads, self._fleet, self._budget)
+            takeover_bytes = payloads.state_bytes / self._fleet.shard_count
+        return exact_bytes + takeover_bytes + MEMORY_MARGIN * (peak_bytes - exact_bytes)
+
+    def _add_pull(self, fraction: float) -> None:
+        """Add the exchange of working sets for as many rows as `fraction` of the input has."""
+        if self._job.workers.has_working_sets:
+            payloads = self._estimate_payloads(fraction)
+            self._add_steps(list_pull_steps(self._fleet, self._model, payloads, self._grid))
+
+    def _get_evaluated_fraction(self) -> float:
+        """Return the rows of the evaluation round, relative to those of the input."""
+        fraction = self._set_aside.evaluated_fraction + 1 / self._set_aside.sample_stride
+        return fraction + self._inputs.holdout.row_count / self._inputs.train.row_count
 
     def _add_steps(self, steps: list[Step], count: int = 1) -> None:
         self._steps += ((count, step) for step in steps)
@@ -248,10 +305,11 @@ class _RunModel:
         jump_count = _count_jumps(self._job.training)
         if any(group.skipped_fraction for group in self._rounds):
             jump_count = 0  # `estimate_skip` has the jumps.
+        self._add_pull(self._rounds[0].fraction)
         if self._pilot_seconds:
             self._add_steps(self._pipeline.prefetch_during([Step("train", self._pilot_seconds)]))
         for index, (count, fraction, skipped_fraction) in enumerate(self._rounds):
-            payloads = estimate_payloads(model, inputs, self._grid, fraction)
+            payloads = self._estimate_payloads(fraction)
             exchange = list_exchange_steps(
                 self._fleet, model, payloads, self._grid, self._budget, self._checkpoints.fraction
             )
@@ -271,6 +329,9 @@ class _RunModel:
         count = self._grid.shard_count
         row_seconds = model.evaluation_seconds_per_row
         digest_seconds = model.hash_bucket_count * model.value_count * DIGEST_SECONDS_PER_VALUE
+        if self._job.workers.has_working_sets:
+            digest_seconds = min(digest_seconds, MAX_DIGEST_SECONDS)
+        self._add_pull(self._get_evaluated_fraction())
         # Each task of the first epoch writes the rows that it sets aside, beside its contribution.
         task_count = count * count_rounds(self._job.training, 1)
         train = self._inputs.train
@@ -303,7 +364,7 @@ class _RunModel:
         lead_seconds = compute_handover_lead(
             startup_seconds=sum_seconds([self._launch]),
             round_seconds=round_seconds,
-            parameter_count=self._job.model.parameter_count or 0,
+            load_seconds=estimate_load_seconds(self._job, self._limits, self._checkpoints.interval),
             lifetime_seconds=lifetime_seconds,
         )
         count = math.floor(self._sum_seconds() / (lifetime_seconds - lead_seconds))

@@ -8,10 +8,10 @@ from scatterfit.core.grid import Grid
 from scatterfit.data.order.plan import WINDOW_SIZE
 from scatterfit.data.reader import CURSOR_CACHE_SIZE
 from scatterfit.data.sources.content import READ_SIZE
-from scatterfit.models.interface.sizes import ModelProfile
+from scatterfit.models.interface.sizes import KEY_SIZE, ModelProfile
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
-from scatterfit.worker.budget import MemoryBudget
+from scatterfit.worker.budget import WORKING_SET_CONCURRENCY, MemoryBudget
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 
 RELATIVE_ERROR = 1.75
@@ -22,6 +22,8 @@ BLOCK_COUNT = 4
 """A further download, a hedge, and two batches outside the prefetch buffer."""
 PARQUET_RUNTIME_BYTES = 120 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
+PAYLOAD_COPY_COUNT = 2
+"""Besides each task's input and output: the kernel's result, and the model's joined payload."""
 FILE_BYTES = 1000
 """A file's entry in the spec, as stored and decoded, and its range in the plan."""
 EXPRESSION_RUNTIME_BYTES = 64 * 2**20
@@ -30,14 +32,17 @@ EXPRESSION_RUNTIME_BYTES = 64 * 2**20
 
 @dataclass(frozen=True)
 class Payloads:
-    """The sizes of one round. All counts but the first are numbers of hash buckets."""
+    """The sizes of one round. All counts but the first two are numbers of hash buckets."""
 
     task_row_count: float
+    task_value_count: float
     touched_count: float
     """Those of one shard."""
     reported_count: float
     summed_count: float
     """Those that a shard group reports."""
+    united_count: float
+    """Those that a shard group touches."""
     changed_count: float
     contribution_bytes: float
     partial_sum_bytes: float
@@ -46,11 +51,21 @@ class Payloads:
     """All deltas."""
     version_bytes: float
     """All slices, with their deltas."""
+    has_working_sets: bool
+    """If so, contributions and partial sums include the next round's keys."""
+
+    @property
+    def state_bytes(self) -> float:
+        return self.version_bytes - self.delta_bytes
 
 
 @lru_cache(maxsize=64)
 def estimate_payloads(
-    model: ModelProfile, inputs: InputProfile, grid: Grid, fraction: float
+    model: ModelProfile,
+    inputs: InputProfile,
+    grid: Grid,
+    fraction: float,
+    has_working_sets: bool = False,
 ) -> Payloads:
     """Return the sizes of a round that trains on `fraction` of the input."""
     row_count = inputs.train.row_count
@@ -77,15 +92,23 @@ def estimate_payloads(
             count_hash_buckets(row_count / 2), encoding.delta_row_fraction * hash_bucket_count
         )
     delta_bytes = changed_count * model.delta_size + model.dense_bytes
+    touched_count = count_hash_buckets(task_row_count)
+    united_count = count_hash_buckets(task_row_count * len(grid.shard_groups[0]))
+    key_size = KEY_SIZE * has_working_sets
+    sum_bytes = summed_count * model.update_size + united_count * key_size + model.dense_bytes
     return Payloads(
         task_row_count=task_row_count,
-        touched_count=count_hash_buckets(task_row_count),
+        task_value_count=task_row_count * inputs.summary.mean_value_count,
+        touched_count=touched_count,
+        united_count=united_count,
         reported_count=reported_count,
         summed_count=summed_count,
         changed_count=changed_count,
-        contribution_bytes=reported_count * model.update_size + model.dense_bytes,
-        partial_sum_bytes=(summed_count * model.update_size + model.dense_bytes)
-        * grid.is_two_level,
+        contribution_bytes=reported_count * model.update_size
+        + touched_count * key_size
+        + model.dense_bytes,
+        partial_sum_bytes=sum_bytes * grid.is_two_level,
+        has_working_sets=has_working_sets,
         delta_bytes=delta_bytes,
         version_bytes=hash_bucket_count * model.version_size + 2 * model.dense_bytes + delta_bytes,
     )
@@ -98,6 +121,28 @@ def _estimate_cursor_bytes(train: DatasetProfile, shard_count: int) -> float:
     # Each stream also has the cursor of its next range, and decoding a footer takes as much again.
     opening_bytes = (train.stream_count + 1) * (train.decoded_size - train.window_size)
     return task_bytes + opening_bytes + (not train.is_resident) * cached_bytes
+
+
+def estimate_slice_bytes(
+    model: ModelProfile, payloads: Payloads, fleet: FleetModel, budget: MemoryBudget
+) -> float:
+    """A merge overwrites its slice, or copies one with dense parameters. A checkpoint packs it."""
+    count = fleet.worker_shard_count
+    concurrent_count = min(count, budget.merge_count)
+    is_copied = model.has_dense_parameters or payloads.has_working_sets
+    slice_count = min(count, budget.cached_count + concurrent_count)
+    return (
+        payloads.state_bytes
+        / fleet.shard_count
+        * (slice_count + concurrent_count * is_copied)
+    )
+
+
+def _estimate_working_set_bytes(model: ModelProfile, payloads: Payloads, shard_count: int) -> float:
+    """Return the working set and the payloads of a worker that serves `shard_count` shards."""
+    task_bytes = payloads.touched_count * model.response_size + payloads.contribution_bytes
+    copy_count = PAYLOAD_COPY_COUNT + 2 * min(shard_count, WORKING_SET_CONCURRENCY)
+    return model.estimate_working_set_size(payloads.touched_count) + copy_count * task_bytes
 
 
 def estimate_peak_bytes(
@@ -114,7 +159,8 @@ def estimate_peak_bytes(
     planned_fraction = sum(sorted(round_fractions)[-1 - PREFETCHED_ROUND_COUNT :])
     planned_share = planned_fraction * count / fleet.shard_count
     parsed_bytes = train.row_count * train.record_size
-    row_bytes = min(planned_share * parsed_bytes, budget.prefetch_bytes)
+    retained_bytes = min(budget.retained_bytes, count * payloads.task_row_count * train.record_size)
+    row_bytes = min(planned_share * parsed_bytes, budget.prefetch_bytes + retained_bytes)
     if train.is_resident:
         row_bytes += 2 * parsed_bytes  # Loading holds the batches and their concatenation.
     else:
@@ -124,14 +170,15 @@ def estimate_peak_bytes(
             row_bytes += min((count - 1) * stream_bytes, CURSOR_CACHE_SIZE, train.read_bytes)
         row_bytes += (train.stream_count > 1) * 3 * WINDOW_SIZE
     row_bytes += _estimate_cursor_bytes(train, count)
-    replica_bytes = model.hash_bucket_count * model.resident_size + 4 * model.dense_bytes
-    # A merge overwrites its slice. It copies one that also has dense parameters.
-    copy_count = min(count, budget.cached_count + concurrent_count)
-    copy_count += concurrent_count * model.has_dense_parameters
-    slice_bytes = (payloads.version_bytes - payloads.delta_bytes) / fleet.shard_count * copy_count
-    training_bytes = payloads.touched_count * model.touched_size + payloads.contribution_bytes
-    merge_bytes = concurrent_count * payloads.contribution_bytes + payloads.delta_bytes
-    round_bytes = replica_bytes + row_bytes + slice_bytes + max(training_bytes, merge_bytes)
+    round_bytes = row_bytes + 4 * model.dense_bytes
+    round_bytes += estimate_slice_bytes(model, payloads, fleet, budget)
+    if payloads.has_working_sets:
+        round_bytes += _estimate_working_set_bytes(model, payloads, count)
+    else:
+        training_bytes = payloads.touched_count * model.touched_size + payloads.contribution_bytes
+        merge_bytes = concurrent_count * payloads.contribution_bytes + payloads.delta_bytes
+        round_bytes += model.hash_bucket_count * model.resident_size
+        round_bytes += max(training_bytes, merge_bytes)
     runtime_bytes = model.runtime_bytes + train.uses_arrow * PARQUET_RUNTIME_BYTES
     runtime_bytes += train.has_expressions * EXPRESSION_RUNTIME_BYTES
     return runtime_bytes + train.file_count * FILE_BYTES + round_bytes

@@ -13,8 +13,8 @@ WORKING_SET_CONCURRENCY = 3
 """With working sets: one task downloads its rows, one trains and one uploads."""
 WORKING_SET_FRACTION = 0.25
 """Of the memory beyond `RESERVED_BYTES`, for the working set and the payloads of a round."""
-RETAINED_FRACTION = 0.15
-"""Of that memory, for the rows whose keys were listed. The prefetch buffer gets as much."""
+OWNER_FRACTION = 0.6
+"""Of that memory, for the slices and then for the retained rows."""
 BARRIER_SECONDS = 4
 """The prefetch buffer holds at most what the link carries during the barriers of a round."""
 RESERVED_BYTES = 400 << 20
@@ -46,42 +46,36 @@ def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> Me
     """Return the budget of a worker that owns `owned_count` slices of a resolved `job`.
 
     The second half of the largest prefetch buffer gets only what the slices leave of their share of
-    the memory. If even one merge exceeds that share, the buffer shrinks by the excess.
+    the memory, and so do retained rows. If even one merge exceeds that share, the buffer shrinks by
+    the excess.
     """
     replica_bytes, slice_bytes, merge_bytes = estimate_model_sizes(job)
-    available_bytes = max(
-        memory_mb * MODEL_BYTES_PER_MEMORY_MB - replica_bytes,
-        memory_mb * MIN_SLICE_BYTES_PER_MEMORY_MB,
-    )
     free_bytes = max((memory_mb << 20) - RESERVED_BYTES, 0)
     if job.workers.has_working_sets:
-        available_bytes = int((1 - WORKING_SET_FRACTION - 2 * RETAINED_FRACTION) * free_bytes)
+        replica_bytes = int(WORKING_SET_FRACTION * free_bytes)
+        available_bytes = int(OWNER_FRACTION * free_bytes)
+    else:
+        available_bytes = max(
+            memory_mb * MODEL_BYTES_PER_MEMORY_MB - replica_bytes,
+            memory_mb * MIN_SLICE_BYTES_PER_MEMORY_MB,
+        )
     is_all_cached = owned_count <= 1 or owned_count * slice_bytes + merge_bytes <= available_bytes
     reserved_bytes = owned_count * slice_bytes if is_all_cached else 0
     task_bytes = merge_bytes if is_all_cached else slice_bytes + merge_bytes
-    merge_count = min(max((available_bytes - reserved_bytes) // task_bytes, 1), STEP_CONCURRENCY)
+    max_count = WORKING_SET_CONCURRENCY if job.workers.has_working_sets else STEP_CONCURRENCY
+    merge_count = min(max((available_bytes - reserved_bytes) // task_bytes, 1), max_count)
     spare_bytes = available_bytes - min(merge_count, owned_count) * task_bytes
     cached_count = owned_count if is_all_cached else max(spare_bytes, 0) // slice_bytes
     max_bytes = int(BARRIER_SECONDS * WORKER_BYTES_PER_SECOND)
+    share_bytes = int(PREFETCH_FRACTION * (free_bytes - replica_bytes))
     unused_bytes = spare_bytes - cached_count * slice_bytes
-    if job.workers.has_working_sets:
-        retained_bytes = int(RETAINED_FRACTION * free_bytes)
-        prefetch_bytes = min(retained_bytes, max_bytes)
-    else:
-        retained_bytes = 0
-        share_bytes = int(PREFETCH_FRACTION * (free_bytes - replica_bytes))
-        prefetch_bytes = min(
-            share_bytes, max_bytes, min(share_bytes, max_bytes // 2) + unused_bytes
-        )
-        unused_bytes -= max(0, prefetch_bytes - max_bytes // 2)
+    retained_bytes = min(max(unused_bytes, 0), share_bytes) * job.workers.has_working_sets
+    unused_bytes -= retained_bytes
+    prefetch_bytes = min(share_bytes, max_bytes, min(share_bytes, max_bytes // 2) + unused_bytes)
+    unused_bytes -= max(0, prefetch_bytes - max_bytes // 2)
     takeover_count = max(unused_bytes, 0) // slice_bytes
-    return MemoryBudget(
-        max(prefetch_bytes, MIN_BUFFER_BYTES),
-        merge_count,
-        cached_count,
-        takeover_count,
-        retained_bytes,
-    )
+    prefetch_bytes = max(prefetch_bytes, MIN_BUFFER_BYTES)
+    return MemoryBudget(prefetch_bytes, merge_count, cached_count, takeover_count, retained_bytes)
 
 
 def estimate_model_sizes(job: ResolvedJob) -> tuple[int, int, int]:

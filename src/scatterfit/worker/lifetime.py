@@ -4,7 +4,11 @@ import asyncio
 from typing import NoReturn
 
 from scatterfit.core.concurrency import gather
-from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS, compute_handover_lead
+from scatterfit.fleet.handover import (
+    EXIT_MARGIN_SECONDS,
+    compute_handover_lead,
+    estimate_load_seconds,
+)
 from scatterfit.fleet.meter import UsageMeter
 from scatterfit.protocol.failures import create_lifetime_failure, write_failure
 from scatterfit.worker.context import WorkerContext
@@ -53,11 +57,13 @@ async def _store_lifetime_failure(worker: WorkerContext) -> None:
 
 
 async def _wait_for_handover_time(worker: WorkerContext) -> None:
+    spec = worker.run.spec
+    interval = max(stage.checkpoint_interval for stage in spec.list_stages())
     while True:
         lead_seconds = compute_handover_lead(
             startup_seconds=worker.durations.get_typical(STARTUP, default=0.0),
             round_seconds=worker.durations.get_typical(ROUND, default=1.0),
-            parameter_count=worker.run.spec.job.model.parameter_count or 0,
+            load_seconds=estimate_load_seconds(spec.job, worker.invocation.fleet, interval),
             lifetime_seconds=worker.invocation.fleet.lifetime_seconds,
         )
         spare_seconds = worker.runtime.get_remaining_seconds() - lead_seconds

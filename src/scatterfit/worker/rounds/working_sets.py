@@ -58,7 +58,8 @@ class WorkingSetRound(Round):
         first_items: AsyncIterator[Item] | None = None,
     ) -> tuple[Result, DroppedRowCounter]:
         sections = await self._exchange.read_response_sections(task)
-        self._response_sizes[task] = get_max_size(sections)
+        # The manifest has this size, so it omits the slice digests, which a pull lacks.
+        self._response_sizes[task] = get_max_size(list_messages(sections))
 
         async def bind_working_set() -> RowFunction[Item, Result]:
             with self._operations.record_work("create working set"):
