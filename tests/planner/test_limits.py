@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from scatterfit.data.row_order import RowOrder
+from scatterfit.errors import InvalidJobError
 from scatterfit.planner.environment import Environment
 from tests.planner.datasets import CALDER_MODEL, CALDER_ROW_COUNT, describe_logs, plan_logs
 
@@ -36,7 +37,7 @@ def test_lifetime_without_room_for_a_cold_start_is_refused(lifetime_seconds, par
             describe_logs(200_000),
             model={"parameter_count": parameter_count},
             training={"shard_count": 16},
-            workers={"lifetime_seconds": lifetime_seconds},
+            workers={"lifetime_seconds": lifetime_seconds, "update": "broadcast"},
         ).refusals
 
     (refusal,) = list_refusals(lifetime_seconds)
@@ -56,11 +57,33 @@ def test_file_that_no_lifetime_can_decode_is_refused_with_advice_that_works():
     assert not many.refusals
 
 
-def test_model_larger_than_any_function_is_refused():
-    (refusal,) = plan_logs(
-        CALDER, model={"parameter_count": 4 * 10**9}, limits={"max_cost_usd": 1e4}
-    ).refusals
+def plan_large_table(**tables):
+    model = {"parameter_count": 4 * 10**9}
+    return plan_logs(CALDER, model=model, limits={"max_cost_usd": 1e4}, **tables)
+
+
+def test_replica_larger_than_any_function_is_refused():
+    (refusal,) = plan_large_table(workers={"update": "broadcast"}).refusals
     assert "model.parameter_count" in refusal
+
+
+@pytest.mark.parametrize("memory_mb", [None, 3008])
+def test_table_larger_than_any_function_gets_working_sets(memory_mb):
+    plan = plan_large_table(workers={"memory_mb": memory_mb})
+    assert (plan.update, plan.refusals) == ("working-sets", ())
+    assert plan.peak_memory_mb < plan.memory_mb <= 3008
+
+
+def test_slices_larger_than_any_function_are_refused_with_a_shard_count_that_fits():
+    (refusal,) = plan_large_table(training={"shard_count": 2, "round_count": 100}).refusals
+    assert "model.parameter_count" in refusal
+    shard_count = int(re.search(r"training.shard_count = (\d+)", refusal)[1])
+    assert not plan_large_table(training={"shard_count": shard_count, "round_count": 100}).refusals
+
+
+def test_working_sets_are_refused_for_a_type_that_has_none():
+    with pytest.raises(InvalidJobError, match=r"workers\.update"):
+        plan_logs(CALDER, model={"type": "dcn"}, workers={"update": "working-sets"})
 
 
 @pytest.mark.parametrize("core_count", [1, 64])
@@ -96,7 +119,10 @@ def test_local_fleet_must_fit_the_memory_of_the_machine():
 
 
 def test_local_fleet_slightly_larger_than_the_machine_is_refused():
-    tables = {"training": {"shard_count": 300}, "workers": {"count": 300, "memory_mb": 3008}}
+    tables = {
+        "training": {"shard_count": 300},
+        "workers": {"count": 300, "memory_mb": 3008, "update": "broadcast"},
+    }
     environment = Environment(machine_memory_mb=128_000)
     plan = plan_logs(describe_logs(100_000), environment, model=CALDER_MODEL, **tables)
     assert "set workers.count" in plan.refusals[0]

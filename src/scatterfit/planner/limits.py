@@ -9,7 +9,7 @@ from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import MAX_SHARD_COUNT, ModelConfig
 from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.models.interface.family import load_family
-from scatterfit.planner.choice import predict_memory_sizes
+from scatterfit.planner.choice import SHARD_COUNTS, predict_memory_sizes
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import MEMORY_MARGIN, Prediction, predict_run
@@ -86,7 +86,7 @@ def _advise_memory(job: PlannedJob, inputs: InputProfile, environment: Environme
         sizes = [size for size in deployed_sizes if size >= memory_mb]
         return f"set workers.memory_mb = {min(sizes, default=memory_mb)}"
     parameter_count = job.model.parameter_count or 0
-    workers = replace(job.workers, memory_mb=memory_mb)
+    workers = larger_job.workers
     while (parameter_count := parameter_count * 3 // 4) > MIN_ADVISED_PARAMETER_COUNT:
         model = replace(job.model, parameter_count=parameter_count)
         prediction = predict_run(replace(job, model=model, workers=workers), inputs, environment)
@@ -95,7 +95,18 @@ def _advise_memory(job: PlannedJob, inputs: InputProfile, environment: Environme
     return (
         f"no function has more than {memory_mb} MB; with that size, "
         f"set model.parameter_count = {float(f'{parameter_count:.1e}'):.0f}"
+        f"{_advise_smaller_slices(larger_job, inputs, environment)}"
     )
+
+
+def _advise_smaller_slices(job: PlannedJob, inputs: InputProfile, environment: Environment) -> str:
+    """Return a further clause if more owners make the model fit `workers.memory_mb`."""
+    for count in SHARD_COUNTS if job.workers.has_working_sets else ():
+        training = replace(job.training, shard_count=count)
+        candidate = replace(job, training=training, workers=replace(job.workers, count=count))
+        if predict_run(candidate, inputs, environment).required_memory_mb <= job.workers.memory_mb:
+            return f", or training.shard_count = {count} with a worker for each shard"
+    return ""
 
 
 def _advise_count(job: PlannedJob, inputs: InputProfile, environment: Environment) -> str:

@@ -131,11 +131,7 @@ def estimate_slice_bytes(
     concurrent_count = min(count, budget.merge_count)
     is_copied = model.has_dense_parameters or payloads.has_working_sets
     slice_count = min(count, budget.cached_count + concurrent_count)
-    return (
-        payloads.state_bytes
-        / fleet.shard_count
-        * (slice_count + concurrent_count * is_copied)
-    )
+    return payloads.state_bytes / fleet.shard_count * (slice_count + concurrent_count * is_copied)
 
 
 def _estimate_working_set_bytes(model: ModelProfile, payloads: Payloads, shard_count: int) -> float:
