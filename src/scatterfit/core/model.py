@@ -136,7 +136,7 @@ class WorkingSetModel(Model, Protocol):
         """
 
     def pack_state(self, slice_index: int, state: SliceState) -> SliceState:
-        """Return `state` without the rows that are still initial, if that makes it smaller.
+        """Return `state` without the rows that are still initial, if that halves its size.
 
         The result may share memory with `state`. Every method accepts it in place of `state`.
         """

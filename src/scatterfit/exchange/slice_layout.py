@@ -19,9 +19,12 @@ from scatterfit.exchange.partition import split_into_blocks
 from scatterfit.exchange.sparse_rows import PayloadReader
 from scatterfit.exchange.stored_matrix import StoredMatrix
 from scatterfit.kernels.arrays import Floats, Indices
+from scatterfit.kernels.pages import map_pages
 
 BLOCK_VALUE_COUNT = 2**17
 SEED_SIZE = 8
+MAX_PACKED_FRACTION = 0.5
+"""A worker has memory for a copy of this part of its slice."""
 
 SentRows = StoredMatrix | NarrowRows
 Initializer = Callable[[Floats, Indices | range, int], None]
@@ -80,7 +83,7 @@ class SliceLayout:
         return SliceState(*(matrix.get_bytes() for matrix in self.open_state(rows, state)))
 
     def pack_state(self, rows: range, state: SliceState) -> SliceState:
-        """Return `state` with each matrix packed if that makes it smaller."""
+        """Return `state` with each matrix packed if that halves its size."""
         values, owner_state = self.open_state(rows, state)
         is_changed = np.zeros(len(rows), np.bool_)
         for part in self._split_rows(len(rows)):
@@ -160,11 +163,16 @@ def _read_matrix(reader: PayloadReader, shape: tuple[int, int], is_bfloat16: boo
 
 
 def _pack_rows(matrix: StoredMatrix, is_stored: NDArray[np.bool_], header: bytes = b"") -> Buffer:
-    flags = np.packbits(is_stored)
-    omitted_count = len(is_stored) - np.count_nonzero(is_stored)
-    if matrix.bits[:omitted_count].nbytes <= len(header) + len(flags):
+    header += np.packbits(is_stored).tobytes()
+    size = len(header) + matrix.bits[: np.count_nonzero(is_stored)].nbytes
+    if size >= MAX_PACKED_FRACTION * matrix.bits.nbytes:
         return matrix.get_bytes()
-    return b"".join((header, flags.data, matrix.take_rows(list_flagged(is_stored)).get_bytes()))
+    packed = map_pages(size)
+    packed.write(header)
+    for start in range(0, len(is_stored), BLOCK_VALUE_COUNT):
+        offsets = list_flagged(is_stored[start : start + BLOCK_VALUE_COUNT]) + np.uint32(start)
+        packed.write(matrix.take_rows(offsets).get_bytes())
+    return memoryview(packed)
 
 
 def _unpack_rows(matrix: StoredMatrix, packed: Buffer | None) -> StoredMatrix:

@@ -96,8 +96,10 @@ async def _export_slices(
                 table.append_rows(rows)
             summaries.append(model.summarize_slice(slice_index, parameters))
 
-        await _visit_final_slices(run, write_slice)
-        _check_digest(model.compute_digest(summaries, result.intercept), result, run.spec.run_id)
+        await visit_final_slices(run, write_slice)
+        check_model_digest(
+            model.compute_digest(summaries, result.intercept), result, run.spec.run_id
+        )
         tensors = model.export_small_tensors(summaries, result.intercept)
         description = replace(description, model_digest=result.model_digest)
         commit_model(writer, description, tensors, table.finish_table())
@@ -112,11 +114,11 @@ async def load_final_replica(run: Run, preloaded: Replica | None = None) -> Repl
 def finish_replica(replica: Replica, evaluation: Evaluation, run_id: str) -> Replica:
     """Return the final model, given the last version."""
     replica = apply_intercept(replica, evaluation.intercept)
-    _check_digest(replica.compute_digest(), evaluation, run_id)
+    check_model_digest(replica.compute_digest(), evaluation, run_id)
     return replica
 
 
-def _check_digest(digest: str, evaluation: Evaluation, run_id: str) -> None:
+def check_model_digest(digest: str, evaluation: Evaluation, run_id: str) -> None:
     if digest != evaluation.model_digest:
         raise CorruptObjectError(f"the slices of run {run_id} do not match model_digest")
 
@@ -129,11 +131,11 @@ async def read_final_slices(run: Run) -> Sequence[Buffer]:
 async def _stream_final_slices(run: Run) -> Replica:
     _check_layout(run)
     replica = create_replica(run, [], None)
-    await _visit_final_slices(run, replica.load_slice)
+    await visit_final_slices(run, replica.load_slice)
     return replica
 
 
-async def _visit_final_slices(run: Run, visit_slice: Callable[[int, Buffer], None]) -> None:
+async def visit_final_slices(run: Run, visit_slice: Callable[[int, Buffer], None]) -> None:
     """Pass the slices of the last version in order, and hold at most `MAX_TRANSFERRED_BYTES`."""
     _check_layout(run)
     version = await open_version(run, run.spec.round_count)

@@ -1,7 +1,7 @@
 """Scores one model on the gate's rows."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pickle import PickleBuffer
 from typing import NamedTuple, cast
@@ -16,6 +16,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.subprocesses import call_in_subprocess
 from scatterfit.data.batches import select_rows
 from scatterfit.errors import ModelError
+from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.intercept import solve_holdout_offset
 from scatterfit.models.evaluation.logit_sums import sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics
@@ -26,7 +27,13 @@ from scatterfit.models.interface.family import load_family
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
-from scatterfit.service.runs.export import finish_replica, load_final_replica, read_final_slices
+from scatterfit.service.runs.export import (
+    check_model_digest,
+    finish_replica,
+    load_final_replica,
+    read_final_slices,
+    visit_final_slices,
+)
 from scatterfit.service.runs.replicas import get_model_factory
 
 GROUP_COUNT = 16
@@ -44,6 +51,11 @@ async def score_run(run: Run, batches: list[RowBatch]) -> Scores:
     """Return the scores of the final model, which no other model's code can change."""
     evaluation = await read_evaluation(run)
     create_model = get_model_factory(run)
+    if load_family(run.spec.job.model).has_hashed_table:
+        sums = await _evaluate_working_sets(
+            run, cast(TableModel, create_model()), evaluation, batches
+        )
+        return _score_logits(sums, evaluation)
     if not _needs_own_process(run.spec.job.model):
         return _score_replica(create_model, await load_final_replica(run), evaluation, batches)
     slices = [cast(Buffer, PickleBuffer(data)) for data in await read_final_slices(run)]
@@ -54,6 +66,32 @@ async def score_run(run: Run, batches: list[RowBatch]) -> Scores:
         return await asyncio.to_thread(call_in_subprocess, score_slices, get_search_path(None))
     except ChildProcessError as error:
         raise ModelError(f"cannot score the model of run {run.spec.run_id}: {error}") from None
+
+
+async def _evaluate_working_sets(
+    run: Run, model: TableModel, evaluation: Evaluation, batches: list[RowBatch]
+) -> list[Buffer]:
+    """Return the sums of each group. Of each slice, only the rows that `batches` use are kept."""
+    groups = range(GROUP_COUNT)
+    requests = [model.split_by_slice(model.list_keys(_select_group(batches, i))) for i in groups]
+    responses: list[Sequence[Buffer]] = []
+    summaries: list[Buffer] = []
+
+    def gather_rows(index: int, parameters: Buffer) -> None:
+        responses.append(model.gather_rows(index, parameters, [item[index] for item in requests]))
+        summaries.append(model.summarize_slice(index, parameters))
+
+    await visit_final_slices(run, gather_rows)
+    digest = model.compute_digest(summaries, evaluation.intercept)
+    check_model_digest(digest, evaluation, run.spec.run_id)
+    return [
+        model.create_working_set(group_responses).evaluate_shard(_select_group(batches, index))
+        for index, group_responses in enumerate(zip(*responses, strict=True))
+    ]
+
+
+def _select_group(batches: list[RowBatch], index: int) -> Iterator[RowBatch]:
+    return (select_rows(batch, np.arange(index, batch.row_count, GROUP_COUNT)) for batch in batches)
 
 
 def _needs_own_process(model: ModelConfig) -> bool:
@@ -82,17 +120,15 @@ def _score_replica(
     evaluation: Evaluation,
     batches: list[RowBatch],
 ) -> Scores:
-    sums = [
-        replica.evaluate_shard(
-            select_rows(batch, np.arange(batch.row_count) % GROUP_COUNT == index)
-            for batch in batches
-        )
-        for index in range(GROUP_COUNT)
-    ]
+    sums = [replica.evaluate_shard(_select_group(batches, index)) for index in range(GROUP_COUNT)]
     if get_intercept_learner(replica) is None:
         model = create_model()
         losses = [model.compute_metrics([part]).log_loss for part in sums]
         return Scores(model.compute_metrics(sums), None, losses)
+    return _score_logits(sums, evaluation)
+
+
+def _score_logits(sums: list[Buffer], evaluation: Evaluation) -> Scores:
     totals = sum_totals(sums)
     intercept = evaluation.intercept
     metrics = derive_metrics(totals.shift_logits(intercept.offset if intercept else 0))
