@@ -38,6 +38,7 @@ TableType = TypeVar("TableType", bound=ConfigSection)
 NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z"
 CATALOG_URL = re.compile(r"^iceberg://[^/]+/[^/]+")
 OTHER_URL = re.compile(r"(?!s3://|iceberg://[^/]+/[^/])[A-Za-z][A-Za-z0-9]*://")
+MAX_PARAMETER_COUNT = 10_000_000_000
 MAX_NESTING_DEPTH = 64
 """Far below the recursion limit, so that every later step can encode `model.arguments`."""
 
@@ -294,6 +295,11 @@ def load_job_template(
         raise InvalidJobError(
             f"data.label lists {len(job.data.label_names)} labels, but model.type "
             f'{job.model.type!r} predicts only one; set model.type = "deepfm"'
+        )
+    if (job.model.parameter_count or 0) > MAX_PARAMETER_COUNT:
+        raise InvalidJobError(
+            f"model.parameter_count is {job.model.parameter_count}, but the largest supported "
+            f"model has {MAX_PARAMETER_COUNT} parameters"
         )
     if job.model.pinned is not msgspec.UNSET:
         raise InvalidJobError("model.pinned is set at submission: remove it from the job")

@@ -9,6 +9,7 @@ from scatterfit.core.rows import InputSummary
 
 EXPONENT_DECAY = 0.012
 """A field has finitely many values, so its exponent falls this much per e-fold of the rows."""
+MIN_ROWS_PER_REPEATING_FEATURE = 16
 
 
 class FieldSkew(NamedTuple):
@@ -32,6 +33,24 @@ class Skew(msgspec.Struct, frozen=True):
         for distinct_count, singleton_count, field_count in self.fields:
             growth = ratio ** (decay * singleton_count / distinct_count)
             count += field_count * min(row_count, distinct_count * growth)
+        return count
+
+    def estimate_repeating_count(self, row_count: int) -> float:
+        """Return about how many features occur often enough in `row_count` rows to be learned.
+
+        Heaps' law overestimates a field's values and Chao's estimator underestimates them, so this
+        is their geometric mean. It omits a field in which even the lower one is too rare.
+        """
+        max_count = row_count / MIN_ROWS_PER_REPEATING_FEATURE
+        count = 0.0
+        for field in self.fields:
+            distinct_count, singleton_count, field_count = field
+            repeated_count = distinct_count - singleton_count + 1 / field_count
+            lower_count = distinct_count + singleton_count**2 / (2 * repeated_count)
+            upper_count = Skew(self.sample_row_count, (field,)).estimate_feature_count(row_count)
+            if lower_count <= max_count:
+                mean_count = math.sqrt(lower_count * upper_count / field_count)
+                count += field_count * min(mean_count, max_count)
         return count
 
 

@@ -13,6 +13,7 @@ from scatterfit.planner.choice import choose_shard_count, choose_workers
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile, profile_inputs
 from scatterfit.protocol.inputs import Inputs
+from scatterfit.service.submission.table_size import add_table_size
 from scatterfit.storage.client import StoreClient
 
 _logger = logging.getLogger(__name__)
@@ -23,7 +24,7 @@ def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
 
     These never depend on `[workers]`, the holdout, the platform or this machine.
     """
-    job = add_count_epochs(job, train.summary)
+    job = add_table_size(add_count_epochs(job, train.summary), train)
 
     def resolve_tables(shard_count: int) -> ResolvedJob:
         training = replace(job.training, shard_count=shard_count)
