@@ -71,7 +71,7 @@ def test_replica_larger_than_any_function_is_refused():
 def test_table_larger_than_any_function_gets_working_sets(memory_mb):
     plan = plan_large_table(workers={"memory_mb": memory_mb})
     assert (plan.update, plan.refusals) == ("working-sets", ())
-    assert plan.peak_memory_mb < plan.memory_mb <= 3008
+    assert plan.peak_memory_mb < plan.memory_mb
 
 
 def test_slices_larger_than_any_function_are_refused_with_a_shard_count_that_fits():

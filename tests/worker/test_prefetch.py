@@ -1,6 +1,9 @@
 import asyncio
 from types import SimpleNamespace
 
+from hypothesis import given
+from hypothesis import strategies as st
+
 from scatterfit.worker.prefetch import Prefetcher, RowKey
 
 
@@ -19,3 +22,25 @@ def test_first_row_time_includes_the_processing_of_the_first_batch():
     assert first is None
     assert second is not None
     assert third == second
+
+
+@given(st.lists(st.integers(1, 5), max_size=4), st.integers(0, 12))
+def test_previewed_rows_are_read_again_only_if_they_exceed_the_budget(sizes, retained_bytes):
+    key = RowKey(1, 0)
+    read_keys = []
+
+    async def iterate_batches(*key):
+        read_keys.append(key)
+        for size in sizes:
+            yield SimpleNamespace(size=size)
+
+    async def read_twice():
+        source = SimpleNamespace(iterate_batches=iterate_batches)
+        prefetcher = Prefetcher(source, 3, retained_bytes)
+        prefetcher.set_plan([key])
+        previewed = [batch.size async for batch in prefetcher.preview_batches(key)]
+        prefetcher.release(key, is_preview=True)
+        return previewed, [batch.size async for batch in prefetcher.iterate_batches(key)]
+
+    assert asyncio.run(read_twice()) == (sizes, sizes)
+    assert read_keys == [key] * (1 + (sum(sizes) > retained_bytes))
