@@ -16,6 +16,7 @@ from benchmarks.working_sets.rows import LABEL, generate_table
 
 FILE_ROW_COUNT = 500_000
 HOLDOUT_ROW_COUNT = 200_000
+NUMERIC_NAMES = ["visit_count", "price", "rating"]
 
 
 def write_logs(directory, row_count):
@@ -28,8 +29,9 @@ def write_logs(directory, row_count):
 
 
 def create_tables(options, update):
+    categorical_names = generate_table(0, 1).drop_columns([LABEL, *NUMERIC_NAMES]).column_names
     return {
-        "data": {"label": LABEL},
+        "data": {"label": LABEL, "numeric": NUMERIC_NAMES, "categorical": categorical_names},
         "model": {"type": options.type, "parameter_count": options.parameter_count},
         "training": {"shard_count": options.shard_count, "round_count": options.round_count},
         "workers": {
