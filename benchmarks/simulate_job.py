@@ -35,6 +35,13 @@ OPTIONS = {
     "partial_sum_mb": (1.5, "per task and round"),
     "slice_mb": (1.6, "one slice object"),
     "delta_mb": (7.4, "the deltas of all slices in one round"),
+    "checkpoint_interval": (1, "the rounds from one checkpoint to the next"),
+    "response_mb": (0.0, "the rows of a shard's working set; 0 means the broadcast update"),
+    "request_mb": (0.0, "the keys of those rows"),
+    "union_factor": (1.0, "the keys of a shard group, relative to those of a shard"),
+    "list_seconds": (0.0, "CPU time to list the keys of one shard and round"),
+    "gather_seconds": (0.0, "CPU time of an owner's responses"),
+    "relay_seconds": (0.0, "CPU time of a relay"),
     "import_seconds": (0.8, "CPU time to load the kernels"),
     "create_replica_seconds": (0.5, "CPU time to create version 0"),
     "parse_seconds": (0.4, "CPU time to receive and parse the rows of one shard and round"),
@@ -42,7 +49,7 @@ OPTIONS = {
     "encode_seconds": (0.08, "CPU time to build a contribution"),
     "sum_seconds": (0.04, "CPU time of a partial sum"),
     "merge_seconds": (0.03, "CPU time of a slice"),
-    "apply_seconds": (0.08, "CPU time to apply all deltas"),
+    "apply_seconds": (0.08, "CPU time to apply all deltas, or to create a working set"),
     "byte_scale": (256, "simulated bytes per real byte"),
     "kill_fraction": (0.0, "the fraction of invocations that are killed"),
     "kill_window_seconds": (35.0, "a kill comes at a uniform time up to this long after the start"),
@@ -63,6 +70,8 @@ def create_scenario(options):
         partial_sum_bytes=options.partial_sum_mb * 1e6,
         slice_bytes=options.slice_mb * 1e6,
         delta_bytes=options.delta_mb * 1e6 / options.shards,
+        request_bytes=options.request_mb * 1e6,
+        response_bytes=options.response_mb * 1e6,
         parameter_count=50_000_000,
         **{name: getattr(options, name) for name in names if name in OPTIONS},
     )
@@ -84,6 +93,8 @@ def create_scenario(options):
         shard_count=options.shards,
         worker_count=options.workers,
         round_count=options.rounds,
+        checkpoint_interval=options.checkpoint_interval,
+        has_working_sets=options.response_mb > 0,
         max_one_level_shard_count=options.max_one_level_shards,
         memory_mb=options.memory_mb,
         lifetime_seconds=options.lifetime_seconds,
@@ -176,8 +187,10 @@ def create_parser():
     return parser
 
 
-def main():
-    options = create_parser().parse_args()
+def main(**defaults):
+    parser = create_parser()
+    parser.set_defaults(**defaults)
+    options = parser.parse_args()
     world = simulate(create_scenario(options))
     print_rounds(world)
     print_requests(world.store.request_counts)
