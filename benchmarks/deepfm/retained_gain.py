@@ -1,49 +1,81 @@
-"""The share of sequential `deepfm`'s gain over sequential `fm` that each shard count retains.
+"""Trains models on a `ClickStream`, and prints the share of the deep gain that shards retain.
 
-    python -m benchmarks.deepfm.retained_gain --truth cubic --shard-counts 8 32
+    python -m benchmarks.deepfm.retained_gain DIRECTORY --common truth=cubic,seed=0+1+2 \\
+        type=fm,factor_scale=0.7+1+1.4 shard_count=1+32
 
-A loss is the expected holdout log loss above that of the true probabilities, in millinats.
+An experiment overrides fields of `Experiment` or keys of `[training]`, and `+` separates the values
+of a grid. `DIRECTORY` keeps the labels and all results, so later calls can add seeds or baselines.
+A loss is the expected holdout log loss above that of the true probabilities, in millinats. Each
+baseline is the sequential setting with the lowest mean loss over its seeds.
 """
 
 import argparse
+import contextlib
+import json
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import product
+from pathlib import Path
+from statistics import mean
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from benchmarks.deepfm.rows import FIELD_COUNT, TRUTHS, RowGenerator
+from benchmarks.deepfm.click_stream import ClickStream
+from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import get_shard_interval
-from scatterfit.core.statistics import sum_statistics
-from scatterfit.data.batches import select_rows
 from scatterfit.models.factory import create_model
-from scatterfit.models.interface.composite import InterceptLearner
 from scatterfit.models.interface.defaults import resolve_model
+from scatterfit.reference import run_rounds
 
-HOLDOUT_ROW_COUNT = 200_000
+BATCH_ROW_COUNT = 8192
+RATE_NAMES = ("linear", "factor", "dense", "embedding")
 
 
-def train_model(config: ModelConfig, training: TrainingConfig, rows: RowBatch) -> InterceptLearner:
-    """Run the rounds of a job on `rows`. The owners read the contributions without partial sums."""
-    summary = InputSummary(FIELD_COUNT, 0, rows.row_count, float(rows.labels.mean()))
-    config, training = resolve_model(config, training, summary)
+class Experiment(NamedTuple):
+    truth: str = "cubic"
+    row_count: int = 8_000_000
+    type: str = "deepfm"
+    shard_count: int = 1
+    seed: int = 0
+    parameter_count: int | None = None
+    linear_scale: float = 1
+    factor_scale: float = 1
+    dense_scale: float = 1
+    embedding_scale: float = 1
+    """Each scale multiplies the default of a learning rate."""
+
+
+def measure_loss(directory: Path, settings: dict[str, Any]) -> float:
+    keys = {key: value for key, value in settings.items() if key not in Experiment._fields}
+    experiment = Experiment(**{key: settings[key] for key in settings.keys() - keys.keys()})
+    stream = ClickStream(experiment.truth, experiment.row_count, directory)
+    summary = InputSummary(stream.truth.field_count, 0, stream.row_count, stream.positive_rate)
+    config = ModelConfig(type=experiment.type, parameter_count=experiment.parameter_count)
+    keys |= {"shard_count": experiment.shard_count, "seed": experiment.seed}
+    _, defaults = resolve_model(config, TrainingConfig(**keys), summary)
+    for name in RATE_NAMES:
+        if scale := settings.get(f"{name}_scale"):
+            keys[f"{name}_learning_rate"] = scale * getattr(defaults, f"{name}_learning_rate")
+    config, training = resolve_model(config, TrainingConfig(**keys), summary)
+
+    def read_round(round_index: int, shard_index: int) -> Iterator[RowBatch]:
+        interval = get_shard_interval(training, round_index, shard_index)
+        start, end = (int(bound * stream.row_count) for bound in interval)
+        for first in range(start, end, BATCH_ROW_COUNT):
+            yield stream.read_rows(first, min(first + BATCH_ROW_COUNT, end))
+
     grid = create_grid(training.shard_count)
-    if grid.is_two_level:
-        raise SystemExit(f"{training.shard_count} shards need partial sums; use fewer shards")
     model = create_model(config, training, summary, grid)
-    replica, states, history = model.create_replica(), [None] * training.shard_count, []
-    for round_index in range(1, training.round_count + 1):
-        contributions = []
-        for shard_index in range(training.shard_count):
-            interval = get_shard_interval(training, round_index, shard_index)
-            batch = select_rows(rows, slice(*(int(bound * rows.row_count) for bound in interval)))
-            contributions.append(replica.train_shard([batch], shard_index, history))
-        history.append(sum_statistics(part.statistics for part in contributions))
-        for index, parent in enumerate(states):
-            sections = [part.sections[index] for part in contributions]
-            states[index], delta = model.merge_slice(index, parent, sections, history)
-            replica.apply_delta(index, delta)
-    return replica.learner
+    result = run_rounds(model, training, grid, read_round, None, 1, DataConfig(train="unused"))
+    holdout, true_logits = stream.create_holdout()
+    return compute_excess_loss(result.replica.learner.compute_logits(holdout), true_logits)
 
 
 def compute_excess_loss(logits: np.ndarray, true_logits: np.ndarray) -> float:
@@ -52,31 +84,63 @@ def compute_excess_loss(logits: np.ndarray, true_logits: np.ndarray) -> float:
     return 1000 * (losses[0] - losses[1])
 
 
+def run_experiment(directory: Path, settings: dict[str, Any]) -> None:
+    start_time = time.process_time()
+    loss = round(measure_loss(directory, settings), 4)
+    line = json.dumps(settings | {"loss": loss, "seconds": round(time.process_time() - start_time)})
+    with (directory / "results.jsonl").open("a") as file:
+        print(line, file=file)
+    print(line, flush=True)
+
+
+def expand_grid(text: str) -> list[dict[str, Any]]:
+    def parse_value(value: str) -> Any:
+        with contextlib.suppress(ValueError):
+            return json.loads(value)
+        return value
+
+    grid = dict(item.split("=") for item in text.split(",") if item)
+    columns = [map(parse_value, values.split("+")) for values in grid.values()]
+    return [dict(zip(grid, values, strict=True)) for values in product(*columns)]
+
+
+def print_summary(directory: Path) -> None:
+    losses = defaultdict(dict)
+    for line in (directory / "results.jsonl").read_text().splitlines():
+        result = Experiment()._asdict() | json.loads(line)
+        *key, seed, loss, _ = map(result.pop, (*Experiment._fields[:5], "loss", "seconds"))
+        changes = sorted(result.items() - Experiment._field_defaults.items())
+        losses[*key, ",".join(f"{name}={value}" for name, value in changes)][seed] = loss
+    baselines = defaultdict(lambda: np.nan)
+    for key, values in losses.items():
+        if key[3] == 1:
+            baselines[key[:3]] = np.fmin(baselines[key[:3]], mean(values.values()))
+    for key, values in sorted(losses.items()):
+        fm_loss = baselines[*key[:2], "fm"]
+        gain = fm_loss - baselines[key[:3]]
+        cells = (
+            f"{loss:.3f}" + (f" ({(fm_loss - loss) / gain:.0%})" if gain > 0 else "")
+            for _, loss in sorted(values.items())
+        )
+        print(*key, "|", *cells)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--truth", choices=TRUTHS, default="mlp")
-    parser.add_argument("--row-count", type=int, default=8_000_000)
-    parser.add_argument("--max-cardinality", type=int, default=11_000)
-    parser.add_argument("--parameter-count", type=int, default=4_000_000)
-    parser.add_argument("--shard-counts", nargs="*", type=int, default=[8, 32])
-    parser.add_argument("--seed", type=int, default=0)
-    arguments = parser.parse_args()
-    generator = RowGenerator(arguments.truth, arguments.max_cardinality)
-    rows, _ = generator.generate_rows(arguments.row_count, 1)
-    holdout, true_logits = generator.generate_rows(HOLDOUT_ROW_COUNT, 2)
-
-    def measure_loss(model_type: str, shard_count: int) -> float:
-        model = ModelConfig(type=model_type, parameter_count=arguments.parameter_count)
-        training = TrainingConfig(shard_count=shard_count, seed=arguments.seed)
-        logits = train_model(model, training, rows).compute_logits(holdout)
-        return compute_excess_loss(logits, true_logits)
-
-    baselines = None
-    for shard_count in (1, *arguments.shard_counts):
-        fm_loss, loss = (measure_loss(model_type, shard_count) for model_type in ("fm", "deepfm"))
-        baselines = baselines or (fm_loss, loss)
-        retained = (baselines[0] - loss) / (baselines[0] - baselines[1])
-        print(f"{shard_count} shards: fm {fm_loss:.3f}, deepfm {loss:.3f}, retains {retained:.0%}")
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("experiments", nargs="*")
+    parser.add_argument("--common", default="", help="settings of all experiments")
+    parser.add_argument("--process-count", type=int, default=1)
+    arguments = parser.parse_intermixed_args()
+    grids = (expand_grid(f"{arguments.common},{text}") for text in arguments.experiments)
+    experiments = [settings for grid in grids for settings in grid]
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    for settings in experiments:  # The processes only read the labels.
+        settings = Experiment()._asdict() | settings
+        ClickStream(settings["truth"], settings["row_count"], arguments.directory)
+    with ProcessPoolExecutor(arguments.process_count) as executor:
+        list(executor.map(partial(run_experiment, arguments.directory), experiments))
+    print_summary(arguments.directory)
 
 
 if __name__ == "__main__":

@@ -17,16 +17,12 @@ from scatterfit.data.batches import select_rows
 from scatterfit.data.inspection.added_crosses import append_crosses
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_loss, compute_probability
-from scatterfit.kernels.arrays import Floats, allocate_rows, view_read_only
+from scatterfit.kernels.arrays import Floats, view_read_only
 from scatterfit.kernels.decorators import kernel
-from scatterfit.models.families.fm.initialization import compute_bias, initialize_values
-from scatterfit.models.families.fm.logits import compute_logits
-from scatterfit.models.families.fm.shape import LINEAR_SHAPE, create_fm_shape
-from scatterfit.models.families.fm.step_sizes import derive_step_settings
-from scatterfit.models.families.fm.training import train_batch
-from scatterfit.models.families.fm.undo_log import create_undo_log
+from scatterfit.models.families.fm.initialization import compute_bias
 from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.models.row_weights import compute_relative_weights
+from scatterfit.models.tuning.learners import LEARNER_TYPES
 
 BLOCK_COUNT = 10
 FIRST_SCORED_BLOCK = 4
@@ -97,28 +93,24 @@ class Trials:
         """
         summary = self._summarize(candidate)
         training = self.resolve_training(candidate)
-        settings = derive_step_settings(training, summary)
-        shape = create_fm_shape(self._model.rank) if self._model.type == "fm" else LINEAR_SHAPE
-        default_model, _ = resolve_model(
+        model, _ = resolve_model(
             replace(self._model, parameter_count=None), self._training, summary
         )
-        counts = (self._model.parameter_count, default_model.parameter_count)
-        hash_bucket_count = max(1, min(filter(None, counts)) // shape.parameter_count)
-        table = allocate_rows(hash_bucket_count, shape.min_column_count)
-        initialize_values(table, range(hash_bucket_count), shape, training.seed)
-        log = create_undo_log(table, shape)
-        blocks = self._blocks[:-1] * candidate.epoch_count + self._blocks[-1:]
+        counts = (self._model.parameter_count, model.parameter_count)
+        model = replace(model, parameter_count=min(filter(None, counts)))
+        blocks = self._blocks[:-1] * candidate.epoch_count
+        learner = LEARNER_TYPES[model.type](
+            model, replace(training, round_count=len(blocks)), summary
+        )
         logits = []
-        row_index = 0
         try:
-            for block in blocks:
+            for index, block in enumerate(blocks):
                 rows = append_crosses(block, candidate.crosses)
-                is_last = block is blocks[-1]
-                if row_index < summary.row_count or is_last:
-                    logits.append(compute_logits(table, shape, float(settings.bias), rows))
-                if not is_last:
-                    train_batch(table, shape, rows, settings, row_index, log)
-                row_index += rows.row_count
+                if index < BLOCK_COUNT - 1:
+                    logits.append(learner.compute_logits(rows))
+                learner.train_block(rows)
+            rows = append_crosses(self._blocks[-1], candidate.crosses)
+            logits.append(learner.compute_logits(rows))
         except ModelError:
             return None
         return np.concatenate(logits)

@@ -24,7 +24,7 @@ from scatterfit.models.tuning.trials import Candidate, Trials
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.submission.compilation import wait_for_compilation
 
-TUNED_TYPES = ("fm", "linear")
+TUNED_TYPES = ("fm", "linear", "deepfm")
 MIN_ROW_COUNT = 20_000
 ROW_OVERHEAD = 4
 """The work of a row is its number of values plus this."""
@@ -95,7 +95,7 @@ def _tune_counts(job: Job, max_epoch_count: int, inputs: Inputs, inspection: Ins
     if not rows.row_count:
         return inputs
     counts = [count for count in EPOCH_COUNTS if count < max_epoch_count]
-    tunes_factors = job.model.type == "fm" and training.factor_learning_rate is None
+    tunes_factors = job.model.type != "linear" and training.factor_learning_rate is None
     space = SearchSpace(
         linear_scales=LINEAR_SCALES if training.linear_learning_rate is None else (1,),
         factor_scales=FACTOR_SCALES if tunes_factors else (1,),
@@ -147,7 +147,7 @@ def _define_space(job: Job, train: Dataset, row_count: int) -> SearchSpace | Non
     if job.model.type not in TUNED_TYPES or not is_informative:
         return None
     training = job.training
-    has_factors = job.model.type == "fm"
+    has_factors = job.model.type != "linear"
     is_representative = fraction >= MIN_REPRESENTATIVE_FRACTION
     is_complete = fraction >= MIN_COMPLETE_FRACTION
     factor_scales: tuple[float, ...] = (1,)
