@@ -13,13 +13,15 @@ ImportPath = Annotated[str, msgspec.Meta(pattern=r"\A\w+(\.\w+)*:\w+(\.\w+)*\Z")
 
 
 class PinnedModule(msgspec.Struct, frozen=True, kw_only=True):
-    """What the submission of a `torch` job fixes. The defaults describe a run without a pin."""
+    """What the submission of a PyTorch job fixes. The defaults describe a run without a pin."""
 
     source_digests: dict[str, str] = {}
     """By name, the digest of the builder's Python module and of the local ones that it imports."""
     has_sorted_tensors: bool = False
     """Whether slices hold tensors in the order of their names instead of their registration. It
     stays along a warm-start chain."""
+    has_whole_matrices: bool = False
+    """Whether no slice ends within a weight matrix. It stays along a warm-start chain too."""
     chain_index: int = 0
     """Higher than that of the warm start's base, so that a run recognizes its own slices."""
     base_digest: str | None = None
@@ -48,7 +50,7 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     import_directory: str | None = None
     """Searched for `builder` after `sys.path`. The default is the job file's directory."""
     pinned: PinnedModule | msgspec.UnsetType = msgspec.UNSET
-    """For type `torch`: set at submission, never by a job file. It identifies the source code."""
+    """For types `dcn` and `torch`: set at submission, never by a job file."""
 
     def __post_init__(self) -> None:
         if msgspec.json.decode(msgspec.json.encode(self.arguments)) != self.arguments:
@@ -103,9 +105,8 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     schedule: Literal["equal", "strided"] | None = None
     """How rounds divide the input: equal segments in order, or growing samples of it."""
     pilot_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] | None = None
-    """For types `fm`, `linear` and `deepfm`: the first part of the input, which shard 0 trains on
-    alone in round 1. 0 disables this pilot round, and a job of one shard, one round or several
-    epochs has none."""
+    """The first part of the input, which shard 0 trains on alone in round 1. 0 disables this pilot
+    round, and a job of one shard, one round or several epochs has none."""
     divergence_check_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
     """The last part of the input, on which the final model's loss may be at most 1.05 times that
     of a constant, plus noise. 0 disables the divergence guard."""
@@ -121,7 +122,7 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     """The seed of the initial parameters."""
     tune: bool = True
     """Whether trials on a sample of the training rows choose the learning rates, the epoch count
-    and the crosses that the job leaves open. Only types `fm` and `linear` are tuned."""
+    and the crosses that the job leaves open. Types `dcn` and `torch` are not tuned."""
     tuned: TunedSettings | None = None
     """Set by tuning, never by a job file. What it has chosen, here or in the warm start's base."""
 

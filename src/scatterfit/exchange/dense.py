@@ -44,6 +44,9 @@ class DenseExchange:
         """Return the step of a round, counted from 1. A subclass may vary it."""
         return self._step
 
+    def precondition_update(self, update: NDArray[Any], indices: range, round_index: int) -> None:
+        """A subclass may change the `update` of the slice with these `indices` in place."""
+
     def encode_sections(
         self, old_values: NDArray[Any], new_values: NDArray[Any], row_count: int
     ) -> list[Buffer]:
@@ -83,6 +86,7 @@ class DenseExchange:
         if momentum:
             velocity = momentum * velocity + update
             update += momentum * velocity
+        self.precondition_update(update, self._partition.slices[slice_index], len(history))
         check_finite(update, f"the update of {self._name}")
         is_changed = update != 0
         if self._dtype.kind != "f":

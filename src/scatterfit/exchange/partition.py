@@ -1,5 +1,6 @@
 """The rows of a table that each slice and slice group covers. Imports no kernel."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from scatterfit.core.grid import Grid, split_evenly
@@ -15,9 +16,13 @@ class TablePartition:
 
 
 def partition_table(row_count: int, grid: Grid) -> TablePartition:
-    slices = split_evenly(row_count, grid.shard_count)
+    return group_slices(split_evenly(row_count, grid.shard_count), grid)
+
+
+def group_slices(slices: Sequence[range], grid: Grid) -> TablePartition:
+    """`slices` are consecutive, and start at row 0."""
     groups = (range(slices[group[0]].start, slices[group[-1]].stop) for group in grid.slice_groups)
-    return TablePartition(row_count, slices, tuple(groups))
+    return TablePartition(slices[-1].stop, tuple(slices), tuple(groups))
 
 
 def split_into_blocks(rows: range, max_row_count: int) -> list[range]:

@@ -8,11 +8,11 @@ import pytest
 from scatterfit.models.families.deepfm.dense_step import create_dense_state
 from scatterfit.models.families.deepfm.layers import export_layers, initialize_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
-from scatterfit.models.families.deepfm.rounds import list_round_plans
 from scatterfit.models.families.deepfm.training import train_batch
 from scatterfit.models.families.fm.shape import FM_SHAPE
 from scatterfit.models.families.fm.step_sizes import StepSize, derive_step_settings
 from scatterfit.models.families.fm.undo_log import create_undo_log
+from scatterfit.models.network.rounds import list_round_plans
 from tests.models.families.deepfm.helpers import SUMMARY, generate_list_batch, resolve_configs
 
 torch = pytest.importorskip("torch")

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.job import convert_table
-from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
+from scatterfit.config.model import ModelConfig, PinnedModule, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary
 from scatterfit.models.families.pytorch.family import NetworkFamily
 from scatterfit.models.families.pytorch.type_settings import LayerSizes, NetworkSettings
@@ -30,11 +30,13 @@ class DcnFamily(NetworkFamily):
 
     def inherit_settings(self, model: ModelConfig, base: ModelConfig) -> ModelConfig:
         """Each argument has a default, so each one that `model` omits is open."""
-        return replace(model, arguments=base.arguments | model.arguments)
+        return replace(model, arguments=base.arguments | model.arguments, pinned=base.get_pinned())
 
     def resolve_defaults(
         self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int
     ) -> tuple[ModelConfig, ResolvedTraining]:
+        if model.pinned is msgspec.UNSET:
+            model = replace(model, pinned=PinnedModule(has_whole_matrices=True))
         sizes = self.get_layer_sizes(model)
         count = round(summary.row_count * summary.mean_value_count) * DEFAULT_PARAMETERS_PER_FEATURE
         count = min(max(count, MIN_DEFAULT_PARAMETER_COUNT), MAX_DEFAULT_PARAMETER_COUNT)

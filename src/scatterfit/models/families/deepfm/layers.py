@@ -19,6 +19,9 @@ from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import inline_kernel, kernel
 from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT
 
+FIRST_LAYER_GAIN = 0.18
+"""Replaces He's 2, so that training soon outweighs the random mix of the fields."""
+
 
 class Network(NamedTuple):
     parameters: Floats
@@ -51,7 +54,8 @@ def initialize_layers(widths: Sequence[int], seed: int) -> Network:
     """Return uniform weights with He's variance, halved for the output, and biases of 0."""
     network = _allocate_network(widths)
     for index, (weights, _) in enumerate(_iterate_layers(network, widths)):
-        variance = (2 if index < len(widths) - 2 else 1) / len(weights)
+        gain = 2 if index else FIRST_LAYER_GAIN
+        variance = (gain if index < len(widths) - 2 else 1) / len(weights)
         values = _draw_uniform(weights.size, np.uint64(seed), index).reshape(weights.shape)
         weights[:] = values * math.sqrt(3 * variance)
     return network

@@ -17,13 +17,13 @@ from scatterfit.models.evaluation.metrics import evaluate_logits
 from scatterfit.models.families.deepfm.dense_step import create_dense_state
 from scatterfit.models.families.deepfm.layers import Network, copy_aligned, export_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
-from scatterfit.models.families.deepfm.merge_rule import ConvergenceRule
-from scatterfit.models.families.deepfm.rounds import RoundPlan
+from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
 from scatterfit.models.families.deepfm.training import train_batch
 from scatterfit.models.families.fm.shape import FM_WIDTH
 from scatterfit.models.families.fm.step_sizes import StepSettings
 from scatterfit.models.families.fm.working_table import TableSpec, WorkingTable
 from scatterfit.models.minibatches import iterate_minibatches
+from scatterfit.models.network.rounds import RoundPlan
 
 ROWS_PER_KERNEL_CALL = 8192
 
@@ -34,7 +34,7 @@ class DeepFmSpec:
 
     training: ResolvedTraining
     table: TableSpec
-    rule: ConvergenceRule
+    rule: DeepFmRule
     step_settings: StepSettings
     plans: Sequence[RoundPlan]
     widths: Sequence[int]

@@ -7,31 +7,21 @@ import numpy as np
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.grid import Grid
 from scatterfit.core.rows import InputSummary
+from scatterfit.core.schedule import count_rounds
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.exchange.sparse_table import SparseTableExchange
-from scatterfit.kernels.arrays import Floats
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.metrics import combine_evaluations, compute_reliability
-from scatterfit.models.families.deepfm.layers import initialize_layers
+from scatterfit.models.families.deepfm.layers import Network, initialize_layers
 from scatterfit.models.families.deepfm.learner import DeepFmLearner, DeepFmSpec
-from scatterfit.models.families.deepfm.merge_rule import ConvergenceRule
-from scatterfit.models.families.deepfm.rounds import RoundPlan, list_round_plans
+from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
 from scatterfit.models.families.fm.settings import derive_encoding_settings
 from scatterfit.models.families.fm.shape import FM_SHAPE
 from scatterfit.models.families.fm.step_sizes import derive_step_settings
 from scatterfit.models.families.fm.working_table import create_table_spec
-
-
-class _LayerExchange(DenseExchange):
-    """The mean of the shards' changes, with the momentum of each round."""
-
-    def __init__(self, initial_values: Floats, plans: Sequence[RoundPlan], grid: Grid) -> None:
-        super().__init__("the dense layers", initial_values, OuterStep(), grid)
-        self._plans = plans
-
-    def get_outer_step(self, round_index: int) -> OuterStep:
-        return OuterStep(momentum=self._plans[round_index - 1].momentum)
+from scatterfit.models.network.layer_exchange import LayerExchange, WeightMatrix
+from scatterfit.models.network.rounds import RoundPlan, list_round_plans
 
 
 def create_deepfm_model(
@@ -45,8 +35,8 @@ def create_deepfm_model(
     """`encoding` overrides the settings that follow from `training.encoding`."""
     # Every shard descends the log loss itself, as the pilot round of type `fm` does.
     step_settings = derive_step_settings(training, summary, is_pilot=True)
-    plans = list_round_plans(training, summary)
-    rule = ConvergenceRule(step_settings, plans, summary.total_field_count)
+    plans = _list_plans(training, summary)
+    rule = DeepFmRule(step_settings, plans, summary.total_field_count)
     encoding = encoding or derive_encoding_settings(training, summary, hash_bucket_count)
     network = initialize_layers(widths, training.seed)
     moments = np.zeros_like(network.parameters)
@@ -60,7 +50,7 @@ def create_deepfm_model(
         plans=plans,
         widths=widths,
         initial_network=network,
-        parameter_exchange=_LayerExchange(network.parameters, plans, grid),
+        parameter_exchange=LayerExchange(network.parameters, _list_matrices(network), plans, grid),
         moment_exchange=DenseExchange("RMSProp's second moments", moments, OuterStep(), grid),
     )
     return TableModel(
@@ -74,3 +64,20 @@ def create_deepfm_model(
         exported_column_count=FM_SHAPE.parameter_count,
         has_row_checksum=spec.table.has_row_checksum,
     )
+
+
+def _list_plans(training: ResolvedTraining, summary: InputSummary) -> list[RoundPlan]:
+    """The dense layers train in the first epoch only.
+
+    The embedding of a rare value encodes the labels of its rows, which they would learn to read.
+    """
+    plans = list_round_plans(training, summary)
+    count = count_rounds(training, 1)
+    return plans[:count] + [plan._replace(dense_step_size=0.0) for plan in plans[count:]]
+
+
+def _list_matrices(network: Network) -> list[WeightMatrix]:
+    """Return the hidden layers, each with its row of biases."""
+    widths = np.diff(network.unit_offsets).tolist()
+    layers = zip(network.parameter_offsets.tolist(), widths, widths[1:-1], strict=False)
+    return [WeightMatrix(start, input_width + 1, width) for start, input_width, width in layers]

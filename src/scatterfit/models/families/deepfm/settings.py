@@ -10,8 +10,8 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.config.model_types import TypeSettings
 from scatterfit.config.section import ConfigSection
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.families.fm.settings import MAX_ROUND_COUNT, MIN_DEFAULT_ROUND_COUNT
 from scatterfit.models.families.fm.shape import FM_WIDTH
+from scatterfit.models.network.defaults import apply_schedule_defaults
 
 HEAD_COUNT = 1
 DEFAULT_BATCH_SIZE = 64
@@ -19,8 +19,6 @@ MAX_DEFAULT_DENSE_RATE = 0.0007
 MIN_DEFAULT_DENSE_RATE = 0.0003
 MAX_DENSE_RATE_ROW_COUNT = 50_000_000
 """Beyond this, the default falls with the square root of the row count."""
-MAX_EPOCH_ROUND_COUNT = 128
-MIN_ROWS_PER_CONTRIBUTION = 1000
 
 Width = Annotated[int, msgspec.Meta(ge=1, le=1024)]
 
@@ -67,9 +65,6 @@ def apply_network_defaults(
         "batch_size": DEFAULT_BATCH_SIZE,
         "dense_learning_rate": round(max(dense_rate, MIN_DEFAULT_DENSE_RATE), 5),
     }
-    if shard_count > 1:
-        round_count = summary.row_count // (shard_count * MIN_ROWS_PER_CONTRIBUTION)
-        round_count = min(max(round_count, MIN_DEFAULT_ROUND_COUNT), MAX_EPOCH_ROUND_COUNT)
-        defaults["round_count"] = min(round_count * (training.epoch_count or 1), MAX_ROUND_COUNT)
     values = {key: value for key, value in defaults.items() if getattr(training, key) is None}
-    return msgspec.structs.replace(training, **values)
+    training = msgspec.structs.replace(training, **values)
+    return apply_schedule_defaults(training, summary, shard_count)

@@ -28,13 +28,13 @@ from scatterfit.models.families.deepfm.embedding_step import (
     update_embeddings,
 )
 from scatterfit.models.families.deepfm.logits import Minibatch, allocate_minibatch, run_forward_pass
-from scatterfit.models.families.deepfm.rounds import RoundPlan, compute_step_scale
 from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
 from scatterfit.models.families.fm.row_step import Row
 from scatterfit.models.families.fm.shape import FM_WIDTH
 from scatterfit.models.families.fm.step_sizes import StepSettings
 from scatterfit.models.families.fm.training import FM_COLUMN_COUNT, compute_curvatures
 from scatterfit.models.families.fm.undo_log import UndoLog, save_values
+from scatterfit.models.network.rounds import RoundPlan, compute_step_scale
 from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 MIN_MOMENT_WEIGHT = 0.001

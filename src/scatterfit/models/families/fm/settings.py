@@ -70,10 +70,9 @@ def resolve_hashed_defaults(
     count = max(count, value_count // FEATURES_PER_LARGE_HASH_BUCKET)
     count = min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
     parameter_count = resolve_parameter_count(model, width, width * count)
-    pilot_fraction = _choose_pilot_fraction(training, summary, shard_count)
-    if (training.pilot_fraction or 1) * summary.row_count < 1:  # The pilot round would be empty.
-        training = replace(training, pilot_fraction=0.0)
-    has_pilot = pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
+    pilot_fraction = resolve_pilot_fraction(training, summary, shard_count)
+    has_pilot = _allows_pilot(training, shard_count)
+    has_pilot &= pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
     epoch_count = training.epoch_count or 1
     epoch_round_count = _choose_round_count(
         summary.row_count, shard_count, parameter_count, epoch_count
@@ -84,27 +83,32 @@ def resolve_hashed_defaults(
     # With fewer fields, each one explains more of the logit and needs larger steps.
     root = math.sqrt(summary.total_field_count)
     return replace(model, parameter_count=parameter_count), resolve_training(
-        training,
+        replace(training, pilot_fraction=pilot_fraction),
         shard_count=shard_count,
         round_count=min(epoch_round_count * epoch_count, MAX_ROUND_COUNT),
         linear_learning_rate=round(0.33 / root, 4),
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
         schedule="equal" if shard_count == 1 else "strided",
         divergence_check_fraction=choose_check_fraction(summary),
-        pilot_fraction=pilot_fraction if has_pilot else 0.0,
     )
 
 
-def _choose_pilot_fraction(
+def resolve_pilot_fraction(
     training: TrainingConfig, summary: InputSummary, shard_count: int
 ) -> float:
-    if shard_count == 1 or (training.epoch_count or 1) > 1:
+    """Return `training.pilot_fraction` or its default, and 0 if the pilot round would be empty."""
+    if (fraction := training.pilot_fraction) is not None:
+        return fraction if fraction * summary.row_count >= 1 else 0.0
+    if not _allows_pilot(training, shard_count) or summary.has_partition_copies:
         return 0.0
-    if training.pilot_fraction is not None:
-        return training.pilot_fraction
-    if (training.round_count or math.inf) < MIN_PILOTED_ROUND_COUNT or summary.has_partition_copies:
+    if (training.round_count or math.inf) < MIN_PILOTED_ROUND_COUNT:
         return 0.0
-    return min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(summary.row_count, 1))
+    fraction = min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(summary.row_count, 1))
+    return fraction if fraction * summary.row_count >= MIN_PILOT_ROW_COUNT else 0.0
+
+
+def _allows_pilot(training: TrainingConfig, shard_count: int) -> bool:
+    return shard_count > 1 and (training.epoch_count or 1) == 1
 
 
 def _choose_round_count(

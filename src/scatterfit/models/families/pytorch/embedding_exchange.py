@@ -12,7 +12,8 @@ from scatterfit.exchange.columns import ColumnGroup, EncodingSettings, Kind
 from scatterfit.exchange.partition import partition_table
 from scatterfit.exchange.table import TableExchange
 from scatterfit.kernels.arrays import Floats, Indices
-from scatterfit.models.embeddings.embedding_rule import EmbeddingRule, EmbeddingSettings
+from scatterfit.models.families.pytorch.merge_rule import INITIAL_ACCUMULATOR, ModuleRule
+from scatterfit.models.network.rounds import RoundPlan
 
 WHOLE_SLICE_TAG = b"slice..."
 CHANGES_TAG = b"changes."
@@ -28,7 +29,7 @@ class EmbeddingExchange(TableExchange):
     def __init__(
         self,
         initial_weights: Floats,
-        settings: EmbeddingSettings,
+        rule: ModuleRule,
         encoding: EncodingSettings,
         grid: Grid,
         is_reproducible: bool,
@@ -37,8 +38,7 @@ class EmbeddingExchange(TableExchange):
         self.shape = (row_count, width + 1)
         self._initial_weights = initial_weights
         self._is_reproducible = is_reproducible
-        self._initial_accumulator = settings.initial_accumulator
-        self._embedding_rule = rule = EmbeddingRule(width, settings)
+        self._embedding_rule = rule
         encodings = (ColumnGroup(Kind.VECTOR, width, width), ColumnGroup(Kind.NON_NEGATIVE))
         partition = partition_table(row_count, grid)
         super().__init__(partition, grid, rule, encodings, self._copy_initial_rows, encoding)
@@ -46,16 +46,16 @@ class EmbeddingExchange(TableExchange):
     def _copy_initial_rows(self, rows: Floats, indices: Indices | range, _seed: int) -> None:
         assert isinstance(indices, range)  # Only a working set has other rows.
         rows[:, :-1] = self._initial_weights[indices.start : indices.stop]
-        rows[:, -1] = self._initial_accumulator
+        rows[:, -1] = INITIAL_ACCUMULATOR
 
     def encode_changes(
-        self, table: Floats, indices: Indices, new_values: Floats, shard_index: int
+        self, plan: RoundPlan, table: Floats, indices: Indices, new_values: Floats, shard_index: int
     ) -> list[Buffer]:
         """Return the sections of a shard that moved the rows `indices` to `new_values`."""
 
         def compute_local_update(entries: slice) -> Floats:
             old_values = np.take(table, indices[entries], axis=0)
-            return self._embedding_rule.compute_local_update(old_values, new_values[entries])
+            return self._embedding_rule.compute_local_update(plan, old_values, new_values[entries])
 
         return self.build_sections(indices, compute_local_update, shard_index)
 

@@ -35,17 +35,15 @@ from scatterfit.models.families.pytorch.user_code import (
 from scatterfit.models.interface.defaults import choose_check_fraction
 from scatterfit.models.interface.family import ModelFamily, Predictor, Tensors
 from scatterfit.models.interface.sizes import MB, ModelProfile, ModelSizes
+from scatterfit.models.network.defaults import apply_schedule_defaults
 
-DEFAULT_ROUND_COUNT = 24
-LARGE_SHARD_ROUND_COUNT = 48
-"""With 32 shards, this retains 2 points more of the sequential improvement than 24 rounds."""
-LARGE_SHARD_ROW_COUNT = 100_000
+SEQUENTIAL_ROUND_COUNT = 24
 DEFAULT_DENSE_LEARNING_RATE = 0.0015
 DEFAULT_EMBEDDING_LEARNING_RATE = 0.05
 MIN_DEFAULT_BATCH_SIZE = 32
 MAX_DEFAULT_BATCH_SIZE = 256
-MIN_STEP_COUNT = 64
-"""The default batch size leaves a shard this many steps per round, if possible."""
+MIN_STEP_COUNT = 1536
+"""The default batch size leaves a shard this many steps per epoch, if possible."""
 ASSUMED_PARAMETER_COUNT = 1_000_000
 """The planner never runs a builder. It treats type `torch` as a default `dcn` of this size."""
 TORCH_SECONDS_PER_STEP = 1.3e-3
@@ -71,15 +69,13 @@ class NetworkFamily(ModelFamily):
     def resolve_defaults(
         self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int
     ) -> tuple[ModelConfig, ResolvedTraining]:
-        shard_row_count = summary.row_count // shard_count
-        is_large = shard_count > 1 and shard_row_count >= LARGE_SHARD_ROW_COUNT
-        default_round_count = LARGE_SHARD_ROUND_COUNT if is_large else DEFAULT_ROUND_COUNT
-        round_count = training.round_count or default_round_count
-        batch_size = max(shard_row_count // round_count // MIN_STEP_COUNT, MIN_DEFAULT_BATCH_SIZE)
+        training = apply_schedule_defaults(training, summary, shard_count)
+        batch_size = max(summary.row_count // shard_count // MIN_STEP_COUNT, MIN_DEFAULT_BATCH_SIZE)
         return model, resolve_training(
             training,
             shard_count=shard_count,
-            round_count=round_count,
+            round_count=SEQUENTIAL_ROUND_COUNT,
+            pilot_fraction=0.0,
             batch_size=min(batch_size, MAX_DEFAULT_BATCH_SIZE),
             dense_learning_rate=DEFAULT_DENSE_LEARNING_RATE,
             embedding_learning_rate=DEFAULT_EMBEDDING_LEARNING_RATE,
@@ -115,8 +111,8 @@ class NetworkFamily(ModelFamily):
         step_seconds = TORCH_SECONDS_PER_STEP / NetworkSettings.read(training).batch_size
         return ModelProfile(
             **vars(self.estimate_sizes(model, training)),
-            update_count=width + 3,
-            quantized_update_size=vector_size + 3,
+            update_count=width + 2,
+            quantized_update_size=vector_size + 2,
             quantized_delta_size=vector_size + 1,
             touched_size=4 * (width + 3),
             encoding=EncodingSettings(training.is_quantized),
@@ -169,7 +165,8 @@ class TorchFamily(NetworkFamily):
         self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int
     ) -> tuple[ModelConfig, ResolvedTraining]:
         digests = compute_builder_digests(_get_builder_path(model), model.import_directory)
-        pinned = PinnedModule(has_sorted_tensors=True) if model.pinned is UNSET else model.pinned
+        pinned = PinnedModule(has_sorted_tensors=True, has_whole_matrices=True)
+        pinned = pinned if model.pinned is UNSET else model.pinned
         model = replace(model, pinned=replace(pinned, source_digests=digests))
         return super().resolve_defaults(model, training, summary, shard_count)
 

@@ -11,16 +11,12 @@ from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.models.evaluation.metrics import compute_reliability
 from scatterfit.models.families.pytorch.embedding_exchange import EmbeddingExchange
 from scatterfit.models.families.pytorch.learner import TorchLearner, TorchSpec
+from scatterfit.models.families.pytorch.merge_rule import ModuleRule, ShrinkingRule
 from scatterfit.models.families.pytorch.network import Network, create_network_factory, load_tensors
 from scatterfit.models.families.pytorch.probe import (
     check_probe_outputs,
     compute_probe_outputs,
     find_intercept_name,
-)
-from scatterfit.models.families.pytorch.settings import (
-    derive_embedding_settings,
-    derive_outer_step,
-    derive_shrinkage_priors,
 )
 from scatterfit.models.families.pytorch.tasks import TASKS
 from scatterfit.models.families.pytorch.tensor_groups import (
@@ -33,6 +29,8 @@ from scatterfit.models.families.pytorch.user_code import ModuleSource, translate
 from scatterfit.models.families.pytorch.user_model import ModuleHeader, UserModel
 from scatterfit.models.interface.composite import CompositeModel
 from scatterfit.models.interface.family import Tensors
+from scatterfit.models.network.layer_exchange import LayerExchange
+from scatterfit.models.network.rounds import list_round_plans
 
 
 def create_torch_model(
@@ -86,27 +84,25 @@ def _create_composite_model(
             (name, read_tensors(module, names)) for name, names in tensor_groups.list_dense_groups()
         ]
     encoding = EncodingSettings(training.is_quantized)
-    settings = derive_embedding_settings(training)
-    if not source.is_user_code:  # A linear module needs its epochs to learn rare values.
-        settings = settings._replace(
-            shrinkage_priors=derive_shrinkage_priors(training, summary),
-            hash_buckets_per_row=sum(map(len, weights)) / summary.row_count,
-            is_warm_start=summary.is_warm_start,
-        )
+    rule_type = ModuleRule if source.is_user_code else ShrinkingRule
+    rules = (rule_type(values.shape, training, summary) for values in weights)
     tables = [
-        EmbeddingExchange(values, settings, encoding, grid, source.has_portable_tables)
-        for values in weights
+        EmbeddingExchange(values, rule, encoding, grid, source.has_portable_tables)
+        for values, rule in zip(weights, rules, strict=True)
     ]
-    (name, parameters), *constant_groups = groups
+    plans = list_round_plans(training, summary)
+    matrices = tensor_groups.list_matrices() if model.get_pinned().has_whole_matrices else []
+    (_, parameters), *constant_groups = groups
     second_moments = np.zeros(len(parameters) + 1, np.float32)
     vectors = [
         DenseExchange("Adam's second moments", second_moments, OuterStep(), grid),
-        DenseExchange(name, parameters, derive_outer_step(training), grid),
+        LayerExchange(parameters, matrices, plans, grid),
         *(DenseExchange(name, values, OuterStep(), grid) for name, values in constant_groups),
     ]
     spec = TorchSpec(
         training,
         NetworkSettings.read(training),
+        plans,
         summary,
         source,
         has_sorted_tensors,

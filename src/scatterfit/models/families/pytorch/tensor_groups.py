@@ -1,5 +1,6 @@
 """Decides how each parameter and buffer of a module travels."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 from operator import attrgetter, itemgetter
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from scatterfit.errors import ModelError
+from scatterfit.models.network.layer_exchange import WeightMatrix
 
 EMBEDDING_TYPES = (nn.Embedding, nn.EmbeddingBag)
 
@@ -30,6 +32,16 @@ class TensorGroups:
     def list_dense_groups(self) -> list[tuple[str, list[str]]]:
         """Return a description and the names of each dense vector, `parameters` first."""
         return [("the dense parameters", self.parameters), *self.groups.items()]
+
+    def list_matrices(self) -> list[WeightMatrix]:
+        """Return the two-dimensional tensors in the vector of `parameters`."""
+        matrices = []
+        start = 0
+        for shape in (self.shapes[name] for name in self.parameters):
+            if len(shape) == 2:
+                matrices.append(WeightMatrix(start, *shape))
+            start += math.prod(shape)
+        return matrices
 
     def describe_layout(self) -> list[str]:
         """Return the name, the shape and the group of each tensor, in the order of a slice."""

@@ -25,6 +25,7 @@ class NetworkSettings(TypeSettings, frozen=True):
     dense_learning_rate: float
     embedding_learning_rate: float
     divergence_check_fraction: float
+    pilot_fraction: float
 
 
 class TorchSettings(NetworkSettings, frozen=True):

@@ -1,22 +1,22 @@
-"""The step sizes and the momentum of each round. journal/deepfm.md has the measurements."""
+"""The step sizes and the merge settings of each round. See journal/network-merge-rule.md."""
 
 import math
 from typing import NamedTuple
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.rows import InputSummary
-from scatterfit.core.schedule import count_rounds, get_round_fraction, is_pilot_round
+from scatterfit.core.schedule import get_round_fraction, is_pilot_round
 from scatterfit.kernels.arithmetic import compute_exp, compute_log
 from scatterfit.kernels.decorators import kernel
-from scatterfit.models.families.deepfm.settings import DeepFmSettings
+from scatterfit.models.network.orthogonalization import GAIN_PER_ITERATION
 
 WARMUP_STEP_COUNT = 200.0
 MAX_WARMUP_FRACTION = 0.1
-DECAY_FRACTION = 0.3
+DECAY_FRACTION = 0.15
 FINAL_DECAY = 0.02
 DENSE_RATE_EXPONENT = 0.3
 """The dense step size grows with this power of the shard count, since the mean has less noise."""
-MAX_MOMENTUM = 0.8
+MAX_MOMENTUM = 0.7
 SETTLING_ROUND_COUNT = 4
 """A run of this many rounds ends before an overshoot decays, so it gets no momentum."""
 
@@ -36,11 +36,14 @@ class RoundPlan(NamedTuple):
     """Step sizes fall linearly over this many last steps."""
     dense_step_size: float
     momentum: float
+    orthogonalization_count: int
+    """The Newton-Schulz iterations on the step of a weight matrix."""
 
 
 def list_round_plans(training: ResolvedTraining, summary: InputSummary) -> list[RoundPlan]:
-    settings = DeepFmSettings.read(training)
-    epoch_step_count = max(summary.row_count, 1) / settings.batch_size
+    assert training.batch_size
+    assert training.dense_learning_rate
+    epoch_step_count = max(summary.row_count, 1) / training.batch_size
     remaining_count = total_count = training.epoch_count * epoch_step_count
     earlier_count = 0.0
     plans = []
@@ -51,21 +54,18 @@ def list_round_plans(training: ResolvedTraining, summary: InputSummary) -> list[
         momentum = min(momentum, max(0.0, 1 - SETTLING_ROUND_COUNT / training.round_count))
         warmup_count = min(WARMUP_STEP_COUNT, MAX_WARMUP_FRACTION * total_count / shard_count)
         rate_scale = _compute_power(float(shard_count), DENSE_RATE_EXPONENT)
-        # The embedding of a rare value encodes the labels of its rows. In a later epoch, the dense
-        # layers would learn to read those.
-        if round_index > count_rounds(training, 1):
-            rate_scale = 0.0
         plan = RoundPlan(
             shard_count=shard_count,
-            batch_size=settings.batch_size,
+            batch_size=training.batch_size,
             earlier_step_count=earlier_count,
             step_count=step_count / shard_count,
             remaining_step_count=remaining_count / shard_count,
             warmup_step_count=warmup_count,
             decay_step_count=DECAY_FRACTION * total_count / shard_count,
-            dense_step_size=settings.dense_learning_rate * rate_scale,
+            dense_step_size=training.dense_learning_rate * rate_scale,
             # A warm start must not inherit a velocity, and nothing corrects the last overshoot.
             momentum=momentum if 1 < round_index < training.round_count else 0.0,
+            orthogonalization_count=_count_iterations(shard_count) if momentum else 0,
         )
         plans.append(plan)
         earlier_count += plan.step_count
@@ -79,6 +79,12 @@ def compute_step_scale(plan: RoundPlan, step_index: float) -> float:
     warmup = (plan.earlier_step_count + step_index + 1) / plan.warmup_step_count
     decay = (plan.remaining_step_count - min(step_index, plan.step_count)) / plan.decay_step_count
     return min(warmup, 1.0) * min(max(decay, FINAL_DECAY), 1.0)
+
+
+@kernel
+def _count_iterations(shard_count: int) -> int:
+    """Together, they multiply a small singular value by about the root of `shard_count`."""
+    return int(compute_log(float(shard_count)) / 2 / compute_log(GAIN_PER_ITERATION) + 0.5)
 
 
 @kernel

@@ -1,0 +1,37 @@
+"""The default schedule of a network. Imports no kernel. See journal/network-merge-rule.md."""
+
+import math
+
+from msgspec.structs import replace
+
+from scatterfit.config.model import TrainingConfig
+from scatterfit.core.rows import InputSummary
+from scatterfit.models.families.fm.settings import (
+    MAX_ROUND_COUNT,
+    MIN_DEFAULT_ROUND_COUNT,
+    resolve_pilot_fraction,
+)
+
+ROUNDS_PER_ROOT_OF_SHARD_COUNT = 16
+MAX_EPOCH_ROUND_COUNT = 128
+MIN_ROWS_PER_CONTRIBUTION = 1000
+
+
+def apply_schedule_defaults(
+    training: TrainingConfig, summary: InputSummary, shard_count: int
+) -> TrainingConfig:
+    """Fill the open keys of the pilot and the rounds, unless there is only one shard."""
+    if shard_count == 1:
+        return training
+    round_count = min(
+        summary.row_count // (shard_count * MIN_ROWS_PER_CONTRIBUTION),
+        round(ROUNDS_PER_ROOT_OF_SHARD_COUNT * math.sqrt(shard_count)),
+        MAX_EPOCH_ROUND_COUNT,
+    )
+    round_count = max(round_count, MIN_DEFAULT_ROUND_COUNT) * (training.epoch_count or 1)
+    return replace(
+        training,
+        round_count=training.round_count or min(round_count, MAX_ROUND_COUNT),
+        schedule=training.schedule or "strided",
+        pilot_fraction=resolve_pilot_fraction(training, summary, shard_count),
+    )
