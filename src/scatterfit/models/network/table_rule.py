@@ -20,7 +20,7 @@ from scatterfit.core.statistics import Statistics
 from scatterfit.kernels.arithmetic import compute_exp
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.models.network.rounds import RoundPlan, compute_step_scale
+from scatterfit.models.network.rounds import RoundPlan
 
 
 class ParameterGroup(NamedTuple):
@@ -44,9 +44,13 @@ class ConvergenceRule:
         self._groups = groups
         self._plans = plans
 
-    def fill_fractions(self, plan: RoundPlan, old_values: Floats, local_update: Floats) -> None:
+    def compute_mean_scale(self, plan: RoundPlan) -> float:
+        """Return the mean factor on the step sizes of a round."""
+        return 1.0
+
+    def fill_fractions(self, step_scale: float, old_values: Floats, local_update: Floats) -> None:
         """Complete a local update that has the changes of all values."""
-        _fill_fractions(self._groups, _compute_mean_scale(plan), old_values, local_update)
+        _fill_fractions(self._groups, step_scale, old_values, local_update)
 
     def merge_rows(
         self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
@@ -55,14 +59,10 @@ class ConvergenceRule:
         if plan.shard_count == 1:
             values += totals[:, : values.shape[1]]
         else:
-            step_scale = _compute_mean_scale(plan)
+            step_scale = self.compute_mean_scale(plan)
             _merge_rows(self._groups, step_scale, plan.momentum, values, state, totals)
         if not plan.momentum:
             state[:] = 0
-
-
-def _compute_mean_scale(plan: RoundPlan) -> float:
-    return compute_step_scale(plan, plan.step_count / 2)
 
 
 @inline_kernel

@@ -11,7 +11,7 @@ from scatterfit.kernels.vector import load_vector, store_vector
 from scatterfit.models.families.fm.shape import FM_SHAPE, FM_VALUE_COUNT, FM_WIDTH
 from scatterfit.models.families.fm.step_sizes import StepSettings
 from scatterfit.models.families.fm.undo_log import LocalChanges
-from scatterfit.models.network.rounds import RoundPlan
+from scatterfit.models.network.rounds import RoundPlan, compute_step_scale
 from scatterfit.models.network.table_rule import (
     ConvergenceRule,
     ParameterGroup,
@@ -39,10 +39,13 @@ class DeepFmRule(ConvergenceRule):
         self.squared_error_column: int | None = SAMPLING_COLUMN
         self.state_column_count = 0 if steps.is_sequential else FM_WIDTH
 
+    def compute_mean_scale(self, plan: RoundPlan) -> float:
+        return compute_step_scale(plan, plan.step_count / 2)
+
     def compute_local_update(self, plan: RoundPlan, changes: LocalChanges) -> Floats:
         local_update = np.empty((len(changes.old_values), SAMPLING_COLUMN + 1), np.float32)
         _fill_update(changes, self._groups[0], local_update)
-        self.fill_fractions(plan, changes.old_values, local_update)
+        self.fill_fractions(self.compute_mean_scale(plan), changes.old_values, local_update)
         if plan.shard_count == 1:  # No other shard averages out the noise of sampling.
             local_update[:, SAMPLING_COLUMN] = 1
         return local_update

@@ -13,7 +13,6 @@ from scatterfit.exchange.partition import partition_table
 from scatterfit.exchange.table import TableExchange
 from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.models.families.pytorch.merge_rule import INITIAL_ACCUMULATOR, ModuleRule
-from scatterfit.models.network.rounds import RoundPlan
 
 WHOLE_SLICE_TAG = b"slice..."
 CHANGES_TAG = b"changes."
@@ -49,13 +48,13 @@ class EmbeddingExchange(TableExchange):
         rows[:, -1] = INITIAL_ACCUMULATOR
 
     def encode_changes(
-        self, plan: RoundPlan, table: Floats, indices: Indices, new_values: Floats, shard_index: int
+        self, table: Floats, indices: Indices, new_values: Floats, shard_index: int
     ) -> list[Buffer]:
         """Return the sections of a shard that moved the rows `indices` to `new_values`."""
 
         def compute_local_update(entries: slice) -> Floats:
             old_values = np.take(table, indices[entries], axis=0)
-            return self._embedding_rule.compute_local_update(plan, old_values, new_values[entries])
+            return self._embedding_rule.compute_local_update(old_values, new_values[entries])
 
         return self.build_sections(indices, compute_local_update, shard_index)
 

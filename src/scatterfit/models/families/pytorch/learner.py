@@ -34,7 +34,7 @@ from scatterfit.models.families.pytorch.type_settings import NetworkSettings
 from scatterfit.models.families.pytorch.user_code import ModuleSource, translate_errors
 from scatterfit.models.families.pytorch.working_copy import WorkingCopy
 from scatterfit.models.minibatches import iterate_minibatches
-from scatterfit.models.network.rounds import RoundPlan, compute_step_scale
+from scatterfit.models.network.rounds import RoundPlan
 from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 MAX_SCALED_LOSS_SUM = 2**62
@@ -74,14 +74,13 @@ class TorchLearner:
     ) -> tuple[Sequence[Sequence[Buffer]], Statistics]:
         spec = self._spec
         module = self._copy.network.module
-        plan = spec.plans[len(history)]
         self._has_trained = True
         self._load_version()
         optimizer = DenseOptimizer(self._copy.parameters, self._vectors[0])
         with self._seed_task(len(history) + 1, shard_index), torch.enable_grad(), use_one_thread():
-            statistics = self._train_rows(batches, optimizer, plan)
+            statistics = self._train_rows(batches, optimizer, len(history))
         sections = [
-            exchange.encode_changes(plan, table, *trained.read_touched_rows(), shard_index)
+            exchange.encode_changes(table, *trained.read_touched_rows(), shard_index)
             for exchange, table, trained in zip(
                 spec.tables, self._tables, self._copy.table_optimizers, strict=True
             )
@@ -148,10 +147,12 @@ class TorchLearner:
         self._copy.load_version(self._tables, self._vectors[1:])
 
     def _train_rows(
-        self, batches: Iterable[RowBatch], optimizer: DenseOptimizer, plan: RoundPlan
+        self, batches: Iterable[RowBatch], optimizer: DenseOptimizer, finished_round_count: int
     ) -> Statistics:
         training = self._spec.training
         settings = self._spec.settings
+        decay = 1 - finished_round_count / training.round_count
+        learning_rate = self._spec.plans[finished_round_count].dense_step_size * decay
         network = self._copy.network
         totals = Statistics()
         label_bits = 0
@@ -164,8 +165,7 @@ class TorchLearner:
                 if batch.row_count == 1 < settings.batch_size:  # The task has only this row.
                     network.freeze_batch_statistics()
                 loss = network.compute_loss(network.compute_outputs(batch), batch, weights)
-                step_scale = compute_step_scale(plan, totals.row_count / plan.batch_size)
-                self._take_step(loss, batch.row_count, optimizer, plan, step_scale)
+                self._take_step(loss, batch.row_count, optimizer, learning_rate)
             loss_sum += batch.row_count * loss.item()
             totals = sum_statistics((totals, count_rows(batch.labels, weights)))
             if network.config.task == "multiclass":
@@ -176,16 +176,10 @@ class TorchLearner:
         return replace(totals, scaled_loss_sum=round(loss_sum * LOSS_SCALE), label_bits=label_bits)
 
     def _take_step(
-        self,
-        loss: torch.Tensor,
-        row_count: int,
-        optimizer: DenseOptimizer,
-        plan: RoundPlan,
-        step_scale: float,
+        self, loss: torch.Tensor, row_count: int, optimizer: DenseOptimizer, learning_rate: float
     ) -> None:
         """Descend `loss`, which is the mean over `row_count` rows."""
-        learning_rate = step_scale * plan.dense_step_size
-        embedding_learning_rate = step_scale * self._spec.settings.embedding_learning_rate
+        embedding_learning_rate = self._spec.settings.embedding_learning_rate
         copy = self._copy
         inputs = [*copy.embeddings, *copy.parameters]
         gradients = torch.autograd.grad(loss, inputs, allow_unused=True)

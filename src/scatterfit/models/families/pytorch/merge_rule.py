@@ -14,7 +14,7 @@ from scatterfit.core.statistics import Statistics
 from scatterfit.exchange.columns import ColumnEncodings, ColumnGroup, Kind
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.families.pytorch.type_settings import NetworkSettings
-from scatterfit.models.network.rounds import RoundPlan, list_round_plans
+from scatterfit.models.network.rounds import list_round_plans
 from scatterfit.models.network.table_rule import ConvergenceRule, ParameterGroup
 
 INITIAL_ACCUMULATOR = 0.1
@@ -47,12 +47,10 @@ class ModuleRule(ConvergenceRule):
         # Also without momentum, since a warm start may continue with other settings.
         self.state_column_count = width
 
-    def compute_local_update(
-        self, plan: RoundPlan, old_values: Floats, new_values: Floats
-    ) -> Floats:
+    def compute_local_update(self, old_values: Floats, new_values: Floats) -> Floats:
         local_update = np.empty((len(old_values), old_values.shape[1] + 1), np.float32)
         np.subtract(new_values, old_values, out=local_update[:, :-1])
-        self.fill_fractions(plan, old_values, local_update)
+        self.fill_fractions(1.0, old_values, local_update)
         return local_update
 
 
