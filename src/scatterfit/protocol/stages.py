@@ -15,8 +15,13 @@ from scatterfit.protocol.topology import (
     EvaluationGraph,
     KeyedExchangeGraph,
     Step,
+    Task,
     TaskGraph,
     TrainingGraph,
+)
+from scatterfit.protocol.working_set_graphs import (
+    WorkingSetEvaluationGraph,
+    WorkingSetTrainingGraph,
 )
 
 
@@ -35,6 +40,10 @@ GRAPH_CLASSES: dict[StageKind, type[TaskGraph]] = {
     StageKind.TRAINING: TrainingGraph,
     StageKind.EVALUATION: EvaluationGraph,
 }
+WORKING_SET_GRAPH_CLASSES: dict[StageKind, type[TaskGraph]] = {
+    StageKind.TRAINING: WorkingSetTrainingGraph,
+    StageKind.EVALUATION: WorkingSetEvaluationGraph,
+}
 
 
 class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -44,12 +53,23 @@ class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     """A stage without a replica may have more shards than the model, which bounds their memory."""
     output_sizes: dict[Step, int] = {}
     """The expected bytes of one shard's `KEYS` and `REPLIES`, which size the slots."""
+    checkpoint_interval: int = 1
+    """The rounds from one checkpoint to the next: see `Stage.get_checkpoint`."""
+    has_working_sets: bool = False
 
 
-def list_training_stages(round_count: int) -> tuple[StageSpec, ...]:
+def list_training_stages(
+    round_count: int, checkpoint_interval: int = 1, has_working_sets: bool = False
+) -> tuple[StageSpec, ...]:
     """Return the stages of a run that only trains and evaluates."""
-    training = StageSpec(StageKind.TRAINING, round_count)
-    return StageSpec(StageKind.INITIAL), training, StageSpec(StageKind.EVALUATION)
+    training = StageSpec(
+        StageKind.TRAINING,
+        round_count,
+        checkpoint_interval=checkpoint_interval,
+        has_working_sets=has_working_sets,
+    )
+    evaluation = StageSpec(StageKind.EVALUATION, has_working_sets=has_working_sets)
+    return StageSpec(StageKind.INITIAL), training, evaluation
 
 
 class Stage(NamedTuple):
@@ -68,6 +88,29 @@ class Stage(NamedTuple):
         """Return the index by which `core.schedule` knows a round."""
         return round_index - self.base_round_index
 
+    def get_checkpoint(self, version: int) -> int:
+        """Return the last version up to `version` whose slices are stored whole.
+
+        The first and the last version are checkpoints, so no version needs a warm start's base.
+        """
+        if version == self.rounds[-1]:
+            return version
+        return version - (version - self.rounds.start) % self.spec.checkpoint_interval
+
+    def is_checkpoint(self, version: int) -> bool:
+        return self.get_checkpoint(version) == version
+
+    def list_retained_inputs(self, version: int) -> list[Task]:
+        tasks = (t for shard in self.graph.shards for t in self.graph.list_tasks(version, shard))
+        return list(filter(self.is_retained_input, tasks))
+
+    def is_retained_input(self, task: Task) -> bool:
+        """Return whether the output of `task` is kept to repeat the merges of its round."""
+        if not isinstance(self.graph, TrainingGraph) or self.is_checkpoint(task.round_index):
+            return False
+        merge = Task(task.round_index, self.graph.merge_step, 0)
+        return task.step is self.graph.get_node(merge).input_step
+
 
 class Topology:
     """The stages of a run. `grid` and `shards` are those of its model."""
@@ -84,7 +127,8 @@ class Topology:
             if spec.kind is StageKind.TRAINING:
                 base_index = start - 1
             rounds = range(start, start + spec.round_count)
-            graph = GRAPH_CLASSES[spec.kind](
+            classes = WORKING_SET_GRAPH_CLASSES if spec.has_working_sets else GRAPH_CLASSES
+            graph = classes[spec.kind](
                 create_grid(spec.shard_count or shard_count, max_one_level_shard_count)
             )
             self.stages.append(Stage(spec, rounds, graph, base_index))
@@ -102,6 +146,9 @@ class Topology:
 
     def get_graph(self, round_index: int) -> TaskGraph:
         return self.get_stage(round_index).graph
+
+    def get_checkpoint(self, version: int) -> int:
+        return self.get_stage(version).get_checkpoint(version)
 
     def get_training_graph(self, version: int) -> TrainingGraph:
         graph = self.get_graph(version)

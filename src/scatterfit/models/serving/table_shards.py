@@ -19,11 +19,11 @@ from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.kernels.arrays import Floats, Indices
+from scatterfit.kernels.digests import TABLE_NAME
 from scatterfit.models.interface.family import Predictor
 from scatterfit.models.serving.export_files import format_shard_name
 from scatterfit.models.serving.replacement import ExportWriter
 
-TABLE_NAME = "parameters"
 SHARD_PARAMETER_COUNT = 1 << 24
 
 
@@ -149,6 +149,8 @@ def map_table(directory: Path, shards: Sequence[TableShard]) -> MappedTable:
 
 
 def _map_file(path: Path) -> mmap.mmap:
+    if not path.stat().st_size:
+        raise ValueError(f"{path.name} is empty")
     with path.open("rb") as file:
         return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
 
