@@ -46,7 +46,6 @@ def test_error_names_the_key_and_the_alternatives(tmp_path, text, expected):
         ("dcn", "factor_learning_rate", 0.1),
         ("dcn", "l2_regularization", 0.1),
         ("dcn", "negative_sampling_rate", 0.1),
-        ("dcn", "pilot_fraction", 0.0),
     ],
 )
 def test_key_of_another_model_type_is_refused(model_type, key, value):

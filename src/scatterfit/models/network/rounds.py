@@ -11,7 +11,7 @@ from scatterfit.kernels.decorators import kernel
 from scatterfit.models.network.orthogonalization import GAIN_PER_ITERATION
 
 WARMUP_STEP_COUNT = 200.0
-MAX_WARMUP_FRACTION = 0.1
+MAX_WARMUP_FRACTION = 0.02
 DECAY_FRACTION = 0.15
 FINAL_DECAY = 0.02
 DENSE_RATE_EXPONENT = 0.3

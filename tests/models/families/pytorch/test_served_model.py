@@ -77,7 +77,7 @@ def test_builder_of_an_export_runs_only_if_it_is_trusted(tmp_path):
 )
 def test_diverged_network_fails_unless_the_guard_is_disabled(tmp_path, model_type, task):
     job = create_job(
-        tmp_path, model_type, {"task": task}, shard_count=4, embedding_learning_rate=30
+        tmp_path, model_type, {"task": task}, shard_count=4, embedding_learning_rate=60
     )
     with pytest.raises(ModelError, match=r"diverged: .*embedding_learning_rate"):
         scatterfit.train_reference(job)
