@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.model import TrainingConfig
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.families.fm.settings import (
+from scatterfit.models.interface.schedule_defaults import (
     MAX_ROUND_COUNT,
     MIN_DEFAULT_ROUND_COUNT,
     resolve_pilot_fraction,

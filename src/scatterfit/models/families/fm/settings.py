@@ -9,6 +9,13 @@ from scatterfit.config.model_types import TypeSettings
 from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.models.interface.defaults import choose_check_fraction, resolve_parameter_count
+from scatterfit.models.interface.schedule_defaults import (
+    MAX_ROUND_COUNT,
+    MIN_DEFAULT_ROUND_COUNT,
+    MIN_PILOT_ROW_COUNT,
+    allows_pilot,
+    resolve_pilot_fraction,
+)
 
 MIN_DEFAULT_HASH_BUCKET_COUNT = 4096
 MAX_DEFAULT_HASH_BUCKET_COUNT = 6_250_000
@@ -22,20 +29,13 @@ LARGE_INPUT_ROW_COUNT = 1_000_000_000
 LARGE_SHARD_ROW_COUNT = 4_000_000
 LARGE_ROUND_COUNT = 10
 """With a pilot round, such an input retains 99% in this many rounds: see journal/pilot-round.md."""
-PILOT_ROW_COUNT = 1_000_000
-MAX_PILOT_FRACTION = 0.1
-MIN_PILOT_ROW_COUNT = 50_000
-MIN_PILOTED_ROUND_COUNT = 4
-"""A job of fewer rounds needs all of them for merges."""
 SEQUENTIAL_ROUND_COUNT = 12
 COMMITTED_PARAMETERS_PER_ROW = 10
 MIN_COMMITTED_PARAMETER_COUNT = 4_000_000
 """One shard's rounds are only checkpoints. These limit the parameters that it commits."""
 MIN_ROWS_PER_CONTRIBUTION = 600
-MIN_DEFAULT_ROUND_COUNT = 6
 SUFFICIENT_ROUND_COUNT = 192
 """Many epochs share this many merges."""
-MAX_ROUND_COUNT = 1000
 SAMPLING_THRESHOLD = 0.5
 """As a multiple of the labels' standard deviation."""
 DELTA_ROW_FRACTION = 0.2
@@ -71,7 +71,7 @@ def resolve_hashed_defaults(
     count = min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
     parameter_count = resolve_parameter_count(model, width, width * count)
     pilot_fraction = resolve_pilot_fraction(training, summary, shard_count)
-    has_pilot = _allows_pilot(training, shard_count)
+    has_pilot = allows_pilot(training, shard_count)
     has_pilot &= pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
     epoch_count = training.epoch_count or 1
     epoch_round_count = _choose_round_count(
@@ -91,24 +91,6 @@ def resolve_hashed_defaults(
         schedule="equal" if shard_count == 1 else "strided",
         divergence_check_fraction=choose_check_fraction(summary),
     )
-
-
-def resolve_pilot_fraction(
-    training: TrainingConfig, summary: InputSummary, shard_count: int
-) -> float:
-    """Return `training.pilot_fraction` or its default, and 0 if the pilot round would be empty."""
-    if (fraction := training.pilot_fraction) is not None:
-        return fraction if fraction * summary.row_count >= 1 else 0.0
-    if not _allows_pilot(training, shard_count) or summary.has_partition_copies:
-        return 0.0
-    if (training.round_count or math.inf) < MIN_PILOTED_ROUND_COUNT:
-        return 0.0
-    fraction = min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(summary.row_count, 1))
-    return fraction if fraction * summary.row_count >= MIN_PILOT_ROW_COUNT else 0.0
-
-
-def _allows_pilot(training: TrainingConfig, shard_count: int) -> bool:
-    return shard_count > 1 and (training.epoch_count or 1) == 1
 
 
 def _choose_round_count(
