@@ -21,7 +21,7 @@ def platform(tmp_path_factory):
 
 
 def test_a_job_has_a_pilot_round_unless_it_is_a_warm_start(monkeypatch, tmp_path, platform):
-    monkeypatch.setattr("scatterfit.models.families.fm.settings.MIN_PILOT_ROW_COUNT", 1000)
+    monkeypatch.setattr("scatterfit.models.interface.schedule_defaults.MIN_PILOT_ROW_COUNT", 1000)
     rows = generate_day(0, ROW_COUNT)
     parquet.write_table(rows, tmp_path / "train.parquet", row_group_size=3000)
     job = create_job(str(tmp_path / "train.parquet"), generate_day(1), shard_count=3, round_count=4)
