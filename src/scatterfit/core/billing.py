@@ -45,6 +45,8 @@ class Usage(msgspec.Struct):
     downloaded_bytes: int = 0
     invocation_count: int = 0
     gb_seconds: float = 0.0
+    peak_memory_mb: float = 0.0
+    """The highest resident memory of one invocation, or 0 if it is unknown."""
 
 
 class Cost(msgspec.Struct, frozen=True):
@@ -57,11 +59,13 @@ class Cost(msgspec.Struct, frozen=True):
 
 
 def sum_usage(usages: list[Usage]) -> Usage:
-    """Return the field-wise sum of `usages`."""
+    """Return the field-wise sum of `usages`, with the highest of their peaks."""
     counts = [msgspec.structs.astuple(usage.requests) for usage in usages]
-    others = [msgspec.structs.astuple(usage)[1:] for usage in usages]
+    others = [msgspec.structs.astuple(usage)[1:-1] for usage in usages]
     requests = RequestCounts(*map(sum, zip(*counts, strict=True)))
-    return Usage(requests, *map(sum, zip(*others, strict=True)))
+    total = Usage(requests, *map(sum, zip(*others, strict=True)))
+    total.peak_memory_mb = max((usage.peak_memory_mb for usage in usages), default=0.0)
+    return total
 
 
 def compute_cost(usage: Usage, prices: Prices = AWS_PRICES) -> Cost:

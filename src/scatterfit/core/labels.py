@@ -4,7 +4,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from scatterfit.core.metrics import Metrics
+from scatterfit.core.metrics import Metrics, ReliabilityBin
+from scatterfit.core.intercept import InterceptFit
 
 POSITIVE = 1
 """A bit of `RowBatch.label_flags`. A head trains on and scores only rows with no other bit."""
@@ -32,12 +33,22 @@ class OpenRows(msgspec.Struct, frozen=True, omit_defaults=True):
     """Only for several labels. In a profile, they include the rows that were not left out."""
 
 
+class HeadEvaluation(msgspec.Struct, frozen=True):
+    """The fields of an `Evaluation` that each head has."""
+
+    metrics: Metrics
+    reliability: tuple[ReliabilityBin, ...] = ()
+    intercept: InterceptFit | None = None
+
+
 class LabelResult(msgspec.Struct, frozen=True, kw_only=True):
     """The result of a run for one label."""
 
     positive_count: int
     """The training rows whose label is positive, including immature ones."""
     immature_row_count: int
-    """The training rows whose `data.label_delay_seconds` end after `data.label_cutoff`."""
+    """The training rows whose window or `data.label_delay_seconds` ends after the cutoff."""
+    unmatched_event_count: int = 0
+    """The records of `data.events` that label no row."""
     metrics: Metrics
     """The quality of the final model on the holdout rows that are not immature."""

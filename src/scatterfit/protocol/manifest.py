@@ -7,6 +7,7 @@ import xxhash
 from msgspec.structs import replace
 
 from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.labels import HeadEvaluation
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.segments import SegmentMetrics
@@ -27,6 +28,12 @@ class Evaluation(msgspec.Struct, frozen=True):
     """Only in what earlier releases stored, where it replaces that member of `profile`."""
     profile: InputProfile = {}
     """Of the training input."""
+    further_heads: tuple[HeadEvaluation, ...] = ()
+
+    @property
+    def heads(self) -> tuple[HeadEvaluation, ...]:
+        """One per label."""
+        return HeadEvaluation(self.metrics, self.reliability, self.intercept), *self.further_heads
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -22,6 +22,7 @@ from scatterfit.data.batches import concatenate_batches, count_dropped_rows, sel
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.holdout.overlap import EncodedSample, OverlapSample
 from scatterfit.data.holdout.split import select_held_out
+from scatterfit.data.holdout.training_sample import HeadSample, HeadSampler
 from scatterfit.data.profile.interface import ProfiledTask
 from scatterfit.data.profile.members import TaskProfiler
 
@@ -31,10 +32,9 @@ _EncodedBatch = dict[str, tuple[str, tuple[int, ...], memoryview]]
 
 class _EncodedRows(msgspec.Struct, array_like=True):
     round_index: int
-    sample: _EncodedBatch
+    samples: list[tuple[_EncodedBatch, bytes]]
     holdout: _EncodedBatch
     overlap_sample: EncodedSample
-    running_weights: bytes
     profile: InputProfile
 
 
@@ -43,11 +43,8 @@ class SetAsideRows:
     """What one task has set aside. Rows are in training order, and None stands for no rows."""
 
     round_index: int
-    sample: RowBatch | None
-    """A sample of the rows that the task has trained on. Its weights make it uniform."""
-    running_weights: NDArray[np.int64]
-    """The relative weight of all trained rows and of the positive ones, times `LOSS_SCALE`: a
-    pair up to each sampled row, and the task's totals. They are free of the sample's noise."""
+    samples: list[HeadSample]
+    """For each label, a sample of the rows that the task has trained on."""
     holdout: RowBatch | None
     """Rows of `data.holdout_fraction`, which no task has trained on."""
     overlap_sample: EncodedSample
@@ -66,11 +63,9 @@ class RowSplitter:
         self._holdout_fraction = data.holdout_fraction or 0.0
         self._shard_index = shard_index
         self._round_index = len(history) + 1
-        # With one shard, this makes the sample independent of the number of rounds.
-        self._row_index = sum(statistics.row_count for statistics in history)
-        self._sample: list[RowBatch] = []
-        self._running_weights: list[NDArray[np.int64]] = []
-        self._total_weights = np.zeros((1, 2), np.int64)
+        self._samplers = [
+            HeadSampler(plan, index, shard_index, history) for index in range(len(data.label_names))
+        ]
         self._holdout: list[RowBatch] = []
         max_count = get_max_fingerprint_count(plan.shard_count)
         self._overlap_sample = OverlapSample(plan.fingerprint_fraction, max_count)
@@ -92,8 +87,8 @@ class RowSplitter:
                 _append_rows(self._holdout, batch, np.flatnonzero(is_evaluated))
             batch = count_dropped_rows(select_rows(batch, np.flatnonzero(is_trained)), batch)
         if self.is_first_epoch:
-            sampled_rows = self._add_sample(batch)
-            self._sum_weights(batch, sampled_rows)
+            for sampler in self._samplers:
+                sampler.add_rows(batch)
             self._profiler.add_rows(batch)
             self._overlap_sample.add_rows(batch, self._features)
         return batch
@@ -101,71 +96,25 @@ class RowSplitter:
     def encode_rows(self) -> bytes:
         """Return what was set aside, for `decode_set_aside`."""
         overlap_sample = self._overlap_sample.encode_sample()
-        sample, holdout = map(_encode_batches, (self._sample, self._holdout))
-        weights = np.concatenate([*self._running_weights, self._total_weights]).tobytes()
+        samples = [
+            (_encode_batch(rows), weights.tobytes())
+            for rows, weights in map(HeadSampler.get_sample, self._samplers)
+        ]
+        holdout = _encode_batch(concatenate_batches(self._holdout) if self._holdout else None)
         profile = self._profiler.get_profile()
-        rows = _EncodedRows(self._round_index, sample, holdout, overlap_sample, weights, profile)
+        rows = _EncodedRows(self._round_index, samples, holdout, overlap_sample, profile)
         return msgspec.msgpack.encode(rows)
 
-    def _sum_weights(self, batch: RowBatch, sampled_rows: NDArray[np.int64]) -> None:
-        ends = np.append(sampled_rows + 1, batch.row_count)
-        positive_rows = np.flatnonzero(batch.labels > 0)
-        positive_ends = np.searchsorted(positive_rows, ends)
-        if batch.weights is None:
-            sums = [LOSS_SCALE * ends, LOSS_SCALE * positive_ends]
-        else:
-            relative_weights = batch.weights.astype(np.float64) / self._plan.unit_weight
-            scaled = np.rint(LOSS_SCALE * np.minimum(relative_weights, MAX_RELATIVE_WEIGHT))
-            weights = scaled.astype(np.int64)
-            sums = [
-                np.append(0, weights.cumsum())[ends],
-                np.append(0, weights[positive_rows].cumsum())[positive_ends],
-            ]
-        running_weights = self._total_weights + np.column_stack(sums)
-        self._running_weights.append(running_weights[:-1])
-        self._total_weights = running_weights[-1:]
-
-    def _add_sample(self, batch: RowBatch) -> NDArray[np.int64]:
-        """Sample one pseudorandom row of every `sample_stride`, and return the indices.
-
-        A few heavy rows can decide a weighted mean. So a row with k times the mean weight is k
-        times as likely to be sampled, and then has a k-th of its weight.
-        """
-        stride = self._plan.sample_stride
-        start = self._row_index
-        self._row_index += batch.row_count
-        rows = self._choose_rows(start, self._row_index) - start
-        if batch.weights is None:
-            rows = rows[(rows >= 0) & (rows < batch.row_count)]
-        else:
-            indices = np.arange(batch.row_count)
-            distances = (indices - rows[(start % stride + indices) // stride]) % stride
-            ratios = batch.weights.astype(np.float64) / self._plan.mean_weight
-            factors = np.floor(ratios).clip(1, stride).astype(np.float32)
-            rows = np.flatnonzero(distances < factors)
-            batch = dataclasses.replace(batch, weights=batch.weights / factors)
-        _append_rows(self._sample, batch, rows)
-        return rows
-
-    def _choose_rows(self, start: int, end: int) -> NDArray[np.int64]:
-        """Return a row of each stratum that the rows overlap. A fixed offset could alias."""
-        stride = self._plan.sample_stride
-        strata = np.arange(start // stride, -(-end // stride))
-        if stride == 1:
-            return strata
-        offsets = [
-            xxhash.xxh3_64_intdigest(stratum.to_bytes(8), self._shard_index) % stride
-            for stratum in strata.tolist()
-        ]
-        return strata * stride + np.array(offsets, np.int64)
 
 
 def decode_set_aside(data: Buffer) -> SetAsideRows:
     rows = msgspec.msgpack.decode(data, type=_EncodedRows)
     return SetAsideRows(
         rows.round_index,
-        _decode_batch(rows.sample),
-        np.frombuffer(rows.running_weights, np.int64).reshape(-1, 2),
+        [
+            HeadSample(_decode_batch(sample), np.frombuffer(weights, np.int64).reshape(-1, 2))
+            for sample, weights in rows.samples
+        ],
         _decode_batch(rows.holdout),
         rows.overlap_sample,
         rows.profile,
@@ -177,8 +126,8 @@ def _append_rows(batches: list[RowBatch], batch: RowBatch, rows: NDArray[np.int6
         batches.append(select_rows(batch, rows))
 
 
-def _encode_batches(batches: Sequence[RowBatch]) -> _EncodedBatch:
-    arrays = vars(concatenate_batches(batches)) if batches else {}
+def _encode_batch(batch: RowBatch | None) -> _EncodedBatch:
+    arrays = vars(batch) if batch else {}
     return {
         name: (array.dtype.str, array.shape, array.ravel().view(np.uint8).data)
         for name, array in arrays.items()

@@ -18,7 +18,7 @@ from scatterfit.data.profile.weights import WEIGHTS
 
 MEMBERS: list[ProfileMember[Any]] = [
     OPEN_ROWS,
-    PERIOD_LABELS,
+    *PERIOD_LABELS,
     PRESENCE,
     *VALUE_MEMBERS,
     LABEL_COUNTS,

@@ -6,6 +6,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.config.data import MAX_LABEL_COUNT
+from scatterfit.data.labels.flags import select_head
 from scatterfit.config.times import MICROSECONDS_PER_HOUR
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import MAX_RELATIVE_WEIGHT
@@ -29,11 +31,13 @@ def compute_periods(times: NDArray[np.float64], hour_count: int) -> NDArray[np.i
 
 
 class _Counter:
-    def __init__(self, unit_weight: float) -> None:
+    def __init__(self, unit_weight: float, label_index: int) -> None:
+        self._label_index = label_index
         self._unit_weight = unit_weight
         self._total = PeriodLabels()
 
     def add_rows(self, batch: RowBatch) -> None:
+        batch = select_head(batch, self._label_index)
         if batch.times is None or not batch.row_count:
             return
         hour_count = self._total.hour_count
@@ -43,7 +47,7 @@ class _Counter:
             sums = {period: (WEIGHT_SCALE * batch.row_count, WEIGHT_SCALE * positive_count)}
         else:
             sums = self._sum_periods(batch, compute_periods(batch.times, hour_count))
-        self._total = PERIOD_LABELS.merge_values([self._total, PeriodLabels(hour_count, sums)])
+        self._total = PERIOD_LABELS[0].merge_values([self._total, PeriodLabels(hour_count, sums)])
 
     def _sum_periods(
         self, batch: RowBatch, periods: NDArray[np.int64]
@@ -75,12 +79,17 @@ def index_periods(periods: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArra
 
 
 class _PeriodLabelsMember(ProfileMember[PeriodLabels]):
-    name = "period_labels"
     value_type = PeriodLabels
+
+    def __init__(self, label_index: int) -> None:
+        self.name = f"period_labels_{label_index}"
+        self._label_index = label_index
 
     def create_counter(self, task: ProfiledTask) -> _Counter | None:
         """A sample that has all rows is exact already."""
-        return _Counter(task.plan.unit_weight) if task.plan.sample_stride > 1 else None
+        if task.plan.sample_stride == 1 or self._label_index >= len(task.data.label_names):
+            return None
+        return _Counter(task.plan.unit_weight, self._label_index)
 
     def merge_values(self, values: Sequence[PeriodLabels]) -> PeriodLabels:
         hour_count = max(value.hour_count for value in values)
@@ -99,4 +108,5 @@ class _PeriodLabelsMember(ProfileMember[PeriodLabels]):
         """Only the run's own fit needs the sums."""
 
 
-PERIOD_LABELS = _PeriodLabelsMember()
+PERIOD_LABELS = list(map(_PeriodLabelsMember, range(MAX_LABEL_COUNT)))
+"""By label index."""

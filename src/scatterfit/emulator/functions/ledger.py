@@ -75,7 +75,11 @@ class FunctionUsage(msgspec.Struct, kw_only=True):
 def compute_usage(records: list[InvocationRecord]) -> Usage:
     """Return what `records` are billed for."""
     mb_milliseconds = sum(record.memory_mb * record.billed_ms for record in records)
-    return Usage(invocation_count=len(records), gb_seconds=mb_milliseconds / 1024 / 1000)
+    return Usage(
+        invocation_count=len(records),
+        gb_seconds=mb_milliseconds / 1024 / 1000,
+        peak_memory_mb=max((record.peak_rss_bytes for record in records), default=0) / 2**20,
+    )
 
 
 def decode_ledger(contents: bytes) -> list[InvocationRecord]:

@@ -11,7 +11,10 @@ from numpy.typing import NDArray
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.intercept import InterceptFit, join_fits
+from scatterfit.core.labels import HeadEvaluation
+from scatterfit.data.holdout.training_sample import HeadSample
+from scatterfit.models.evaluation.head_evaluation import HeadEvaluator, HeadScores
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.model import Model, ProbabilisticModel, Replica
 from scatterfit.core.profile import InputProfile
@@ -48,14 +51,10 @@ from scatterfit.models.evaluation.scored_rows import (
 class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
     holdout_sums: bytes
     holdout_row_count: int
-    sample_loss: SampleLoss | None
     train_overlap_sample: EncodedSample
     holdout_overlap_sample: EncodedSample
-    scored_rows: dict[int, bytes]
-    """The `SCORED_ROW` rows of each round, if the model has an intercept."""
     profile: InputProfile
-    sample_times: dict[int, bytes]
-    """The `RowBatch.times` of those rows, if they have any."""
+    heads: list[HeadScores]
 
 
 class FinalEvaluation(NamedTuple):
@@ -64,6 +63,7 @@ class FinalEvaluation(NamedTuple):
     segments: tuple[SegmentMetrics, ...]
     intercept: InterceptFit | None
     profile: InputProfile
+    further_heads: tuple[HeadEvaluation, ...]
 
 
 @dataclass(frozen=True)
@@ -78,8 +78,7 @@ class Evaluator:
     def evaluate_shard(self, replica: Replica, rows: Iterable[SetAsideRows | RowBatch]) -> bytes:
         """`rows` are what the shard has set aside, by round, and its part of a separate holdout."""
         features = get_features(self.data)
-        samples: dict[int, RowBatch] = {}
-        running_weights: list[NDArray[np.int64]] = []
+        samples: dict[int, list[HeadSample]] = {}
         train_sample = self._create_overlap_sample(self.training.shard_count)
         holdout_sample = self._create_overlap_sample(self.training.shard_count)
         holdout_row_count = 0
@@ -89,9 +88,7 @@ class Evaluator:
             if isinstance(item, SetAsideRows):
                 train_sample.add_encoded(item.overlap_sample)
                 profiles.append(item.profile)
-                running_weights.append(item.running_weights)
-                if item.sample is not None:
-                    samples[item.round_index] = item.sample
+                samples[item.round_index] = item.samples
                 return item.holdout
             holdout_sample.add_rows(item, features)
             return item
@@ -103,75 +100,52 @@ class Evaluator:
                 yield batch
 
         holdout_sums = replica.evaluate_shard(assign_segments(iterate_holdout(), features.segments))
-        first_index = find_first_checked_round(self.history, self.training)
-        checked = [sample for index, sample in samples.items() if index >= first_index]
         evaluation = ShardEvaluation(
             bytes(holdout_sums),
             holdout_row_count,
-            measure_sample_loss(replica, checked) if checked else None,
             train_sample.encode_sample(),
             holdout_sample.encode_sample(),
-            score_samples(replica, samples, running_weights),
             merge_profiles(profiles),
-            {index: s.times.tobytes() for index, s in samples.items() if s.times is not None},
+            [head.score_shard(replica, samples) for head in self._list_heads()],
         )
         return msgspec.msgpack.encode(evaluation)
 
     def combine_shards(self, model: Model, payloads: Sequence[Buffer]) -> FinalEvaluation:
         """Raises `ModelError` if the model has diverged, or `InvalidInputError` for the holdout."""
         shards = [msgspec.msgpack.decode(payload, type=ShardEvaluation) for payload in payloads]
-        profile = merge_profiles([shard.profile for shard in shards])
-        period_labels = PERIOD_LABELS.get_value(profile)
-        profile = finish_profile(profile, ProfiledRun(self.data, self.training, self.history))
+        counts = merge_profiles([shard.profile for shard in shards])
+        profile = finish_profile(counts, ProfiledRun(self.data, self.training, self.history))
         holdout_row_count = sum(shard.holdout_row_count for shard in shards)
         columns = get_features(self.data).segments
         sums, segment_sums = detach_segment_sums([shard.holdout_sums for shard in shards], columns)
-        holdout = sum_totals(sums) if any(shard.scored_rows for shard in shards) else None
-        fit = self._fit_intercept(shards, holdout, period_labels) if holdout else None
-        offset = fit.offset if fit else 0.0
-        losses = [shard.sample_loss for shard in shards if shard.sample_loss]
-        check_final_model(losses, self.history, self.training, offset)
+        first, *further_heads = (
+            head.combine_shards(model, [shard.heads[index] for shard in shards], sums, counts)
+            for index, head in enumerate(self._list_heads())
+        )
         if self.data.holdout_fraction and not holdout_row_count:
             raise InvalidInputError("data.holdout_fraction selects no row: raise it")
         row_count = sum_first_epoch(self.history, self.training).row_count
         self._check_overlap(shards, holdout_row_count / max(row_count, 1))
-        if holdout:
-            holdout = holdout.shift_logits(offset)
-            segments = combine_segments(
-                lambda parts: derive_metrics(sum_totals(parts).shift_logits(offset)),
-                segment_sums,
-                columns,
-            )
-            return FinalEvaluation(
-                derive_metrics(holdout), derive_reliability(holdout), segments, fit, profile
-            )
-        segments = combine_segments(model.compute_metrics, segment_sums, columns)
-        bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
-        return FinalEvaluation(model.compute_metrics(sums), bins, segments, None, profile)
 
-    def _fit_intercept(
-        self, shards: Sequence[ShardEvaluation], holdout: LogitTotals, labels: PeriodLabels | None
-    ) -> InterceptFit | None:
-        assert self.plan is not None
-        encoded_rows = join_rounds([shard.scored_rows for shard in shards], self.training)
-        rows = np.frombuffer(encoded_rows, SCORED_ROW)
-        times = None
-        if encoded_times := join_rounds([shard.sample_times for shard in shards], self.training):
-            rows, times = sort_by_time(rows, np.frombuffer(encoded_times), labels)
-        facts = LogFacts(
-            self.data.label_delay_seconds is not None,
-            times,
-            self.plan.forecast_ratio,
-            any(field.cycle_hour_count > 24 for field in get_features(self.data).fields),
+        def compute_metrics(parts: Sequence[Buffer]) -> Metrics:
+            if first.intercept is None:
+                return model.compute_metrics(parts)
+            return derive_metrics(sum_totals(parts).shift_logits(first.intercept.offset))
+
+        return FinalEvaluation(
+            first.metrics,
+            first.reliability,
+            combine_segments(compute_metrics, segment_sums, columns),
+            join_fits(first.intercept, [head.intercept for head in further_heads]),
+            profile,
+            tuple(further_heads),
         )
-        return fit_intercept(
-            rows,
-            sum_first_epoch(self.history, self.training).positive_count,
-            holdout,
-            not self.data.holdout_fraction,
-            self.plan.class_weight_ratio,
-            facts,
-        )
+
+    def _list_heads(self) -> list[HeadEvaluator]:
+        return [
+            HeadEvaluator(self.data, self.training, self.plan, self.history, index)
+            for index in range(len(self.data.label_names))
+        ]
 
     def _create_overlap_sample(self, part_count: int) -> OverlapSample:
         fraction = self.plan.fingerprint_fraction if self.plan else 0.0

@@ -4,6 +4,7 @@ A float32 weight is an integer times a power of two. Rows are summed in one grou
 weight is rounded, whatever its scale.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -52,6 +53,8 @@ class _Payload(msgspec.Struct, array_like=True):
     weighted_groups: list[_Group] = []
     positions: list[int] = []
     bin_step: int = 1
+    further_heads: dict[int, bytes] = {}
+    """The payloads of the other labels, by index."""
 
     def list_groups(self) -> list[_Group]:
         positions = self.positions or [0] * len(self.cells)
@@ -101,6 +104,8 @@ class LogitSums:
         self._bin_step = bin_step
         self._bin_count = (BIN_COUNT - 1) // bin_step + 1
         self._groups: dict[int, tuple[Integers, Integers]] = {}
+        self.further_heads: dict[int, LogitSums] = defaultdict(LogitSums)
+        """By label index. `select_head_sums` extracts them from the encoded sums."""
 
     def add_rows(self, logits: Floats, labels: Floats, weights: Floats | None) -> None:
         """Add finite `logits`. Without `weights`, each row has the weight 1."""
@@ -125,7 +130,16 @@ class LogitSums:
                 groups.append(_Group(exponent, sums.tolist(), cells, counts, weights, positions))
         payload.weighted_groups = groups
         payload.bin_step = self._bin_step
+        payload.further_heads = {i: sums.encode_sums() for i, sums in self.further_heads.items()}
         return msgspec.msgpack.encode(payload)
+
+
+def select_head_sums(payloads: Sequence[Buffer], label_index: int) -> Sequence[Buffer]:
+    """Return the input of `sum_totals` for one of the labels."""
+    if not label_index:
+        return payloads
+    shards = (msgspec.msgpack.decode(data, type=_Payload).further_heads for data in payloads)
+    return [heads[label_index] for heads in shards if heads]
 
 
 def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:

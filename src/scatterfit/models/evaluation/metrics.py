@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.statistics import LOSS_SCALE
+from scatterfit.data.labels.flags import mark_head_rows, select_head
 from scatterfit.kernels.arithmetic import compute_log, compute_probability
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
@@ -26,8 +27,27 @@ SEGMENT_BIN_STEP = 16
 
 
 def evaluate_logits(batches: OutputBatches) -> Buffer:
-    """Return the encoded sums over pairs of finite logits and their rows."""
-    return sum_outputs(batches, LogitSums(), lambda: LogitSums(SEGMENT_BIN_STEP))
+    """Return the encoded sums over pairs of finite logits and their rows.
+
+    The logits of several labels have one column each. Segments describe the first label.
+    """
+    totals = LogitSums()
+
+    def split_heads() -> OutputBatches:
+        for logits, batch in batches:
+            if logits.ndim == 1:
+                yield logits, batch
+            elif batch.row_count:
+                assert batch.label_flags is not None
+                for index, column in enumerate(logits.T):
+                    rows = select_head(batch, index)
+                    values = column[mark_head_rows(batch.label_flags, index)]
+                    if index:
+                        totals.further_heads[index].add_rows(values, rows.labels, rows.weights)
+                    else:
+                        yield values, rows
+
+    return sum_outputs(split_heads(), totals, lambda: LogitSums(SEGMENT_BIN_STEP))
 
 
 def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:

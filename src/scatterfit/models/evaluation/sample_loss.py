@@ -11,9 +11,10 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import Replica
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import count_rounds
-from scatterfit.core.statistics import Statistics
+from scatterfit.core.statistics import Statistics, select_head_history, sum_statistics
 from scatterfit.data.batches import concatenate_batches
-from scatterfit.models.interface.composite import CompositeReplica
+from scatterfit.models.interface.composite import CompositeReplica, compute_head_logits, get_intercept_learner
+from scatterfit.models.evaluation.metrics import evaluate_logits
 
 
 class CustomLoss(msgspec.Struct, frozen=True, array_like=True):
@@ -44,6 +45,16 @@ class CustomLossLearner(Protocol):
     def measure_custom_loss(self, rows: RowBatch) -> CustomLoss | None: ...
 
 
+def select_checked_head(
+    history: Sequence[Statistics], training: ResolvedTraining, label_index: int
+) -> tuple[list[Statistics], ResolvedTraining]:
+    """Return one head's history, and a `training` that checks as many of its rows as of all."""
+    head_history = select_head_history(history, label_index)
+    ratio = sum_statistics(history).row_count / (sum_statistics(head_history).row_count or 1)
+    fraction = min(1.0, (training.divergence_check_fraction or 0) * ratio)
+    return head_history, msgspec.structs.replace(training, divergence_check_fraction=fraction)
+
+
 def find_first_checked_round(history: Sequence[Statistics], training: ResolvedTraining) -> int:
     """Return the first of the last rounds of epoch 1 that have `divergence_check_fraction` of it.
 
@@ -56,13 +67,17 @@ def find_first_checked_round(history: Sequence[Statistics], training: ResolvedTr
     return len(row_counts) + 1
 
 
-def measure_sample_loss(replica: Replica, batches: Sequence[RowBatch]) -> SampleLoss:
-    """Evaluate one or more batches of training rows."""
+def measure_sample_loss(replica: Replica, batches: Sequence[RowBatch], label_index: int = 0) -> SampleLoss:
+    """Evaluate one or more batches of one head's training rows."""
     rows = concatenate_batches(batches)
     weights = [1.0] * rows.row_count if rows.weights is None else rows.weights.tolist()
     learner = replica.learner if isinstance(replica, CompositeReplica) else None
+    if scorer := get_intercept_learner(replica):
+        sums = evaluate_logits([(compute_head_logits(scorer, rows, label_index), rows)])
+    else:
+        sums = replica.evaluate_shard([rows])
     return SampleLoss(
-        bytes(replica.evaluate_shard([rows])),
+        bytes(sums),
         rows.row_count,
         math.fsum(weights),
         math.fsum(compress(weights, rows.labels.tolist())),

@@ -13,7 +13,8 @@ from scatterfit.core.schedule import get_shard_interval
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.profile.period_labels import PeriodLabels, compute_periods
 from scatterfit.models.evaluation.cells import CELL_COUNT
-from scatterfit.models.interface.composite import get_intercept_learner
+from scatterfit.models.interface.composite import compute_head_logits, get_intercept_learner
+from scatterfit.data.holdout.training_sample import HeadSample
 
 SCORED_ROW = np.dtype(
     [(name, "<f4") for name in ("logit", "weight", "stratum_weight", "stratum_positive_weight")]
@@ -23,11 +24,11 @@ SCORED_ROW = np.dtype(
 
 
 def score_samples(
-    replica: Replica,
-    samples: dict[int, RowBatch],
-    running_weights: Sequence[NDArray[np.int64]],
+    replica: Replica, round_samples: dict[int, HeadSample], label_index: int
 ) -> dict[int, bytes]:
     """A stratum continues into the shard's next round, so the round count does not affect it."""
+    samples = {index: sample.rows for index, sample in round_samples.items() if sample.rows}
+    running_weights = [sample.running_weights for sample in round_samples.values()]
     learner = get_intercept_learner(replica)
     if learner is None or not samples:
         return {}
@@ -38,7 +39,7 @@ def score_samples(
     )
     ends[-1] = starts[-1]
     rows = np.empty(batch.row_count, SCORED_ROW)
-    rows["logit"] = learner.compute_logits(batch)
+    rows["logit"] = compute_head_logits(learner, batch, label_index)
     rows["is_positive"] = batch.labels > 0
     rows["weight"] = 1 if batch.weights is None else batch.weights
     rows["stratum_weight"], rows["stratum_positive_weight"] = np.diff(ends, axis=0, prepend=0).T

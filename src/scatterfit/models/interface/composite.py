@@ -63,7 +63,8 @@ class Learner(Protocol):
 class InterceptLearner(Learner, Protocol):
     """The learner of a model with an `intercept_name`, whose metrics are those of logits."""
 
-    def compute_logits(self, batch: RowBatch) -> Floats: ...
+    def compute_logits(self, batch: RowBatch) -> Floats:
+        """Return one value per row, or for several labels one column per label."""
 
 
 @dataclass(frozen=True)
@@ -73,7 +74,7 @@ class CompositeReplica:
     exchanges: Sequence[Exchange]
     learner: Learner
     intercept_name: str | None = None
-    intercept_offset: float = 0.0
+    intercept_offsets: tuple[float, ...] = ()
     """Part of the export and the digest only. `LogitTotals.shift_logits` adds it to metrics."""
 
     def load_slice(self, slice_index: int, parameters: Buffer) -> None:
@@ -98,8 +99,8 @@ class CompositeReplica:
 
     def export_tensors(self) -> dict[str, NDArray[Any]]:
         tensors = self.learner.export_tensors()
-        if self.intercept_name and self.intercept_offset:
-            intercept = tensors[self.intercept_name] + np.float32(self.intercept_offset)
+        if self.intercept_name and any(self.intercept_offsets):
+            intercept = tensors[self.intercept_name] + np.array(self.intercept_offsets, np.float32)
             return tensors | {self.intercept_name: intercept}
         return tensors
 
@@ -169,12 +170,17 @@ def get_intercept_learner(replica: Replica) -> InterceptLearner | None:
     return None
 
 
+def compute_head_logits(learner: InterceptLearner, batch: RowBatch, label_index: int) -> Floats:
+    logits = learner.compute_logits(batch)
+    return logits if logits.ndim == 1 else logits[:, label_index].copy()
+
+
 def apply_intercept(replica: Replica, fit: InterceptFit | None) -> Replica:
     """Return the final model. It shares its arrays with `replica`, the last version."""
     if fit is None:
         return replica
     assert isinstance(replica, CompositeReplica)
-    return replace(replica, intercept_offset=fit.offset)
+    return replace(replica, intercept_offsets=fit.offsets)
 
 
 def join_payloads(payloads: Sequence[Buffer]) -> Buffer:

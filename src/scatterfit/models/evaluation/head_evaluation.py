@@ -1,0 +1,150 @@
+"""The part of the evaluation round that each head has: its intercept, its guard and its metrics."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.model import ResolvedTraining
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.labels import HeadEvaluation
+from scatterfit.core.model import Model, ProbabilisticModel, WorkingSet
+from scatterfit.core.profile import InputProfile
+from scatterfit.core.schedule import sum_first_epoch
+from scatterfit.core.set_aside import SetAsidePlan
+from scatterfit.core.statistics import Statistics
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.holdout.training_sample import HeadSample
+from scatterfit.data.profile.period_labels import PERIOD_LABELS
+from scatterfit.data.labels.maturity import has_window
+from scatterfit.errors import InvalidInputError, ModelError
+from scatterfit.models.evaluation.final_divergence import check_final_model
+from scatterfit.models.evaluation.intercept import LogFacts, fit_intercept
+from scatterfit.models.evaluation.logit_sums import LogitTotals, select_head_sums, sum_totals
+from scatterfit.models.evaluation.metrics import derive_metrics, derive_reliability
+from scatterfit.models.evaluation.sample_loss import (
+    SampleLoss,
+    find_first_checked_round,
+    measure_sample_loss,
+    select_checked_head,
+)
+from scatterfit.models.evaluation.scored_rows import (
+    SCORED_ROW,
+    join_rounds,
+    score_samples,
+    sort_by_time,
+)
+
+
+class HeadScores(NamedTuple):
+    """The last version's results on one shard's sample of a head's training rows."""
+
+    sample_loss: SampleLoss | None
+    scored_rows: dict[int, bytes]
+    """The `SCORED_ROW` rows of each round, if the model has an intercept."""
+    sample_times: dict[int, bytes]
+    """The `RowBatch.times` of those rows, if they have any."""
+
+
+class HeadEvaluator:
+    """Like `Evaluator`, for one label."""
+
+    def __init__(
+        self,
+        data: DataConfig,
+        training: ResolvedTraining,
+        plan: SetAsidePlan | None,
+        history: Sequence[Statistics],
+        label_index: int,
+    ) -> None:
+        self._data = data
+        self._plan = plan
+        self._index = label_index
+        self._history, self._training = select_checked_head(history, training, label_index)
+        self._totals = sum_first_epoch(self._history, training)
+
+    def score_shard(self, replica: WorkingSet, rounds: dict[int, list[HeadSample]]) -> HeadScores:
+        """`rounds` has the samples of all heads by round index."""
+        samples = {index: heads[self._index] for index, heads in rounds.items()}
+        batches = {index: sample.rows for index, sample in samples.items() if sample.rows}
+        first_index = find_first_checked_round(self._history, self._training)
+        checked = [batch for index, batch in batches.items() if index >= first_index]
+        return HeadScores(
+            measure_sample_loss(replica, checked, self._index) if checked else None,
+            score_samples(replica, samples, self._index),
+            {index: b.times.tobytes() for index, b in batches.items() if b.times is not None},
+        )
+
+    def combine_shards(
+        self,
+        model: Model,
+        shards: Sequence[HeadScores],
+        holdout_sums: Sequence[Buffer],
+        profile: InputProfile,
+    ) -> HeadEvaluation:
+        """Of several labels, an error names the one that it is about."""
+        sums = select_head_sums(holdout_sums, self._index)
+        if len(self._data.label_names) == 1:
+            return self._evaluate_head(model, shards, sums, profile)
+        try:
+            self._check_classes()
+            return self._evaluate_head(model, shards, sums, profile)
+        except (InvalidInputError, ModelError) as error:
+            raise type(error)(f"label {self._data.label_names[self._index]!r}: {error}") from None
+
+    def _evaluate_head(
+        self,
+        model: Model,
+        shards: Sequence[HeadScores],
+        sums: Sequence[Buffer],
+        profile: InputProfile,
+    ) -> HeadEvaluation:
+        holdout = sum_totals(sums) if any(shard.scored_rows for shard in shards) else None
+        fit = self._fit_intercept(shards, holdout, profile) if holdout else None
+        offset = fit.offset if fit else 0.0
+        losses = [shard.sample_loss for shard in shards if shard.sample_loss]
+        check_final_model(losses, self._history, self._training, offset)
+        if holdout:
+            holdout = holdout.shift_logits(offset)
+            return HeadEvaluation(derive_metrics(holdout), derive_reliability(holdout), fit)
+        bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
+        return HeadEvaluation(model.compute_metrics(sums), bins)
+
+    def _check_classes(self) -> None:
+        """After a warm start, a head may have few new rows or none."""
+        totals = self._totals
+        has_both_classes = 0 < totals.positive_weight_sum < totals.weight_sum
+        if not (has_both_classes or (self._plan and self._plan.is_warm_start)):
+            raise InvalidInputError(
+                f"{totals.row_count} training rows have a closed window and meet any condition, "
+                f"and {totals.positive_count} of them are positive, but a head needs both "
+                "classes; check data.label, data.train_range and data.label_cutoff"
+            )
+
+    def _fit_intercept(
+        self, shards: Sequence[HeadScores], holdout: LogitTotals, profile: InputProfile
+    ) -> InterceptFit | None:
+        """The forecast and the ratio of the class weights are those of the first label."""
+        data, plan, training = self._data, self._plan, self._training
+        assert plan is not None
+        rows = np.frombuffer(join_rounds([s.scored_rows for s in shards], training), SCORED_ROW)
+        times = None
+        if encoded_times := join_rounds([shard.sample_times for shard in shards], training):
+            labels = PERIOD_LABELS[self._index].get_value(profile)
+            rows, times = sort_by_time(rows, np.frombuffer(encoded_times), labels)
+        facts = LogFacts(
+            has_window(data, data.label_names[self._index]),
+            times,
+            None if self._index else plan.forecast_ratio,
+            any(field.cycle_hour_count > 24 for field in get_features(data).fields),
+        )
+        return fit_intercept(
+            rows,
+            self._totals.positive_count,
+            holdout,
+            not data.holdout_fraction,
+            1.0 if self._index else plan.class_weight_ratio,
+            facts,
+        )
