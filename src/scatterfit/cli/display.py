@@ -143,7 +143,8 @@ def format_bill(cost: Cost) -> str:
 
 def format_result(result: RunResult) -> str:
     rows = [("run", result.run_id), ("state", result.describe_state()), ("reason", result.reason)]
-    immature_count = sum(label.immature_row_count for label in (result.labels or {}).values())
+    immature_count = next((label.immature_row_count for label in (result.labels or {}).values()), 0)
+    duplicate_count = result.duplicate_row_count
     qualifier = "at least " if result.is_version_lower_bound else ""
     rows += [
         ("version", f"{qualifier}{result.version} of {result.round_count}"),
@@ -151,6 +152,7 @@ def format_result(result: RunResult) -> str:
         ("rows", _describe_rows(result)),
         ("skipped rows", _describe_skipped_rows(result)),
         ("immature rows", f"{immature_count:,}" if immature_count else None),
+        ("duplicate rows", f"{duplicate_count:,}" if duplicate_count else None),
         ("filtered rows", f"{result.filtered_row_count:,}" if result.filtered_row_count else None),
     ]
     if result.metrics is not None:

@@ -1,5 +1,6 @@
 """The state of a row's labels, and what a run counts and reports for each. Imports no kernel."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -15,6 +16,8 @@ OPEN = 4
 """The label's window ends after the cutoff."""
 TRAINED = 8
 """An earlier run of the chain has trained the label's head on this row."""
+
+_BINARY_METRIC_NAMES = ("log_loss", "normalized_entropy", "auc", "calibration")
 
 
 class LabelCounts(NamedTuple):
@@ -52,3 +55,17 @@ class LabelResult(msgspec.Struct, frozen=True, kw_only=True):
     """The records of `data.events` that label no row."""
     metrics: Metrics
     """The quality of the final model on the holdout rows that are not immature."""
+
+
+def tabulate_labels(labels: Mapping[str, LabelResult] | None) -> list[list[str]]:
+    """Return a header and one row of text per label, or nothing unless there are several."""
+    if labels is None or len(labels) == 1:
+        return []
+    header = ["label", "positives", "immature rows", "unmatched events"]
+    table = [header + [name.replace("_", " ") for name in _BINARY_METRIC_NAMES]]
+    for name, label in labels.items():
+        counts = (label.positive_count, label.immature_row_count, label.unmatched_event_count)
+        values = (getattr(label.metrics, name) for name in _BINARY_METRIC_NAMES)
+        cells = ["-" if value is None else f"{value:.5f}" for value in values]
+        table.append([name, *(f"{count:,}" for count in counts), *cells])
+    return table

@@ -5,9 +5,12 @@ from collections.abc import Iterator, Sequence
 from statistics import fmean, stdev
 from typing import NamedTuple
 
+from scatterfit.config.data import DataConfig
+from scatterfit.core.labels import HeadEvaluation
+from scatterfit.data.labels.maturity import has_window
 from scatterfit.config.nightly import RegistryConfig
 from scatterfit.core.metrics import Metrics
-from scatterfit.core.statistics import LOSS_SCALE, Statistics, sum_statistics
+from scatterfit.core.statistics import LOSS_SCALE, Statistics, select_head_history, sum_statistics
 from scatterfit.protocol.manifest import Evaluation
 
 MAX_NOISE_ALLOWANCE = 0.003
@@ -23,6 +26,8 @@ class Comparison(NamedTuple):
     """The ratio of their log losses if each model has the best intercept for these rows."""
     standard_error: float = 0.0
     """That of a ratio of their log losses, from the sampling of the rows."""
+    further_labels: "tuple[Comparison | None, ...]" = ()
+    """For the candidate's other labels. None if the incumbent has no head for one."""
 
 
 def estimate_ratio_error(
@@ -40,9 +45,40 @@ def estimate_ratio_error(
     return deviation / math.sqrt(len(pairs)) / fmean(old for _, old in pairs)
 
 
+def mark_evaluated_labels(data: DataConfig, evaluation: Evaluation) -> list[bool]:
+    """Return False for each label whose held-out rows are all open."""
+    return [
+        head.metrics.log_loss is not None or not has_window(data, name)
+        for name, head in zip(data.label_names, evaluation.heads, strict=True)
+    ]
+
+
+def list_label_failures(
+    config: RegistryConfig,
+    data: DataConfig,
+    evaluation: Evaluation,
+    history: Sequence[Statistics],
+    comparison: Comparison | None,
+) -> list[str]:
+    """Apply `list_gate_failures` to each head. Without closed rows, only training decides."""
+    names = data.label_names
+    comparisons = [comparison, *comparison.further_labels] if comparison else [None] * len(names)
+    return [
+        f"label {names[index]!r}: {failure}" if len(names) > 1 else failure
+        for index, has_holdout in enumerate(mark_evaluated_labels(data, evaluation))
+        for failure in list_gate_failures(
+            config,
+            evaluation.heads[index],
+            select_head_history(history, index),
+            comparisons[index] if has_holdout else None,
+            has_holdout,
+        )
+    ]
+
+
 def list_gate_failures(
     config: RegistryConfig,
-    evaluation: Evaluation,
+    evaluation: Evaluation | HeadEvaluation,
     history: Sequence[Statistics],
     comparison: Comparison | None,
     has_holdout: bool = True,
@@ -71,7 +107,7 @@ def list_gate_failures(
 
 
 def _compute_calibration_ratio(
-    evaluation: Evaluation, comparison: Comparison | None
+    evaluation: Evaluation | HeadEvaluation, comparison: Comparison | None
 ) -> float | None:
     """Return the candidate's calibration ratio beyond what the holdout's own level explains.
 

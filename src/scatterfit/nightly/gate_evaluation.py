@@ -18,7 +18,7 @@ from scatterfit.errors import (
     ObjectMissingError,
     WorkerImageError,
 )
-from scatterfit.nightly.gate import Comparison, list_gate_failures
+from scatterfit.nightly.gate import Comparison, list_label_failures, mark_evaluated_labels
 from scatterfit.nightly.input_checks import (
     TrainingInput,
     describe_training_input,
@@ -73,11 +73,8 @@ async def evaluate_gate(
     comparison_error = None
     is_final = True
     evaluation = remove_forecast(await read_evaluation(run))
-    # If all held-out labels are immature, the progressive loss decides.
-    has_holdout = (
-        evaluation.metrics.log_loss is not None or run.spec.job.data.label_delay_seconds is None
-    )
-    if last_number and has_holdout and not failures:
+    data = run.spec.job.data
+    if last_number and any(mark_evaluated_labels(data, evaluation)) and not failures:
         try:
             entry = await registry.get_intact_entry(last_number)
             incumbent = await open_promoted_model(run.client, run.spec.buckets, entry.run_id)
@@ -97,7 +94,7 @@ async def evaluate_gate(
             f"To promote without one, {remedy}"
         )
     history = run.latest.manifest.history
-    failures = failures or list_gate_failures(config, evaluation, history, comparison, has_holdout)
+    failures = failures or list_label_failures(config, data, evaluation, history, comparison)
     recent_inputs = await _adopt_recent_models(run, registry, last_number)
     failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
     is_promoted = not failures and config.promote and not config.require_approval

@@ -27,6 +27,7 @@ Settings = TypeVar("Settings", bound=msgspec.Struct)
 
 LAYOUT_KEYS = ("shard_count", "encoding")
 """The keys of `[training]` that decide the bytes of a slice, besides `[model]`."""
+HEAD_KEYS = ("label", "conditional_labels")
 
 _logger = logging.getLogger(__name__)
 
@@ -132,7 +133,13 @@ def adopt_base(job: Job, inputs: Inputs, base: Run) -> tuple[Job, Inputs]:
     # A model's constant bias follows from this rate, and is not part of any slice.
     base_summary = msgspec.json.decode(base.spec.inputs, type=Inputs).train.summary
     summary = replace(
-        inputs.train.summary, positive_rate=base_summary.positive_rate, is_warm_start=True
+        inputs.train.summary,
+        positive_rate=base_summary.positive_rate,
+        heads=tuple(
+            replace(head, positive_rate=base_head.positive_rate)
+            for head, base_head in zip(inputs.train.summary.heads, base_summary.heads, strict=True)
+        ),
+        is_warm_start=True,
     )
     return job, replace(inputs, train=replace(inputs.train, summary=summary))
 
@@ -205,6 +212,8 @@ def _adopt_layout(job: Job, base: Run) -> Job:
         training=_fill_open_settings(job.training, base_job.training, LAYOUT_KEYS),
     )
     conflicts = _list_feature_conflicts(job, base_job)
+    if max(len(job.data.label_names), len(base_job.data.label_names)) > 1:
+        conflicts += _list_differences("data", job.data, base_job.data, HEAD_KEYS)
     conflicts += _list_differences("model", job.model, base_job.model, model_keys)
     conflicts += _list_differences("training", job.training, base_job.training, LAYOUT_KEYS)
     if conflict := describe_layout_conflict(base.spec):

@@ -96,6 +96,8 @@ async def read_snapshot(run: Run, entry: UsageEntry) -> UsageSnapshot | None:
 async def read_usage_records(run: Run) -> list[InvocationReport | UsageSnapshot]:
     """Return the report of each process, or its last snapshot if it has stored no report."""
     reports = await read_reports(run)
+    for report in reports:
+        report.usage.peak_memory_mb = report.peak_memory_mb
     reported_ids = {report.invocation_id for report in reports}
     entries = await list_usage_entries(run.client, run.keys, requires_body=True)
     unreported = (e for e in entries if e.launcher_id not in reported_ids)

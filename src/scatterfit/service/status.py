@@ -11,12 +11,14 @@ from scatterfit.config.model import ResolvedTraining, TunedSettings
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.core.intercept import InterceptFit
-from scatterfit.core.labels import LabelResult, OpenRows
+from scatterfit.core.labels import HeadEvaluation, LabelCounts, LabelResult, OpenRows
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics
-from scatterfit.core.statistics import Statistics
+from scatterfit.core.statistics import Statistics, select_head_history
+from scatterfit.data.order.revision import InputRevision
+from collections.abc import Sequence
 from scatterfit.data.profile.open_rows import OPEN_ROWS
 from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.diagnosis import describe_stall
@@ -55,7 +57,7 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     """The hash of the final model. Equal digests mean identical models."""
     row_count: int
     """The rows that the committed rounds trained on. Each counts once, whatever the epochs. A
-    run that has succeeded also counts those that `data.label_delay_seconds` has left out."""
+    run that has succeeded also counts those that it has left out for their open windows."""
     positive_count: int
     """The rows among `row_count` that have a positive label."""
     skipped_row_count: int = 0
@@ -63,10 +65,13 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     holdout_skipped_row_count: int = 0
     filtered_row_count: int = 0
     """The rows of `data.train` that `data.filter` dropped in the committed rounds."""
+    duplicate_row_count: int = 0
+    """The records that `data.row_id` dropped, once the run has succeeded."""
     metrics: Metrics | None = None
-    """The quality of the final model on the holdout."""
+    """The quality of the final model on the holdout, for the first label."""
     labels: dict[str, LabelResult] | None = None
-    """For each label of a finished model: `positive_count`, `immature_row_count` and `metrics`."""
+    """For each label of a finished model: `positive_count`, `immature_row_count`,
+    `unmatched_event_count` and `metrics`."""
     segment_metrics: tuple[SegmentMetrics, ...] = ()
     """`metrics` for the 20 most frequent values of each column of `data.segments`, and the rest."""
     intercept: InterceptFit | None = None
@@ -80,6 +85,8 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     total_seconds: float | None = None
     """The duration of the command or call that trained, with inspection, uploads and the export."""
     invocation_count: int | None = None
+    peak_memory_mb: float | None = None
+    """The highest resident memory of one worker."""
     requests: RequestCounts | None = None
     """The number of store requests of each kind."""
     cost_usd: Cost | None = None
@@ -120,7 +127,7 @@ def summarize_history(
 ) -> RunResult:
     """After a restart, `history` follows the discarded rounds and their evaluation."""
     discarded_count = training.round_count + 1 if is_restarted else 0
-    losses = (part.loss_sum / part.weight_sum if part.weight_sum else None for part in history)
+    losses = (part.loss_sum / part.weight_sum if part.weight_sum else None for part in select_head_history(history, 0))
     totals = sum_first_epoch(history, training)
     return RunResult(
         state=state,
@@ -136,22 +143,36 @@ def summarize_history(
     )
 
 
-def add_labels(result: RunResult, label: str, profile: InputProfile) -> RunResult:
-    """Return `result` with `labels` and its open rows, if it has metrics."""
+def add_labels(
+    result: RunResult,
+    names: Sequence[str],
+    further_heads: Sequence[HeadEvaluation],
+    profile: InputProfile,
+    revision: InputRevision | None,
+) -> RunResult:
+    """Return `result` with `labels`, its open rows and its duplicates, if it has metrics."""
     if result.metrics is None:
         return result
     open_rows = OPEN_ROWS.get_value(profile) or OpenRows()
     positive_count = result.positive_count + open_rows.positive_count
-    label_result = LabelResult(
-        positive_count=positive_count,
-        immature_row_count=open_rows.row_count,
-        metrics=result.metrics,
-    )
+    counts = open_rows.labels or (LabelCounts(open_rows.row_count, positive_count),)
+    join = revision.join if revision else None
+    joined = join.labels if join else {}
+    labels = {
+        name: LabelResult(
+            positive_count=counts[index].positive_count,
+            immature_row_count=counts[index].open_count,
+            unmatched_event_count=joined[name].unmatched_event_count if name in joined else 0,
+            metrics=further_heads[index - 1].metrics if index else result.metrics,
+        )
+        for index, name in enumerate(names)
+    }
     return msgspec.structs.replace(
         result,
         row_count=result.row_count + open_rows.row_count,
-        positive_count=positive_count,
-        labels={label: label_result},
+        positive_count=counts[0].positive_count,
+        duplicate_row_count=join.duplicate_row_count if join else 0,
+        labels=labels,
     )
 
 
@@ -192,9 +213,10 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
             (control.time if has_ended_early else end_time) - run.spec.submit_time, 3
         ),
     )
-    return add_labels(
-        result, run.spec.job.data.first_label, evaluation.profile if evaluation else {}
-    )
+    if manifest is None or evaluation is None:
+        return result
+    names = run.spec.job.data.label_names
+    return add_labels(result, names, evaluation.further_heads, evaluation.profile, manifest.revision)
 
 
 def describe_damaged_run(run_id: str, reason: str) -> RunResult:
@@ -276,6 +298,7 @@ def add_bill(result: RunResult, usage: Usage, prices: Prices) -> RunResult:
     return msgspec.structs.replace(
         result,
         invocation_count=usage.invocation_count,
+        peak_memory_mb=round(usage.peak_memory_mb, 1) or None,
         requests=usage.requests,
         cost_usd=compute_cost(usage, prices),
     )

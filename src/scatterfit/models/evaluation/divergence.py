@@ -42,14 +42,14 @@ def describe_rate_keys(training: ResolvedTraining) -> str:
 
 
 def check_progressive_loss(
-    history: Sequence[Statistics], training: ResolvedTraining, bias: float, high_weight: float
+    history: Sequence[Statistics], training: ResolvedTraining, bias: float, high_weight: float, subject: str = ""
 ) -> None:
     """Raise `ModelError` if the loss of all rounds so far is far above the constant's.
 
     After a run of one label, the evaluation round decides between a restart and the error.
     """
     if training.divergence_check_fraction and not any(part.run_task_count for part in history):
-        description = f"the progressive log loss up to round {len(history)}"
+        description = f"the progressive log loss{subject} up to round {len(history)}"
         slack = high_weight / training.negative_sampling_rate
         totals = sum_statistics(history)
         rate = float(compute_probabilities(np.array([bias], np.float32))[0])

@@ -10,6 +10,7 @@ from xml.etree.ElementTree import Element, tostring
 import msgspec
 
 from scatterfit.core.output_paths import parse_output_url
+from scatterfit.core.labels import tabulate_labels
 from scatterfit.core.segments import tabulate_segments
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.run import Run
@@ -56,13 +57,11 @@ def render_page(history: RunHistory) -> str:
         create_element("title", f"{history.status.run_id}: scatterfit report"),
         create_element("style", files(__package__).joinpath("page.css").read_text("utf-8")),
     )
-    loss = _create_section("Loss", *quality.draw_loss_curve(history))
-    calibration = _create_section("Calibration", *quality.draw_reliability_diagram(history))
     workers = timelines.draw_worker_timeline(history, claim_intervals)
     body = create_element(
         "body",
         *_create_summary(history, claim_intervals),
-        create_element("div", loss, calibration, class_="columns"),
+        *_create_quality(history),
         *_create_segments(history),
         _create_section("Bill by cause", *_create_bill(history, steps)),
         _create_section("Steps", *_create_steps(history, steps)),
@@ -118,6 +117,18 @@ def _create_summary(history: RunHistory, claim_intervals: list[ClaimInterval]) -
         *([create_element("pre", status.reason, class_="reason")] if status.reason else []),
         create_element("dl", *cards),
     ]
+
+
+def _create_quality(history: RunHistory) -> list[Element]:
+    """Return the charts of each label, after a table if there are several."""
+    header, *rows = tabulate_labels(history.status.labels) or [[]]
+    elements = [_create_section("Labels", create_table(header, rows))] if rows else []
+    for index, suffix in enumerate([f" of {row[0]}" for row in rows] or [""]):
+        loss = _create_section(f"Loss{suffix}", *quality.draw_loss_curve(history, index))
+        diagram = quality.draw_reliability_diagram(history, index)
+        calibration = _create_section(f"Calibration{suffix}", *diagram)
+        elements.append(create_element("div", loss, calibration, class_="columns"))
+    return elements
 
 
 def _create_segments(history: RunHistory) -> list[Element]:

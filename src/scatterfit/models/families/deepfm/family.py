@@ -51,7 +51,7 @@ class DeepFmFamily(ModelFamily):
 
     def estimate_sizes(self, model: ModelConfig, training: ResolvedTraining) -> ModelSizes:
         sizes = FM_FAMILY.estimate_sizes(model, training)
-        return dataclasses.replace(sizes, has_dense_parameters=True)
+        return dataclasses.replace(sizes, has_sparse_merge=True)
 
     def profile_model(
         self,
@@ -66,7 +66,7 @@ class DeepFmFamily(ModelFamily):
         row_seconds = weight_count * TRAIN_SECONDS_PER_WEIGHT
         return dataclasses.replace(
             table,
-            has_dense_parameters=True,
+            has_sparse_merge=True,
             # An update also has the convergence fraction of each parameter group.
             update_count=table.update_count + FM_SHAPE.group_count,
             quantized_update_size=table.quantized_update_size + FM_SHAPE.group_count,
