@@ -5,7 +5,9 @@ from typing import Literal
 
 import msgspec
 
-InterceptBasis = Literal["all rows", "mature rows", "last rows", "holdout", "earlier weeks", "no rows"]
+InterceptBasis = Literal[
+    "all rows", "mature rows", "last rows", "holdout", "earlier weeks", "no rows"
+]
 
 
 class InterceptFit(msgspec.Struct, frozen=True, kw_only=True):

@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.metrics import Metrics, ReliabilityBin
 
 POSITIVE = 1
 """A bit of `RowBatch.label_flags`. A head trains on and scores only rows with no other bit."""

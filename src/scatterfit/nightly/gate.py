@@ -6,11 +6,11 @@ from statistics import fmean, stdev
 from typing import NamedTuple
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.labels import HeadEvaluation
-from scatterfit.data.labels.maturity import has_window
 from scatterfit.config.nightly import RegistryConfig
+from scatterfit.core.labels import HeadEvaluation
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.statistics import LOSS_SCALE, Statistics, select_head_history, sum_statistics
+from scatterfit.data.labels.maturity import has_window
 from scatterfit.protocol.manifest import Evaluation
 
 MAX_NOISE_ALLOWANCE = 0.003

@@ -2,6 +2,7 @@
 
 import datetime
 import time
+from collections.abc import Sequence
 from typing import Any, Literal
 
 import msgspec
@@ -18,7 +19,6 @@ from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.core.statistics import Statistics, select_head_history
 from scatterfit.data.order.revision import InputRevision
-from collections.abc import Sequence
 from scatterfit.data.profile.open_rows import OPEN_ROWS
 from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.diagnosis import describe_stall
@@ -127,7 +127,10 @@ def summarize_history(
 ) -> RunResult:
     """After a restart, `history` follows the discarded rounds and their evaluation."""
     discarded_count = training.round_count + 1 if is_restarted else 0
-    losses = (part.loss_sum / part.weight_sum if part.weight_sum else None for part in select_head_history(history, 0))
+    losses = (
+        part.loss_sum / part.weight_sum if part.weight_sum else None
+        for part in select_head_history(history, 0)
+    )
     totals = sum_first_epoch(history, training)
     return RunResult(
         state=state,
@@ -216,7 +219,9 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
     if manifest is None or evaluation is None:
         return result
     names = run.spec.job.data.label_names
-    return add_labels(result, names, evaluation.further_heads, evaluation.profile, manifest.revision)
+    return add_labels(
+        result, names, evaluation.further_heads, evaluation.profile, manifest.revision
+    )
 
 
 def describe_damaged_run(run_id: str, reason: str) -> RunResult:

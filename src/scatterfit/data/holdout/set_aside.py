@@ -9,7 +9,6 @@ from typing import Any
 
 import msgspec
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
@@ -17,7 +16,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.set_aside import SetAsidePlan, get_max_fingerprint_count
-from scatterfit.core.statistics import LOSS_SCALE, MAX_RELATIVE_WEIGHT, Statistics
+from scatterfit.core.statistics import Statistics
 from scatterfit.data.batches import concatenate_batches, count_dropped_rows, select_rows
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.holdout.overlap import EncodedSample, OverlapSample
@@ -104,7 +103,6 @@ class RowSplitter:
         profile = self._profiler.get_profile()
         rows = _EncodedRows(self._round_index, samples, holdout, overlap_sample, profile)
         return msgspec.msgpack.encode(rows)
-
 
 
 def decode_set_aside(data: Buffer) -> SetAsideRows:

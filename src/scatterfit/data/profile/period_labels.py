@@ -7,10 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.data import MAX_LABEL_COUNT
-from scatterfit.data.labels.flags import select_head
 from scatterfit.config.times import MICROSECONDS_PER_HOUR
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import MAX_RELATIVE_WEIGHT
+from scatterfit.data.labels.flags import select_head
 from scatterfit.data.profile.interface import ProfiledRun, ProfiledTask, ProfileMember
 
 MAX_PERIOD_COUNT = 1024

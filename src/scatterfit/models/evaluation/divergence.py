@@ -42,7 +42,11 @@ def describe_rate_keys(training: ResolvedTraining) -> str:
 
 
 def check_progressive_loss(
-    history: Sequence[Statistics], training: ResolvedTraining, bias: float, high_weight: float, subject: str = ""
+    history: Sequence[Statistics],
+    training: ResolvedTraining,
+    bias: float,
+    high_weight: float,
+    subject: str = "",
 ) -> None:
     """Raise `ModelError` if the loss of all rounds so far is far above the constant's.
 

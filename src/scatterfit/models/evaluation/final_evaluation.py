@@ -5,18 +5,14 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit, join_fits
 from scatterfit.core.labels import HeadEvaluation
-from scatterfit.data.holdout.training_sample import HeadSample
-from scatterfit.models.evaluation.head_evaluation import HeadEvaluator, HeadScores
 from scatterfit.core.metrics import Metrics, ReliabilityBin
-from scatterfit.core.model import Model, ProbabilisticModel, Replica
+from scatterfit.core.model import Model, Replica
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
@@ -27,25 +23,13 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.segments import assign_segments
 from scatterfit.data.holdout.overlap import EncodedSample, OverlapSample, check_overlap
 from scatterfit.data.holdout.set_aside import SetAsideRows
+from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.profile.interface import ProfiledRun
 from scatterfit.data.profile.members import finish_profile, merge_profiles
-from scatterfit.data.profile.period_labels import PERIOD_LABELS, PeriodLabels
 from scatterfit.errors import InvalidInputError
-from scatterfit.models.evaluation.final_divergence import check_final_model
-from scatterfit.models.evaluation.intercept import LogFacts, fit_intercept
-from scatterfit.models.evaluation.logit_sums import LogitTotals, sum_totals
-from scatterfit.models.evaluation.metrics import derive_metrics, derive_reliability
-from scatterfit.models.evaluation.sample_loss import (
-    SampleLoss,
-    find_first_checked_round,
-    measure_sample_loss,
-)
-from scatterfit.models.evaluation.scored_rows import (
-    SCORED_ROW,
-    join_rounds,
-    score_samples,
-    sort_by_time,
-)
+from scatterfit.models.evaluation.head_evaluation import HeadEvaluator, HeadScores
+from scatterfit.models.evaluation.logit_sums import sum_totals
+from scatterfit.models.evaluation.metrics import derive_metrics
 
 
 class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):

@@ -17,8 +17,8 @@ from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.holdout.training_sample import HeadSample
-from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.data.labels.maturity import has_window
+from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.errors import InvalidInputError, ModelError
 from scatterfit.models.evaluation.final_divergence import check_final_model
 from scatterfit.models.evaluation.intercept import LogFacts, fit_intercept

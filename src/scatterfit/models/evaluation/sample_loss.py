@@ -13,8 +13,12 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import count_rounds
 from scatterfit.core.statistics import Statistics, select_head_history, sum_statistics
 from scatterfit.data.batches import concatenate_batches
-from scatterfit.models.interface.composite import CompositeReplica, compute_head_logits, get_intercept_learner
 from scatterfit.models.evaluation.metrics import evaluate_logits
+from scatterfit.models.interface.composite import (
+    CompositeReplica,
+    compute_head_logits,
+    get_intercept_learner,
+)
 
 
 class CustomLoss(msgspec.Struct, frozen=True, array_like=True):
@@ -67,7 +71,9 @@ def find_first_checked_round(history: Sequence[Statistics], training: ResolvedTr
     return len(row_counts) + 1
 
 
-def measure_sample_loss(replica: Replica, batches: Sequence[RowBatch], label_index: int = 0) -> SampleLoss:
+def measure_sample_loss(
+    replica: Replica, batches: Sequence[RowBatch], label_index: int = 0
+) -> SampleLoss:
     """Evaluate one or more batches of one head's training rows."""
     rows = concatenate_batches(batches)
     weights = [1.0] * rows.row_count if rows.weights is None else rows.weights.tolist()

@@ -8,13 +8,12 @@ from numpy.typing import NDArray
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import Replica
-from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_shard_interval
 from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.profile.period_labels import PeriodLabels, compute_periods
 from scatterfit.models.evaluation.cells import CELL_COUNT
 from scatterfit.models.interface.composite import compute_head_logits, get_intercept_learner
-from scatterfit.data.holdout.training_sample import HeadSample
 
 SCORED_ROW = np.dtype(
     [(name, "<f4") for name in ("logit", "weight", "stratum_weight", "stratum_positive_weight")]

@@ -234,4 +234,6 @@ async def _compute_reference(
         settings=describe_settings(job),
         holdout_skipped_row_count=reference.holdout_skipped_row_count,
     )
-    return add_labels(result, job.data.label_names, reference.further_heads, reference.profile, reference.revision)
+    return add_labels(
+        result, job.data.label_names, reference.further_heads, reference.profile, reference.revision
+    )

@@ -9,8 +9,8 @@ from xml.etree.ElementTree import Element, tostring
 
 import msgspec
 
-from scatterfit.core.output_paths import parse_output_url
 from scatterfit.core.labels import tabulate_labels
+from scatterfit.core.output_paths import parse_output_url
 from scatterfit.core.segments import tabulate_segments
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.run import Run

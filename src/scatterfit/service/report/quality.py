@@ -15,12 +15,16 @@ Z_SCORE = 1.96
 
 def draw_loss_curve(history: RunHistory, label_index: int = 0) -> list[Element]:
     status = history.status
-    rounds = select_head_history(history.manifests[-1].history if history.manifests else (), label_index)
+    rounds = select_head_history(
+        history.manifests[-1].history if history.manifests else (), label_index
+    )
     parts = enumerate(rounds, start=status.version - len(rounds) + 1)
     points = [(index, part.loss_sum / part.weight_sum) for index, part in parts if part.weight_sum]
     if not points:
         return [create_note("No round has been committed.")]
-    holdout_loss = [*status.labels.values()][label_index].metrics.log_loss if status.labels else None
+    holdout_loss = (
+        [*status.labels.values()][label_index].metrics.log_loss if status.labels else None
+    )
     values = [loss for _, loss in points] + ([] if holdout_loss is None else [holdout_loss])
     padding = 0.08 * (max(values) - min(values)) or 0.01
     x_axis = Axis("round", 0.5, status.round_count + 0.5, min_step=1)
@@ -41,7 +45,9 @@ def draw_reliability_diagram(history: RunHistory, label_index: int = 0) -> list[
         return [create_note("This needs a finished run with a holdout and a binary label.")]
     intervals = list(map(_compute_interval, bins))
     end = 1.05 * max(bins[-1].mean_prediction, *(high for _, high in intervals))
-    chart = Chart(Axis("predicted probability", 0, end), Axis("positive rate", 0, end), WIDTH, HEIGHT)
+    chart = Chart(
+        Axis("predicted probability", 0, end), Axis("positive rate", 0, end), WIDTH, HEIGHT
+    )
     chart.add_line([(0, 0), (end, end)], "dashed other")
     for part, interval in zip(bins, intervals, strict=True):
         prediction = part.mean_prediction
