@@ -41,6 +41,7 @@ if TYPE_CHECKING:
     from scatterfit.service.status import RunResult as RunResult
     from scatterfit.synthetic.logs import generate_logs as generate_logs
     from scatterfit.synthetic.retail_workload import RetailWorkload as RetailWorkload
+    from scatterfit.synthetic.streams.workload import StreamWorkload as StreamWorkload
     from scatterfit.synthetic.workload import Workload as Workload
 
 # Every worker imports this package at its cold start, so the API loads on first use.
@@ -48,6 +49,7 @@ _NAMES_BY_MODULE = {
     "config.job": ["Job", "load_job"],
     "synthetic.logs": ["generate_logs"],
     "synthetic.retail_workload": ["RetailWorkload"],
+    "synthetic.streams.workload": ["StreamWorkload"],
     "synthetic.workload": ["Workload"],
     "errors": ["InvalidInputError", "InvalidJobError", "ScatterfitError"],
     "models.serving.export": ["load_model"],

@@ -21,6 +21,7 @@ from scatterfit.platforms.selection import (
     load_platform,
 )
 from scatterfit.synthetic.retail_workload import RetailWorkload
+from scatterfit.synthetic.streams.workload import StreamWorkload
 from scatterfit.synthetic.workload import Workload
 
 DEFAULT = Workload()
@@ -63,12 +64,13 @@ def generate_logs(
         Literal["time", "campaign"], typer.Option(help="The sort key: time or campaign.")
     ] = DEFAULT.row_order,
     workload_name: Annotated[
-        Literal["criteo", "retail"],
-        typer.Option("--workload", help="Criteo text, or the nested Parquet logs of a shop."),
+        Literal["criteo", "retail", "streams"],
+        typer.Option("--workload", help="Criteo text, a shop's nested Parquet, or raw streams."),
     ] = "criteo",
     day_count: Annotated[
-        int, typer.Option(help="For retail: the number of days with training rows.")
-    ] = RETAIL_DEFAULT.day_count,
+        int | None,
+        typer.Option(help="The days with training rows. Default: 7 for retail, 14 for streams."),
+    ] = None,
     negative_rate: Annotated[
         float, typer.Option(help="For retail: the kept fraction of training rows without a click.")
     ] = RETAIL_DEFAULT.negative_rate,
@@ -84,17 +86,22 @@ def generate_logs(
         drift=drift,
         row_order=row_order,
     )
-    retail_workload = RetailWorkload(seed=seed, day_count=day_count, negative_rate=negative_rate)
-    is_retail = workload_name == "retail"
-    unused = workload if is_retail else retail_workload
-    for name, value in asdict(unused).items():
-        if value != getattr(type(unused)(seed=seed), name):
+    days = {} if day_count is None else {"day_count": day_count}
+    retail_workload = RetailWorkload(seed=seed, negative_rate=negative_rate, **days)
+    workloads: dict[str, Workload | RetailWorkload | StreamWorkload] = {
+        "criteo": workload,
+        "retail": retail_workload,
+        "streams": StreamWorkload(seed=seed, **days),
+    }
+    defaults = asdict(DEFAULT) | asdict(RETAIL_DEFAULT)
+    for name, value in (asdict(workload) | asdict(retail_workload)).items():
+        if value != defaults[name] and not hasattr(workloads[workload_name], name):
             option = name.replace("_", "-")
             raise InvalidJobError(f"--{option} does not apply to --workload {workload_name}")
     job_path = scatterfit.generate_logs(
         directory,
         row_count,
-        workload=retail_workload if is_retail else workload,
+        workload=workloads[workload_name],
         holdout_row_count=holdout_row_count,
         file_count=file_count,
         compress=compress,

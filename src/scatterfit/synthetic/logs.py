@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from isal import igzip
+from msgspec.structs import replace
 
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.output_paths import parse_output_url
@@ -21,6 +22,7 @@ from scatterfit.synthetic.rows import (
     compute_true_probabilities,
     generate_text,
 )
+from scatterfit.synthetic.streams.workload import StreamWorkload
 from scatterfit.synthetic.workload import Workload, check_range
 
 __all__ = ["Workload", "compute_true_probabilities", "generate_logs", "generate_text"]
@@ -51,7 +53,7 @@ def generate_logs(
     directory: str | os.PathLike[str],
     row_count: int,
     *,
-    workload: Workload | RetailWorkload = DEFAULT_WORKLOAD,
+    workload: Workload | RetailWorkload | StreamWorkload = DEFAULT_WORKLOAD,
     holdout_row_count: int | None = None,
     file_count: int | None = None,
     compress: bool = False,
@@ -61,7 +63,8 @@ def generate_logs(
     `holdout_row_count` defaults to a tenth of `row_count`, at most 2 million. `file_count` is the
     number of training files and defaults to one per million rows. Raises `InvalidJobError` if one
     of the three paths exists. The job file is written last, and a failure removes the output.
-    A `RetailWorkload` has files for each hour, so it excludes `file_count` and `compress`.
+    A `RetailWorkload` or `StreamWorkload` has files for each hour, so it excludes `file_count` and
+    `compress`. The latter has a directory for each stream in `train/`.
     """
     if parse_output_url(directory):
         raise InvalidJobError(f"{directory}: logs are generated only in a local directory")
@@ -73,11 +76,18 @@ def generate_logs(
     for path in (train, holdout, job):
         if os.path.lexists(path):
             raise InvalidJobError(f"{path} already exists; remove it or choose another directory")
-    if isinstance(workload, RetailWorkload):
-        from scatterfit.synthetic import retail_files  # Only this workload needs pyarrow.
+    if not isinstance(workload, Workload) and (file_count is not None or compress):
+        name = "retail" if isinstance(workload, RetailWorkload) else "streams"
+        raise InvalidJobError(f"the {name} workload excludes file_count and compress (--gzip)")
+    if isinstance(workload, StreamWorkload):
+        from scatterfit.synthetic.streams import example_job  # Imports pyarrow.
 
-        if file_count is not None or compress:
-            raise InvalidJobError("the retail workload excludes file_count and compress (--gzip)")
+        workload = replace(workload, row_count=row_count)
+        job_text = example_job.JOB_TEXT
+        write_files = partial(example_job.write_files, workload, train, holdout, holdout_row_count)
+    elif isinstance(workload, RetailWorkload):
+        from scatterfit.synthetic import retail_files  # Imports pyarrow.
+
         job_text = retail_files.JOB_TEXT
         write_files = partial(
             retail_files.write_retail_files, workload, train, row_count, holdout, holdout_row_count

@@ -11,7 +11,7 @@ from scatterfit.config.job import (
     Job,
     JobSource,
     convert_table,
-    list_patterns,
+    list_input_patterns,
     load_job_template,
 )
 from scatterfit.config.platform import PlatformConfig
@@ -57,8 +57,7 @@ def add_scheduled_jobs(deployment: Deployment, jobs: Sequence[Job]) -> Deploymen
 
 
 def _list_tables(jobs: Sequence[Job]) -> set[str]:
-    inputs = (value for job in jobs for value in (job.data.train, job.data.holdout))
-    patterns = (pattern for value in inputs for pattern in list_patterns(value))
+    patterns = (pattern for job in jobs for pattern in list_input_patterns(job.data))
     return {match[0] for match in map(CATALOG_URL.match, patterns) if match}
 
 

@@ -5,7 +5,7 @@ import logging
 import os
 import time
 
-from scatterfit.config.job import JobSource, list_patterns, load_job, load_job_template
+from scatterfit.config.job import JobSource, list_input_patterns, load_job, load_job_template
 from scatterfit.config.overrides import Overrides
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.errors import CorruptObjectError, InvalidJobError
@@ -52,7 +52,7 @@ def schedule(
     due_date = template.schedule.get_due_date(time.time())
     next_date = due_date + datetime.timedelta(1)
     data = load_job(template, next_date).data
-    paths = list_patterns(data.train) + list_patterns(data.holdout)
+    paths = list_input_patterns(data)
 
     async def store_schedule(connection: Connection) -> ScheduleStatus:
         local_paths = [path for path in paths if not path.startswith(("s3://", "iceberg://"))]

@@ -16,8 +16,9 @@ WINDOW_SECONDS = {"clicks": (-300, 3600), "conversions": (-300, 604_800)}
 class StreamWorkload(ConfigSection, frozen=True, kw_only=True):
     """The impressions have the indices 0 to `row_count` - 1, in time order."""
 
-    row_count: int
-    """The number of distinct impressions. There is a user for every 50, and an item for 125."""
+    row_count: int = 1_000_000
+    """The number of distinct impressions, which `generate_logs` sets. There is a user for every 50,
+    and an item for 125."""
     day_count: int = 14
     """The days with impressions. The holdout is from the day after them."""
     seed: int = 0
