@@ -1,0 +1,57 @@
+"""The last step of the join: the sum of the owners' summaries."""
+
+from collections.abc import Sequence
+
+from scatterfit.config.data import DataConfig
+from scatterfit.data.join import checks
+from scatterfit.data.join.cutoffs import locate_cutoff
+from scatterfit.data.join.messages import (
+    HourCounts,
+    LabelSummary,
+    OwnerSummary,
+    join_integers,
+    sum_hour_counts,
+)
+from scatterfit.data.join.missing_hours import check_missing_hours
+from scatterfit.data.join.owner_kernels import MINUTE
+from scatterfit.data.join.spec import EventCounts, JoinCounts, LabelJoin
+from itertools import accumulate
+
+
+def count_results(
+    join: LabelJoin, config: DataConfig, summaries: Sequence[OwnerSummary]
+) -> JoinCounts:
+    """Raises `InvalidInputError` if the streams do not fit together."""
+    sources = [summary.source for summary in summaries]
+    streams = zip(*(source.hour_counts for source in sources), strict=True)
+    row_hours, *event_hours = map(sum_hour_counts, streams)
+    labels = {}
+    for index, (name, hours) in enumerate(zip(join.events, event_hours, strict=True), 1):
+        checks.check_skipped_events(config, name, sum(s.skipped_counts[index] for s in sources))
+        parts = [summary.labels[name] for summary in summaries]
+        labels[name] = _count_label(config, hours, parts)
+        if len(row_hours.hours):  # Otherwise the training reports that no row is selected.
+            checks.check_keys(config, name, parts, row_hours, hours)
+            checks.check_delays(config, name, parts)
+            check_missing_hours(config, name, join, row_hours, hours, labels[name].cutoff)
+    checks.check_closed_rows(config, labels, min(s.first_training_time for s in sources))
+    return JoinCounts(
+        row_count=sum(summary.row_count for summary in summaries),
+        duplicate_row_count=sum(summary.duplicate_row_count for summary in summaries),
+        labels=labels,
+        source_ends=tuple(accumulate((source.end_position for source in sources), max)),
+    )
+
+
+def _count_label(config: DataConfig, hours: HourCounts, parts: list[LabelSummary]) -> EventCounts:
+    cutoff_hour = locate_cutoff(config, hours)
+    cutoff = cutoff_hour.find_cutoff(join_integers(part.newest_times for part in parts))
+    closed = slice(max(0, 1 + (cutoff - cutoff_hour.start_time) // MINUTE))
+    event_count = sum(part.event_count for part in parts)
+    return EventCounts(
+        cutoff=cutoff,
+        event_count=event_count,
+        unmatched_event_count=event_count - sum(part.labelling_event_count for part in parts),
+        closed_row_count=sum(sum(part.closed_row_counts[closed]) for part in parts),
+        closed_positive_count=sum(sum(part.closed_positive_counts[closed]) for part in parts),
+    )

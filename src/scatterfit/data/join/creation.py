@@ -1,0 +1,139 @@
+"""Describes the inputs of the join at submission, from a small sample of each."""
+
+from collections.abc import Mapping, Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.events import EventsConfig
+from scatterfit.config.features import FeatureSpec
+from scatterfit.core.input_files import FileRange, FileSource, InputFile
+from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.formats.interface import Layout
+from scatterfit.data.join.reading import create_key_reader
+from scatterfit.data.join.record_kernels import PADDING_SIZE
+from scatterfit.data.join.source import RecordWriter, convert_times
+from scatterfit.data.join.spec import KeyInput, LabelJoin
+from scatterfit.data.sources.reading import map_ahead
+from scatterfit.data.times.values import call_with_types
+from scatterfit.errors import InvalidInputError
+
+SAMPLE_COUNT = 8
+SAMPLE_ROW_COUNT = 50_000
+SAMPLED_OWNER_COUNT = 256
+"""With fewer owners, the differences between their records are slightly smaller."""
+
+_UNREAD_LABEL = "the joined label"
+_UNREAD_EVENTS = {_UNREAD_LABEL: EventsConfig(input=(), key="-", time="-", window_seconds=(0, 0))}
+
+
+class _Sample(NamedTuple):
+    layout: Layout
+    row_density: float
+    record_density: float
+    """The rows, and the bytes of their records, per stored byte."""
+
+
+def create_join(
+    config: DataConfig,
+    row_files: Sequence[InputFile],
+    event_files: Mapping[str, Sequence[InputFile]],
+    source: FileSource,
+) -> LabelJoin:
+    """Return the join of the rows that `config` selects from `row_files`, in listing order.
+
+    Raises `InvalidInputError` if a sampled file lacks a key or a time.
+    """
+    for file in row_files if config.events else ():
+        if file.size and file.time_kind != "instant":
+            raise InvalidInputError(
+                f"{file.name}: data.events needs dates or timestamps, but data.time "
+                f"{config.time!r} has none; for epoch numbers, name a derived column such as "
+                "to_timestamp(seconds) or epoch_ms(milliseconds)"
+            )
+    rows = _create_input(_isolate_keys(config), row_files, bool(config.events), source)
+    events = {}
+    for name in config.events:
+        files = [replace(file, time_kind="instant", time_range=None) for file in event_files[name]]
+        stream_config = _isolate_keys(config.create_stream_config(name))
+        try:
+            events[name] = _create_input(stream_config, files, True, source)
+        except InvalidInputError as error:
+            raise InvalidInputError(f"data.events.{name}: {error}") from None
+    return LabelJoin(rows, events)
+
+
+def _isolate_keys(config: DataConfig) -> DataConfig:
+    """Return a table that selects the same rows in stored order, and decodes no feature.
+
+    Its only labels are the columns that are a condition of events.
+    """
+    conditions = {config.conditional_labels.get(name) for name in config.events}
+    labels = tuple(name for name in config.label_columns if name in conditions)
+    features = FeatureSpec(fields=())
+    if resolved := config.features:
+        features = replace(
+            features,
+            version=resolved.version,
+            column_types=resolved.column_types,
+            expression_types=resolved.expression_types,
+            object_paths=resolved.object_paths,
+        )
+    return replace(
+        config,
+        label=labels or _UNREAD_LABEL,
+        events={} if labels else _UNREAD_EVENTS,
+        conditional_labels={},
+        label_delay_seconds=None,
+        serving_values={},
+        weight=None,
+        numeric=(),
+        categorical=(str(config.row_id),),
+        crosses=(),
+        segments=(),
+        spellings={},
+        holdout_fraction=None,
+        shuffle=False,
+        features=features,
+    )
+
+
+def _create_input(
+    config: DataConfig, files: Sequence[InputFile], requires_times: bool, source: FileSource
+) -> KeyInput:
+    def estimate_sizes(typed: DataConfig) -> KeyInput:
+        stream = KeyInput(files=tuple(files), config=typed, requires_times=requires_times)
+        if not stream.size:
+            return stream
+        offsets = (np.arange(SAMPLE_COUNT) + 0.5) * stream.size / SAMPLE_COUNT
+        drawn = np.cumsum([file.size for file in files]).searchsorted(offsets)
+        indices, weights = np.unique(drawn, return_counts=True)
+        samples = list(map_ahead(partial(_sample_file, stream, source), indices.tolist(), 4))
+        densities = np.average([sample[1:] for sample in samples], axis=0, weights=weights)
+        return replace(
+            stream,
+            layout=replace(samples[len(samples) // 2].layout, unit_offsets=()),
+            row_count=round(float(densities[0]) * stream.size),
+            exchange_size=round(float(densities[1]) * stream.size),
+        )
+
+    return call_with_types(estimate_sizes, config)
+
+
+def _sample_file(stream: KeyInput, source: FileSource, file_index: int) -> _Sample:
+    file = stream.files[file_index]
+    cursor = create_key_reader(stream, source).open_cursor(FileRange(file_index, 0, 0))
+    layout = cursor.describe_layout()
+    size = min(file.size, 1 + round(SAMPLE_ROW_COUNT * layout.row_size))
+    if not (batches := [batch for batch in cursor.read_rows(0, size) if batch.row_count]):
+        return _Sample(layout, 0, 0)
+    rows = concatenate_batches(batches)
+    assert rows.positions is not None
+    owner_count = min(SAMPLED_OWNER_COUNT, 1 + rows.row_count // 100)
+    writer = RecordWriter(owner_count)
+    writer.add_records(rows, convert_times(rows, file), rows.positions << 1)
+    record_size = sum(len(writer.take_records(i)) - PADDING_SIZE for i in range(owner_count))
+    return _Sample(layout, rows.row_count / size, record_size / size)

@@ -1,0 +1,141 @@
+"""Applies the answers of the join to every cursor of its rows. Imports no kernel."""
+
+import dataclasses
+import threading
+from collections.abc import Callable
+from functools import lru_cache
+from itertools import accumulate
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.formats.interface import Cursor, RowRequest
+from scatterfit.data.formats.mapped_cursor import MappedCursor
+from scatterfit.data.join.entries import DUPLICATE_FLAG, get_label_flag
+from scatterfit.data.join.spec import JoinCounts, LabelJoin
+
+if TYPE_CHECKING:
+    from scatterfit.data.join.record_kernels import Integers
+    from scatterfit.kernels.arrays import Bytes
+
+CACHED_ANSWER_COUNT = 16
+
+
+class JoinedSource:
+    """A `FileSource` through which a `RangeReader` yields distinct, labelled rows."""
+
+    def __init__(
+        self,
+        source: FileSource,
+        join: LabelJoin,
+        config: DataConfig,
+        counts: JoinCounts,
+        read_answer: Callable[[int], Buffer],
+    ) -> None:
+        """`config` is the job's table, and `read_answer` returns the answer of a source index."""
+        self.inner_source = source
+        self.counts = counts
+        self._join = join
+        self._config = config
+        self._file_indices = {file.name: index for index, file in enumerate(join.rows.files)}
+        self._offsets = [0, *accumulate(file.size for file in join.rows.files)]
+        self._read_cached_answer = lru_cache(CACHED_ANSWER_COUNT)(read_answer)
+        self._locks = [threading.Lock() for _ in counts.source_ends]
+
+    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
+        return self.inner_source.read_file(file, start, end)
+
+    def open_cursor(
+        self,
+        file: InputFile,
+        start: int,
+        request: RowRequest,
+        open_cursor: Callable[[RowRequest], Cursor],
+    ) -> Cursor:
+        """Return `open_cursor(request)`, which reads from offset `start`, with the join applied."""
+        file_index = self._file_indices.get(file.name)
+        if file_index is None or request.config.row_id is None or request.columns.has_positions:
+            return open_cursor(request)
+        has_times = request.columns.has_times
+        columns = request.columns._replace(
+            has_positions=True, has_times=has_times or bool(self._config.events)
+        )
+        cursor = open_cursor(request._replace(columns=columns))
+        # This runs ahead of the reader. The positions decide which answers apply.
+        offset = self._offsets[file_index] + start
+        if start < file.size:
+            self._read_answer(offset * len(self._locks) // self._offsets[-1])
+        read_entries = lru_cache(2)(lambda index: self._read_entries(index, file_index))
+
+        def apply_answers(batch: RowBatch) -> RowBatch:
+            if batch.row_count:
+                flags = self._look_up_flags(batch, file_index, read_entries)
+                batch = self._apply_flags(batch, flags, request.config, has_times)
+            times = batch.times if has_times else None
+            return dataclasses.replace(batch, positions=None, times=times)
+
+        return MappedCursor(cursor, apply_answers)
+
+    def _read_answer(self, source_index: int) -> Buffer:
+        with self._locks[source_index]:
+            return self._read_cached_answer(source_index)
+
+    def _read_entries(self, source_index: int, file_index: int) -> "Integers":
+        import numpy as np
+
+        from scatterfit.data.join.record_kernels import decode_entries
+
+        files = msgspec.msgpack.decode(self._read_answer(source_index), type=dict[int, memoryview])
+        data = np.frombuffer(bytes(files.get(file_index, b"")), np.uint8)
+        return decode_entries(data, 1 + len(self._config.label_names))
+
+    def _look_up_flags(
+        self, batch: RowBatch, file_index: int, read_entries: Callable[[int], "Integers"]
+    ) -> "Bytes":
+        import numpy as np
+
+        from scatterfit.data.join.record_kernels import look_up_flags
+
+        assert batch.positions is not None
+        flags = np.zeros(batch.row_count, np.uint8)
+        bounds = batch.positions[[0, -1]] + (file_index << self._join.file_shift)
+        for source_index in self.counts.list_sources(bounds.tolist()):
+            look_up_flags(read_entries(source_index), batch.positions, flags)
+        return flags
+
+    def _apply_flags(
+        self, batch: RowBatch, flags: "Bytes", config: DataConfig, keeps_times: bool
+    ) -> RowBatch:
+        """`config` may have only some of the job's labels."""
+        import numpy as np
+
+        from scatterfit.core.labels import OPEN, POSITIVE
+        from scatterfit.data.batches import count_dropped_rows, select_rows
+        from scatterfit.data.labels.flags import add_label_flags
+
+        names = config.label_names
+        for index, name in enumerate(names):
+            if name in config.events and name in self._config.events:
+                flag = get_label_flag(self._config.label_names.index(name))
+                values = np.uint8(POSITIVE) * (flags & flag != 0)
+                if batch.times is not None:
+                    window_end = self._config.events[name].window_microseconds[1]
+                    is_closed = batch.times <= self.counts.labels[name].cutoff - window_end
+                    values |= np.uint8(OPEN) * ~is_closed
+                batch = add_label_flags(batch, len(names), index, values)
+        batch = dataclasses.replace(batch, positions=None, times=batch.times if keeps_times else None)
+        kept_rows = np.flatnonzero(flags & DUPLICATE_FLAG == 0)
+        if len(kept_rows) == batch.row_count:
+            return batch
+        return count_dropped_rows(select_rows(batch, kept_rows), batch)
+
+
+def find_joined_source(source: FileSource | None) -> JoinedSource | None:
+    """A source that wraps another one has that as `inner_source`."""
+    while source is not None and not isinstance(source, JoinedSource):
+        source = getattr(source, "inner_source", None)
+    return source

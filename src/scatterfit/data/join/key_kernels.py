@@ -1,0 +1,153 @@
+"""Kernels that hash a key by its value to two words, which are both 0 only for a missing key.
+
+An integer has the hash of its shortest decimal text, and a UUID has that of its 16 bytes.
+"""
+
+import numpy as np
+from numpy import uint64
+from numpy.typing import NDArray
+
+from scatterfit.data.features.notations import MISSING_NOTATIONS
+from scatterfit.data.features.value_kernels import trim_spaces, truncate_word
+from scatterfit.kernels.arithmetic import SPLITMIX_INCREMENT, mix_bits
+from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.intrinsics import load_byte, load_uint32, load_word
+
+Words = tuple[uint64, uint64]
+
+_MINUS, _POINT, _ZERO = b"-.0"
+_NULL_WORDS = np.frombuffer(b"".join(m.ljust(8, b"\0") for m in MISSING_NOTATIONS), uint64)
+_ONES = uint64(0x0101010101010101)
+_INTEGER_SIZE = -2
+"""Takes the role of a text's size in the hash of an integer. A negative integer adds 1."""
+_MAX_DIGIT_COUNT = 20
+_MAX_TENTH = uint64(2**64 // 10)
+
+
+@inline_kernel
+def _absorb_words(state: Words, first: uint64, second: uint64) -> Words:
+    """A Feistel network, so two keys of one size collide only if they exceed 16 bytes."""
+    left = state[0] ^ first
+    right = (state[1] ^ second) + mix_bits(left)
+    left += mix_bits(right + SPLITMIX_INCREMENT)
+    return left, right + mix_bits(~left)
+
+
+@inline_kernel
+def _create_state(size: int) -> Words:
+    word = uint64(np.int64(size + 3)) * SPLITMIX_INCREMENT
+    return word, word * SPLITMIX_INCREMENT
+
+
+@inline_kernel
+def _hash_integer(magnitude: uint64, is_negative: bool) -> Words:
+    return _absorb_words(_create_state(_INTEGER_SIZE + is_negative), magnitude, uint64(0))
+
+
+@inline_kernel
+def _parse_hexadecimal(word: uint64) -> Words:
+    """Return the 4 bytes that 8 digits spell, and a word that is 0 if all are digits."""
+    letters = word >> uint64(6) & _ONES
+    digits = ((word & _ONES * uint64(15)) + letters * uint64(9)) & _ONES * uint64(15)
+    is_large = (digits + _ONES * uint64(6)) >> uint64(4) & _ONES
+    errors = (digits + _ONES * uint64(_ZERO) + is_large * uint64(39)) ^ (word | letters << uint64(5))
+    pairs = (digits << uint64(4) | digits >> uint64(8)) & uint64(0x00FF00FF00FF00FF)
+    pairs = (pairs | pairs >> uint64(8)) & uint64(0x0000FFFF0000FFFF)
+    return (pairs | pairs >> uint64(16)) & uint64(0xFFFFFFFF), errors
+
+
+@inline_kernel
+def _load_halves(first: int, second: int) -> uint64:
+    return uint64(load_uint32(first)) | uint64(load_uint32(second)) << uint64(32)
+
+
+@inline_kernel
+def _parse_uuid(start: int, size: int) -> tuple[uint64, uint64, bool]:
+    """Return the bytes of 32 digits, with or without hyphens, and whether the text is such."""
+    if size == 32:
+        second, third = load_word(start + 8), load_word(start + 16)
+        errors = 0
+    else:
+        second, third = _load_halves(start + 9, start + 14), _load_halves(start + 19, start + 24)
+        errors = (load_byte(start + 8) ^ _MINUS) | (load_byte(start + 13) ^ _MINUS)
+        errors |= (load_byte(start + 18) ^ _MINUS) | (load_byte(start + 23) ^ _MINUS)
+    a = _parse_hexadecimal(load_word(start))
+    b = _parse_hexadecimal(second)
+    c = _parse_hexadecimal(third)
+    d = _parse_hexadecimal(load_word(start + size - 8))
+    is_valid = not (uint64(errors) | a[1] | b[1] | c[1] | d[1])
+    return a[0] | b[0] << uint64(32), c[0] | d[0] << uint64(32), is_valid
+
+
+@inline_kernel
+def _parse_magnitude(start: int, end: int) -> tuple[uint64, bool]:
+    """`007` is no integer. `7.0` is, because pandas writes a column with nulls so."""
+    if end - start > 2 and load_byte(end - 2) == _POINT and load_byte(end - 1) == _ZERO:
+        end -= 2
+    value = uint64(0)
+    if not 0 < end - start <= _MAX_DIGIT_COUNT or (load_byte(start) == _ZERO and end - start > 1):
+        return value, False
+    for address in range(start, end):
+        digit = uint64(load_byte(address) - _ZERO)
+        if digit > uint64(9) or value > _MAX_TENTH - uint64(digit > uint64(5)):
+            return value, False
+        value = value * uint64(10) + digit
+    return value, True
+
+
+@inline_kernel
+def _is_missing(start: int, size: int) -> bool:
+    word = truncate_word(load_word(start), size)
+    is_missing = size == 0
+    for index in range(len(_NULL_WORDS) if 0 < size <= 8 and load_byte(start + size - 1) else 0):
+        is_missing |= word == _NULL_WORDS[index]
+    return is_missing
+
+
+@inline_kernel
+def _hash_text(start: int, end: int) -> Words:
+    size = end - start
+    if size == 32 or size == 36:  # noqa: PLR1714 (a tuple is slower in Numba)
+        first, second, is_uuid = _parse_uuid(start, size)
+        if is_uuid:
+            return _absorb_words(_create_state(16), first, second)
+    is_negative = size > 0 and load_byte(start) == _MINUS
+    magnitude, is_integer = _parse_magnitude(start + is_negative, end)
+    if is_integer:
+        return _hash_integer(magnitude, is_negative)
+    if _is_missing(start, size):
+        return uint64(0), uint64(0)
+    state = _create_state(size)
+    for address in range(start, end, 16):
+        first = truncate_word(load_word(address), end - address)
+        second = truncate_word(load_word(min(address + 8, end)), max(end - address - 8, 0))
+        state = _absorb_words(state, first, second)
+    return state
+
+
+@kernel
+def hash_text_keys(
+    offsets: NDArray[np.int64], data: NDArray[np.uint8], indices: NDArray[np.int64], is_binary: bool
+) -> NDArray[uint64]:
+    """Hash the strings `indices`, of which -1 is null. `data` has 8 bytes of padding."""
+    base = int(np.int64(data.ctypes.data))
+    keys = np.zeros((len(indices), 2), uint64)
+    for row in range(len(indices)):
+        if indices[row] >= 0:
+            index = uint64(indices[row])
+            start = base + offsets[index]
+            end = base + offsets[index + uint64(1)]
+            if not is_binary:
+                start, end = trim_spaces(start, end)
+            keys[row, 0], keys[row, 1] = _hash_text(start, end)
+    return keys
+
+
+@kernel
+def hash_integer_keys(values: NDArray[np.int64], is_signed: bool) -> NDArray[uint64]:
+    keys = np.empty((len(values), 2), uint64)
+    for row in range(len(values)):
+        is_negative = is_signed and values[row] < 0
+        magnitude = uint64(-values[row] if is_negative else values[row])
+        keys[row, 0], keys[row, 1] = _hash_integer(magnitude, is_negative)
+    return keys

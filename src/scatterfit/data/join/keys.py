@@ -1,0 +1,57 @@
+"""Converts the column of `data.row_id` to `RowBatch.row_keys`."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from scatterfit.data.arrow.columns import (
+    BINARY_TYPES,
+    STRING_TYPES,
+    ColumnTypeError,
+    get_strings,
+    view_numbers,
+)
+from scatterfit.data.join.key_kernels import hash_integer_keys, hash_text_keys
+
+Keys = NDArray[np.uint64]
+
+
+def hash_keys(array: pa.Array) -> Keys:
+    """Return 128 bits for each value. Raises `ColumnTypeError` if the type cannot be a key."""
+    if not pa.types.is_dictionary(array.type):
+        return _hash_entries(array, np.arange(len(array)))
+    indices = array.indices.cast(pa.int64()).fill_null(-1) if array.null_count else array.indices
+    return _hash_entries(array.dictionary, view_numbers(indices).astype(np.int64))
+
+
+def _hash_entries(entries: pa.Array, indices: NDArray[np.int64]) -> Keys:
+    entries = entries.storage if isinstance(entries.type, pa.BaseExtensionType) else entries
+    kind = entries.type
+    if pa.types.is_decimal(kind):
+        entries = pc.replace_substring_regex(entries.cast(pa.string()), r"\.0*$|^(0)E-\d+$", r"\1")
+    is_binary = kind in BINARY_TYPES or pa.types.is_fixed_size_binary(entries.type)
+    if is_binary or entries.type in STRING_TYPES or pa.types.is_null(kind):
+        return hash_text_keys(*get_strings(entries), indices, is_binary)
+    if pa.types.is_floating(kind):
+        entries = _convert_floats(entries)
+    if not pa.types.is_integer(entries.type):
+        raise ColumnTypeError(f"has type {kind}, expected an integer, a string or a UUID as a key")
+    values = np.append(view_numbers(entries).astype(np.int64), 0)[indices]
+    keys = hash_integer_keys(values, kind != pa.uint64())
+    is_null = np.append(view_numbers(entries.is_null().cast(pa.uint8())), 1).astype(np.bool_)
+    keys[np.flatnonzero(is_null[indices])] = 0
+    return keys
+
+
+def _convert_floats(array: pa.Array) -> pa.Array:
+    """pandas stores an integer column with nulls as floats."""
+    values = array.to_numpy(zero_copy_only=False)
+    is_missing = np.isnan(values)
+    values = np.where(is_missing, 0, values)
+    if ((np.abs(values) >= 2 ** (np.finfo(values.dtype).nmant + 1)) | (values % 1 != 0)).any():
+        raise ColumnTypeError(
+            f"has type {array.type} and values that are no exact integers; store the key as "
+            "integers or strings"
+        )
+    return pa.array(values.astype(np.int64), mask=is_missing)

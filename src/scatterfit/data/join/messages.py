@@ -1,0 +1,84 @@
+"""What the tasks of the join send to each other, in MessagePack."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.data.join.record_kernels import Integers
+
+
+class SourceSummary(msgspec.Struct, array_like=True):
+    end_position: int
+    """The position after the source's last row, or 0."""
+    first_training_time: int
+    hour_counts: list[memoryview]
+    """For each stream, an encoded `HourCounts`."""
+    skipped_counts: list[int]
+
+
+class KeyPart(msgspec.Struct, array_like=True):
+    """From a source to an owner. The lists have one item per stream."""
+
+    record_counts: list[int]
+    records: list[memoryview]
+    event_hour_counts: list[memoryview]
+    """Of all events of the source, so that each owner knows the hour of the default cutoff."""
+    summary: SourceSummary | None
+    """Only for the owner with the source's index."""
+
+
+class LabelSummary(msgspec.Struct, array_like=True, kw_only=True):
+    """What an owner has found in one stream of events."""
+
+    event_count: int
+    labelling_event_count: int
+    matched_row_count: int
+    """The rows with any event."""
+    window_row_count: int
+    """The rows with an event within their window."""
+    early_row_count: int
+    """The other rows with an event that is as early as another time zone would make it."""
+    sampled_delays: list[int]
+    newest_times: memoryview
+    """The times in the hour of the default cutoff that may be that cutoff or after it."""
+    closed_row_counts: list[int]
+    """By the minutes after `CutoffHour.start_time` at which their windows have ended."""
+    closed_positive_counts: list[int]
+
+
+class OwnerSummary(msgspec.Struct, array_like=True):
+    source: SourceSummary
+    row_count: int
+    duplicate_row_count: int
+    labels: dict[str, LabelSummary]
+
+
+class Reply(msgspec.Struct, array_like=True):
+    entries: memoryview
+    summary: memoryview
+    """An encoded `OwnerSummary`, only for the source with the owner's index."""
+
+
+class HourCounts(NamedTuple):
+    """The hours since 1970 that have records, in ascending order, and their numbers of records."""
+
+    hours: Integers
+    counts: Integers
+
+    def encode_counts(self) -> memoryview:
+        return memoryview(np.stack(self, axis=1).tobytes())
+
+
+def sum_hour_counts(parts: Iterable[Buffer]) -> HourCounts:
+    """Return the sum of encoded `HourCounts`."""
+    pairs = join_integers(parts).reshape(-1, 2)
+    hours, indices = np.unique(pairs[:, 0], return_inverse=True)
+    return HourCounts(hours, np.bincount(indices, pairs[:, 1]).astype(np.int64))
+
+
+def join_integers(parts: Iterable[Buffer]) -> Integers:
+    """Return the 64-bit integers of all `parts` as a new array."""
+    return np.frombuffer(bytearray().join(parts), np.int64)

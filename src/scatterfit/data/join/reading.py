@@ -1,0 +1,52 @@
+"""Reads only the keys and the times of the join's inputs. Imports no kernel."""
+
+import dataclasses
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from scatterfit.core.input_files import FileRange, FileSource, InputFile
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.features.columns import get_columns
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.join.spec import KeyInput, LabelJoin
+from scatterfit.data.reader import RangeReader
+
+
+class KeyOrigin(NamedTuple):
+    """The only observation of a batch of keys."""
+
+    stream_index: int
+    file_index: int
+    file: InputFile
+
+
+def create_key_reader(stream: KeyInput, source: FileSource) -> RangeReader:
+    columns = get_columns(stream.config)._replace(
+        has_times=True, requires_times=stream.requires_times, has_row_keys=True, has_positions=True
+    )
+    return RangeReader(stream.files, RowRequest(stream.config, columns), source, stream.layout)
+
+
+def iterate_keys(
+    stream: KeyInput, ranges: Sequence[FileRange], source: FileSource, stream_index: int = 0
+) -> Iterator[RowBatch]:
+    """Start the downloads, and return batches with `row_keys`, `times` and `positions`."""
+    readers = create_key_reader(stream, source).iterate_ranges(ranges, {})
+    origins = (KeyOrigin(stream_index, index, stream.files[index]) for index, _, _ in ranges)
+    return (
+        dataclasses.replace(batch, observations=(origin,))
+        for origin, batches in zip(origins, readers, strict=True)
+        for batch in batches
+    )
+
+
+def iterate_source_keys(
+    join: LabelJoin, source_index: int, source_count: int, source: FileSource
+) -> Iterator[RowBatch]:
+    """Yield a source's share of every stream."""
+    streams = [
+        iterate_keys(stream, stream.list_ranges(source_index, source_count), source, index)
+        for index, stream in enumerate(join.list_inputs())
+    ]
+    for batches in streams:
+        yield from batches
