@@ -14,8 +14,8 @@ from scatterfit.data.order.revision import InputRevision
 from scatterfit.errors import InvalidInputError
 
 PART_HEADER_SIZE = struct.calcsize("<Q")
-MAX_TASK_INPUT_SIZE = 256 << 20
-"""No task reads more bytes. A larger input needs more shards, and sources must combine hot keys."""
+MAX_TASK_INPUT_SIZE = 512 << 20
+"""No task reads more bytes. That is twice the planned size, which leaves room for hot keys."""
 
 
 class Answer(NamedTuple):
@@ -40,14 +40,19 @@ class KeyedExchange(Protocol):
         """Return what the exchange has counted for the stages after it."""
 
 
-def pack_section(parts: Sequence[Buffer], reader_input_count: int) -> bytes:
-    """Join `parts` for a task that reads `reader_input_count` sections, within its size limit."""
-    sizes = [memoryview(part).nbytes for part in parts]
-    if sum(sizes) > (max_size := MAX_TASK_INPUT_SIZE // reader_input_count):
+def check_input_size(size: int) -> None:
+    """Raise `InvalidInputError` if a task that has read `size` bytes so far exceeds the limit."""
+    if size > MAX_TASK_INPUT_SIZE:
         raise InvalidInputError(
-            f"a task has {sum(sizes):,} bytes of keys for one other task, and the limit is "
-            f"{max_size:,}: the input has far more rows than estimated, or too many with one key"
+            f"a task of the join has more than the limit of {MAX_TASK_INPUT_SIZE:,} bytes of keys. "
+            "Either one value of data.row_id has tens of millions of records, which a filter can "
+            "exclude, or the input has far more rows than its sample suggests"
         )
+
+
+def pack_section(parts: Sequence[Buffer]) -> bytes:
+    """Join `parts` for a relay, or for the task after it."""
+    sizes = [memoryview(part).nbytes for part in parts]
     return b"".join([struct.pack(f"<{1 + len(sizes)}Q", len(sizes), *sizes), *parts])
 
 

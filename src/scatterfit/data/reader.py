@@ -18,7 +18,8 @@ from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
 from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_split_cursor
-from scatterfit.data.labels.cursors import open_label_cursor
+from scatterfit.data.join.joined_source import find_labelling_source
+from scatterfit.data.labels.cursors import OpenCursor, open_label_cursor
 from scatterfit.data.order.alignment import list_file_ends, locate_task
 from scatterfit.data.order.plan import ReadPlan, Window, split_window
 from scatterfit.data.sources.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
@@ -69,11 +70,12 @@ class RangeReader:
             content = open_content(self._read_cached_head(file))
         else:
             content = open_content(read_head(file, self._source))
-        return open_label_cursor(
-            file,
-            self._request,
-            lambda request: open_split_cursor(file, content, request, start, end),
-        )
+        open_cursor: OpenCursor = partial(open_split_cursor, file, content, start=start, end=end)
+        if labelling_source := find_labelling_source(self._source):
+            open_cursor = partial(
+                labelling_source.open_cursor, file, start, open_cursor=open_cursor
+            )
+        return open_label_cursor(file, self._request, open_cursor)
 
     def read_range(self, file_range: FileRange) -> list[RowBatch]:
         """Return the rows of one range that fits in memory."""

@@ -3,16 +3,19 @@
 import asyncio
 from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import Executor
+from functools import partial
 from itertools import islice
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.core.input_files import InputFile
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_holdout_interval
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.join.reading import iterate_source_keys
 from scatterfit.data.reader import RowReader
 from scatterfit.protocol.inputs import StoreFileSource
+from scatterfit.protocol.join import open_joined_source
 from scatterfit.protocol.replay import ReplayRun
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.stages import Stage, StageKind
@@ -56,6 +59,8 @@ class StoreRowSource:
         self._executor = executor
         self._has_kernels = has_kernels
         self._files = _GatedFileSource(run, bridge, has_kernels)
+        self._bridge = bridge
+        self._joined_files: FileSource | None = None
         self._last_shard_index: int | None = None
 
     @property
@@ -69,23 +74,29 @@ class StoreRowSource:
         train = self._run.get_inputs(stage).train
         if train.is_resident or train.order.is_mixed:  # Their readers need NumPy before any bytes.
             await self._has_kernels.wait()
-        read_rows = {
-            StageKind.TRAINING: self._read_training_rows,
-            StageKind.EVALUATION: self._read_holdout_rows,
-        }[stage.kind]
-        batches = read_rows(stage, round_index, shard_index)
-        while batch := await self._read_batch(batches):
+        if stage.kind is StageKind.KEYED_EXCHANGE:
+            read_batch = partial(_read_next_batch, self._read_keys(stage, shard_index))
+        else:
+            if self._joined_files is None:
+                files = await open_joined_source(self._run, self._files, self._bridge)
+                self._joined_files = self._joined_files or files
+            is_training = stage.kind is StageKind.TRAINING
+            read_rows = self._read_training_rows if is_training else self._read_holdout_rows
+            read_batch = partial(_join_next_batches, read_rows(stage, round_index, shard_index))
+        while batch := await asyncio.get_running_loop().run_in_executor(self._executor, read_batch):
             yield batch
 
-    async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
-        loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(self._executor, _join_next_batches, batches)
+    def _read_keys(self, stage: Stage, shard_index: int) -> Iterator[RowBatch]:
+        join = self._run.get_inputs(stage).join
+        assert join is not None
+        return iterate_source_keys(join, shard_index, len(stage.graph.shards), self._files)
 
     def _get_reader(self, stage: Stage, dataset: Dataset) -> RowReader:
         """A reader keeps its cursors between tasks, until another stage of its kind begins."""
         rounds, reader = self._readers.get(stage.kind, (None, None))
         if reader is None or rounds != stage.rounds:
-            reader = RowReader(dataset, stage.graph.grid.shard_count, self._files)
+            assert self._joined_files is not None
+            reader = RowReader(dataset, stage.graph.grid.shard_count, self._joined_files)
             self._readers[stage.kind] = stage.rounds, reader
         return reader
 
@@ -105,6 +116,10 @@ class StoreRowSource:
         if holdout := self._run.get_inputs(stage).holdout:
             interval = get_holdout_interval(stage.graph.grid.shard_count, shard_index)
             yield from self._get_reader(stage, holdout).read_rows(interval)
+
+
+def _read_next_batch(batches: Iterator[RowBatch]) -> RowBatch | None:
+    return next(batches, None)
 
 
 def _join_next_batches(batches: Iterator[RowBatch]) -> RowBatch | None:

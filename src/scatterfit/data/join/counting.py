@@ -1,6 +1,7 @@
 """The last step of the join: the sum of the owners' summaries."""
 
 from collections.abc import Sequence
+from itertools import accumulate
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.join import checks
@@ -15,7 +16,6 @@ from scatterfit.data.join.messages import (
 from scatterfit.data.join.missing_hours import check_missing_hours
 from scatterfit.data.join.owner_kernels import MINUTE
 from scatterfit.data.join.spec import EventCounts, JoinCounts, LabelJoin
-from itertools import accumulate
 
 
 def count_results(

@@ -7,8 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from scatterfit.config.data import DataConfig
-from scatterfit.config.events import EventsConfig
+from scatterfit.config.data import DataConfig, EventsConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.data.batches import concatenate_batches

@@ -10,14 +10,17 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.dataset import Dataset
 from scatterfit.data.join.counting import count_results
 from scatterfit.data.join.entries import FLAG_BIT_COUNT
 from scatterfit.data.join.messages import OwnerSummary, Reply, join_integers
 from scatterfit.data.join.owner import Owner
 from scatterfit.data.join.record_kernels import encode_entries
+from scatterfit.data.join.revision import create_join_revision
 from scatterfit.data.join.source import Source
 from scatterfit.data.join.spec import JoinCounts, LabelJoin
 from scatterfit.data.keyed_exchange import Answer
+from scatterfit.data.order.revision import InputRevision
 
 _REPLY_DECODER = msgspec.msgpack.Decoder(Reply)
 
@@ -26,7 +29,11 @@ class JoinTasks:
     """The steps of a `KeyedExchange` up to its answers. Thread-safe."""
 
     def __init__(
-        self, join: LabelJoin, config: DataConfig, train_files: Sequence[InputFile], shard_count: int
+        self,
+        join: LabelJoin,
+        config: DataConfig,
+        train_files: Sequence[InputFile],
+        shard_count: int,
     ) -> None:
         self._join = join
         self._config = config
@@ -59,3 +66,14 @@ class JoinTasks:
         """Raises `InvalidInputError` if the counts show that the streams do not fit together."""
         decoded = [msgspec.msgpack.decode(summary, type=OwnerSummary) for summary in summaries]
         return count_results(self._join, self._config, decoded)
+
+
+class JoinExchange(JoinTasks):
+    """The `KeyedExchange` of a run whose training input is `train`."""
+
+    def __init__(self, join: LabelJoin, train: Dataset, shard_count: int) -> None:
+        super().__init__(join, train.config, train.files, shard_count)
+        self._train = train
+
+    def revise_input(self, summaries: Sequence[Buffer]) -> InputRevision:
+        return create_join_revision(self._train, self.count_results(summaries))

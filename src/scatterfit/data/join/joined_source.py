@@ -2,6 +2,7 @@
 
 import dataclasses
 import threading
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from functools import lru_cache
 from itertools import accumulate
@@ -17,6 +18,7 @@ from scatterfit.data.formats.interface import Cursor, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
 from scatterfit.data.join.entries import DUPLICATE_FLAG, get_label_flag
 from scatterfit.data.join.spec import JoinCounts, LabelJoin
+from scatterfit.data.labels.cursors import OpenCursor
 
 if TYPE_CHECKING:
     from scatterfit.data.join.record_kernels import Integers
@@ -25,8 +27,24 @@ if TYPE_CHECKING:
 CACHED_ANSWER_COUNT = 16
 
 
-class JoinedSource:
+class LabellingSource(ABC):
     """A `FileSource` through which a `RangeReader` yields distinct, labelled rows."""
+
+    def __init__(self, source: FileSource) -> None:
+        self.inner_source = source
+
+    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
+        return self.inner_source.read_file(file, start, end)
+
+    @abstractmethod
+    def open_cursor(
+        self, file: InputFile, start: int, request: RowRequest, open_cursor: OpenCursor
+    ) -> Cursor:
+        """Return `open_cursor(request)`, which reads from offset `start`, with the join applied."""
+
+
+class JoinedSource(LabellingSource):
+    """Has the answers of a complete join."""
 
     def __init__(
         self,
@@ -37,7 +55,7 @@ class JoinedSource:
         read_answer: Callable[[int], Buffer],
     ) -> None:
         """`config` is the job's table, and `read_answer` returns the answer of a source index."""
-        self.inner_source = source
+        super().__init__(source)
         self.counts = counts
         self._join = join
         self._config = config
@@ -46,17 +64,9 @@ class JoinedSource:
         self._read_cached_answer = lru_cache(CACHED_ANSWER_COUNT)(read_answer)
         self._locks = [threading.Lock() for _ in counts.source_ends]
 
-    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
-        return self.inner_source.read_file(file, start, end)
-
     def open_cursor(
-        self,
-        file: InputFile,
-        start: int,
-        request: RowRequest,
-        open_cursor: Callable[[RowRequest], Cursor],
+        self, file: InputFile, start: int, request: RowRequest, open_cursor: OpenCursor
     ) -> Cursor:
-        """Return `open_cursor(request)`, which reads from offset `start`, with the join applied."""
         file_index = self._file_indices.get(file.name)
         if file_index is None or request.config.row_id is None or request.columns.has_positions:
             return open_cursor(request)
@@ -127,15 +137,17 @@ class JoinedSource:
                     is_closed = batch.times <= self.counts.labels[name].cutoff - window_end
                     values |= np.uint8(OPEN) * ~is_closed
                 batch = add_label_flags(batch, len(names), index, values)
-        batch = dataclasses.replace(batch, positions=None, times=batch.times if keeps_times else None)
+        batch = dataclasses.replace(
+            batch, positions=None, times=batch.times if keeps_times else None
+        )
         kept_rows = np.flatnonzero(flags & DUPLICATE_FLAG == 0)
         if len(kept_rows) == batch.row_count:
             return batch
         return count_dropped_rows(select_rows(batch, kept_rows), batch)
 
 
-def find_joined_source(source: FileSource | None) -> JoinedSource | None:
+def find_labelling_source(source: FileSource | None) -> LabellingSource | None:
     """A source that wraps another one has that as `inner_source`."""
-    while source is not None and not isinstance(source, JoinedSource):
+    while source is not None and not isinstance(source, LabellingSource):
         source = getattr(source, "inner_source", None)
     return source

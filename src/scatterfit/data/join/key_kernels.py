@@ -50,7 +50,9 @@ def _parse_hexadecimal(word: uint64) -> Words:
     letters = word >> uint64(6) & _ONES
     digits = ((word & _ONES * uint64(15)) + letters * uint64(9)) & _ONES * uint64(15)
     is_large = (digits + _ONES * uint64(6)) >> uint64(4) & _ONES
-    errors = (digits + _ONES * uint64(_ZERO) + is_large * uint64(39)) ^ (word | letters << uint64(5))
+    errors = (digits + _ONES * uint64(_ZERO) + is_large * uint64(39)) ^ (
+        word | letters << uint64(5)
+    )
     pairs = (digits << uint64(4) | digits >> uint64(8)) & uint64(0x00FF00FF00FF00FF)
     pairs = (pairs | pairs >> uint64(8)) & uint64(0x0000FFFF0000FFFF)
     return (pairs | pairs >> uint64(16)) & uint64(0xFFFFFFFF), errors
@@ -107,7 +109,7 @@ def _is_missing(start: int, size: int) -> bool:
 @inline_kernel
 def _hash_text(start: int, end: int) -> Words:
     size = end - start
-    if size == 32 or size == 36:  # noqa: PLR1714 (a tuple is slower in Numba)
+    if size == 32 or size == 36:
         first, second, is_uuid = _parse_uuid(start, size)
         if is_uuid:
             return _absorb_words(_create_state(16), first, second)

@@ -9,6 +9,12 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.data.join import owner_kernels
 from scatterfit.data.join.cutoffs import locate_cutoff
+from scatterfit.data.join.entries import (
+    DUPLICATE_FLAG,
+    FLAG_BIT_COUNT,
+    TRAINING_FLAG,
+    get_label_flag,
+)
 from scatterfit.data.join.messages import (
     KeyPart,
     LabelSummary,
@@ -27,7 +33,6 @@ from scatterfit.data.join.owner_kernels import (
 )
 from scatterfit.data.join.record_kernels import ENTRY, LOW_KEY, TIME, Integers, decode_records
 from scatterfit.data.join.source import count_sent_flags
-from scatterfit.data.join.entries import DUPLICATE_FLAG, FLAG_BIT_COUNT, TRAINING_FLAG, get_label_flag
 from scatterfit.data.join.spec import LabelJoin
 from scatterfit.kernels.arrays import view_read_only
 
@@ -47,6 +52,7 @@ class Owner:
         self._config = config
         self._parts = list(map(_PART_DECODER.decode, parts))
         self._sent_flag_count = count_sent_flags(join)
+        self._first_new_entry = join.trained_file_count << (join.file_shift + self._sent_flag_count)
         self._stream_indices = {name: index for index, name in enumerate(join.events, 1)}
         self._rules = {name: _create_rule(config, name) for name in join.events}
         hour_counts = zip(*(part.event_hour_counts for part in self._parts), strict=True)
@@ -78,7 +84,9 @@ class Owner:
         row_count = self._training_count - int(np.count_nonzero(duplicates & TRAINING_FLAG))
         summary = msgspec.msgpack.encode(OwnerSummary(source, row_count, len(duplicates), labels))
         return [
-            msgspec.msgpack.encode(Reply(entries.data, memoryview(summary * (index == owner_index))))
+            msgspec.msgpack.encode(
+                Reply(entries.data, memoryview(summary * (index == owner_index)))
+            )
             for index, entries in enumerate(self._split_entries(duplicates))
         ]
 
@@ -108,7 +116,9 @@ class Owner:
             for records in self._iterate_records(0, [part]):
                 end_position = 1 + (int(records[-1, ENTRY]) >> self._sent_flag_count)
                 self._training_count += int(np.count_nonzero(records[:, ENTRY] & TRAINING_FLAG))
-                count, entries = owner_kernels.insert_rows(self._candidates, count, records)
+                count, entries = owner_kernels.insert_rows(
+                    self._candidates, count, records, self._first_new_entry
+                )
                 duplicates.append(entries)
                 for name, rule in self._rules.items():
                     if not rule.event_condition:

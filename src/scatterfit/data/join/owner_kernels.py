@@ -46,7 +46,9 @@ class Candidates(NamedTuple):
 
 @inline_kernel
 def _locate_word(words: Integers, records: Integers, index: int) -> uint64:
-    return (uint64(records[uint64(index), HIGH_KEY]) >> uint64(32)) * uint64(len(words)) >> uint64(32)
+    return (uint64(records[uint64(index), HIGH_KEY]) >> uint64(32)) * uint64(len(words)) >> uint64(
+        32
+    )
 
 
 @inline_kernel
@@ -92,7 +94,9 @@ def mark_keys(words: Integers, records: Integers) -> None:
 
 
 @kernel
-def insert_rows(candidates: Candidates, count: int, records: Integers) -> tuple[int, Integers]:
+def insert_rows(
+    candidates: Candidates, count: int, records: Integers, first_new_entry: int
+) -> tuple[int, Integers]:
     """Add the candidates among `records` to `count` others, and clear their entries in `records`.
 
     Returns the new count, and the entries of the rows that an earlier row has superseded.
@@ -115,7 +119,8 @@ def insert_rows(candidates: Candidates, count: int, records: Integers) -> tuple[
             count += 1
             slots[slot] = count
         else:
-            is_earlier = records[index, TIME] < rows[row, TIME]
+            is_trained = rows[row, ENTRY] < first_new_entry <= records[index, ENTRY]
+            is_earlier = records[index, TIME] < rows[row, TIME] and not is_trained
             selected[duplicate_count] = rows[row, ENTRY] if is_earlier else records[index, ENTRY]
             duplicate_count += 1
             if not is_earlier:

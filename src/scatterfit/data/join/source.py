@@ -8,6 +8,7 @@ import numpy as np
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.join.entries import FLAG_BIT_COUNT, TRAINING_FLAG, get_label_flag
 from scatterfit.data.join.messages import HourCounts, KeyPart, SourceSummary, sum_hour_counts
 from scatterfit.data.join.owner_kernels import count_hours
 from scatterfit.data.join.reading import KeyOrigin
@@ -17,7 +18,6 @@ from scatterfit.data.join.record_kernels import (
     Integers,
     encode_records,
 )
-from scatterfit.data.join.entries import FLAG_BIT_COUNT, TRAINING_FLAG, get_label_flag
 from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.order.times import MAX_TIME
 
@@ -35,10 +35,12 @@ class RecordWriter:
     def add_records(self, batch: RowBatch, times: Integers, entries: Integers) -> None:
         assert batch.row_keys is not None
         keys = batch.row_keys.view(np.int64)
-        data, starts, ends = encode_records(keys, times, entries, self._previous, self.record_counts)
+        data, starts, ends = encode_records(
+            keys, times, entries, self._previous, self.record_counts
+        )
         view = data.data
         for buffer, start, end in zip(self._buffers, starts.tolist(), ends.tolist(), strict=True):
-            buffer += view[start:end]  # noqa: PLW2901 (in place)
+            buffer += view[start:end]
         first_hour, counts = count_hours(times)
         hours = np.flatnonzero(counts)
         self.hour_counts.append(HourCounts(first_hour + hours, counts[hours]).encode_counts())
@@ -72,7 +74,11 @@ class Source:
     """The task of one source. `config` is the job's table, and `train_files` are its training rows."""
 
     def __init__(
-        self, join: LabelJoin, config: DataConfig, train_files: Sequence[InputFile], owner_count: int
+        self,
+        join: LabelJoin,
+        config: DataConfig,
+        train_files: Sequence[InputFile],
+        owner_count: int,
     ) -> None:
         self._join = join
         self._config = config

@@ -51,6 +51,8 @@ class LabelJoin(msgspec.Struct, frozen=True):
     rows: KeyInput
     """In the order of the listing."""
     events: dict[str, KeyInput] = {}
+    trained_file_count: int = 0
+    """A chain has read the first files before, so their records supersede those of later files."""
 
     def list_inputs(self) -> list[KeyInput]:
         """Return the streams by their index, of which 0 is the rows."""

@@ -5,14 +5,19 @@ from msgspec.structs import replace
 
 from scatterfit.core.rows import InputSummary
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.join.spec import JoinCounts
 from scatterfit.data.row_order import RowOrder
 
 
-class InputRevision(msgspec.Struct, frozen=True):
-    """The summary and the order with which the training restarts from version 0."""
+class InputRevision(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The summary and the order with which the training starts from version 0."""
 
     summary: InputSummary
     order: RowOrder
+    join: JoinCounts | None = None
+    """What the label join has counted, if the run has one."""
+    is_restart: bool = True
+    """False for the revision of the join, which precedes the first training."""
 
     def describe(self) -> str:
         """Return the note that the user gets."""
@@ -23,5 +28,6 @@ class InputRevision(msgspec.Struct, frozen=True):
 
 
 def revise_dataset(train: Dataset, revision: InputRevision) -> Dataset:
-    """Return the input of the restarted training, which cannot restart again."""
-    return replace(train, summary=revision.summary, order=revision.order, label_counting=None)
+    """Return the input of the training after `revision`. A restarted one cannot restart again."""
+    counting = None if revision.is_restart else train.label_counting
+    return replace(train, summary=revision.summary, order=revision.order, label_counting=counting)

@@ -54,7 +54,7 @@ class _DecoderSlots:
     """Limits the threads that decode. As a `FileSource`, it frees a slot during a download."""
 
     def __init__(self, source: FileSource, count: int) -> None:
-        self._source = source
+        self.inner_source = source
         self._semaphore = threading.Semaphore(count)
         self._holder_ids: set[int] = set()
 
@@ -69,10 +69,10 @@ class _DecoderSlots:
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         if threading.get_ident() not in self._holder_ids:
-            return self._source.read_file(file, start, end)
+            return self.inner_source.read_file(file, start, end)
         self._semaphore.release()
         try:
-            return self._source.read_file(file, start, end)
+            return self.inner_source.read_file(file, start, end)
         finally:
             self._semaphore.acquire()
 

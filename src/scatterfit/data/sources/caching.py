@@ -10,7 +10,7 @@ class CachingSource:
     """A thread-safe `FileSource` that keeps the ranges that it reads, up to `capacity` bytes."""
 
     def __init__(self, source: FileSource, capacity: int) -> None:
-        self._source = source
+        self.inner_source = source
         self._free_size = capacity
         self._ranges: dict[tuple[str, int, int], Buffer] = {}
         self._lock = threading.Lock()
@@ -19,7 +19,7 @@ class CachingSource:
         key = (file.name, start, end)
         if (data := self._ranges.get(key)) is not None:
             return data
-        data = self._source.read_file(file, start, end)
+        data = self.inner_source.read_file(file, start, end)
         with self._lock:
             if len(data) <= self._free_size:
                 self._free_size -= len(data)

@@ -47,7 +47,7 @@ class TimeReader:
             arrays = (batch.times for batch in cursor.read_rows(0, part.end))
             return np.concatenate([np.empty(0), *(times for times in arrays if times is not None)])
 
-        return _call_with_types(read_part, self._config)
+        return call_with_types(read_part, self._config)
 
 
 def compute_partition_times(
@@ -90,7 +90,7 @@ def _evaluate_partitions(
         parts = evaluator.evaluate_rows(arrays, range(len(rows)))
         return pa.concat_arrays([part.arrays[name] for part in parts])
 
-    return _call_with_types(evaluate_rows, config)
+    return call_with_types(evaluate_rows, config)
 
 
 def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
@@ -115,7 +115,7 @@ def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
     )
 
 
-def _call_with_types(function: Callable[[DataConfig], Result], config: DataConfig) -> Result:
+def call_with_types(function: Callable[[DataConfig], Result], config: DataConfig) -> Result:
     """Call `function` again whenever its rows suggest other types for the expressions."""
     failures: list[ExpressionError] = []
     while True:

@@ -1,0 +1,29 @@
+"""The committed result of a run's label join."""
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.input_files import FileSource
+from scatterfit.data.join.joined_source import JoinedSource
+from scatterfit.protocol.run import Run
+from scatterfit.protocol.topology import ANSWER_SECTION
+from scatterfit.protocol.versions import open_version
+
+
+async def open_joined_source(run: Run, source: FileSource, bridge: ThreadBridge) -> FileSource:
+    """Return `source` with the answers of the run's join, if it has one.
+
+    Version 0 must be committed. A read raises `DamagedVersionError` if an answer is lost.
+    """
+    if not run.topology.has_first_round_tasks:
+        return source
+    inputs = run.get_inputs(run.topology.stages[0])
+    version = await open_version(run, 0)
+    revision = version.manifest.revision
+    assert inputs.join is not None
+    assert revision is not None
+    assert revision.join is not None
+
+    def read_answer(source_index: int) -> Buffer:
+        return bridge.run(version.read_slice(source_index))[ANSWER_SECTION].payload
+
+    return JoinedSource(source, inputs.join, inputs.train.config, revision.join, read_answer)
