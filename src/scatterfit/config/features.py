@@ -124,6 +124,10 @@ class HoldoutKey(msgspec.Struct, frozen=True):
     """If above 1, the input is read whole, and this many occurrences of a row share a hash."""
 
 
+ROW_ID_KEY = HoldoutKey((), has_context=False)
+"""Hashes `data.row_id` instead of fields."""
+
+
 class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Training, evaluation and serving all derive a row's hashes from this and nothing else."""
 

@@ -65,12 +65,13 @@ def plan_set_aside(
     stride = math.ceil(row_count / SAMPLE_ROW_COUNT)
     sampled_fraction = min(1, (1 if data.weight is None else 2) / stride)
     evaluated_fraction = min(data.holdout_fraction or 0.0, MAX_TASK_SIZE / input_size)
+    may_overlap = has_separate_holdout and not (data.row_id and data.holdout_range)
     return SetAsidePlan(
         round_count=round_count,
         sample_stride=stride,
         unit_weight=summary.unit_weight,
         evaluated_fraction=evaluated_fraction,
-        fingerprint_fraction=min(1.0, FINGERPRINT_COUNT / row_count) * has_separate_holdout,
+        fingerprint_fraction=min(1.0, FINGERPRINT_COUNT / row_count) * may_overlap,
         task_size=math.ceil(input_size * (evaluated_fraction + sampled_fraction)),
         shard_count=training.shard_count,
         mean_weight=summary.mean_weight or 1.0,

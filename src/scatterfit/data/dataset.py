@@ -33,6 +33,8 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     skew: Skew | None = None
     label_counting: LabelCounting | None = None
     """None if `summary` and `order` are final."""
+    has_row_keys: bool = False
+    """Whether the ids of the training rows are compared with those of a separate holdout."""
     has_times: bool = False
     time_field_index: int | None = None
     """Like `has_times`, see `Columns`."""
@@ -43,7 +45,11 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     def columns(self) -> Columns:
         """The feature columns of every row."""
         columns = get_columns(self.config, self.options)
-        return columns._replace(has_times=self.has_times, time_field_index=self.time_field_index)
+        return columns._replace(
+            has_times=self.has_times,
+            time_field_index=self.time_field_index,
+            has_row_keys=self.has_row_keys,
+        )
 
     @property
     def request(self) -> RowRequest:
@@ -77,6 +83,7 @@ def name_row_selection(files: Sequence[InputFile], config: DataConfig) -> str:
     """Return what an error message calls the settings that drop rows of `files`, or ""."""
     names = ["data.filter"] * (config.filter is not None)
     names += ["the range of data.time"] * any(file.excluded_intervals for file in files)
+    names += ["the closed windows of data.events"] * bool(config.events)
     return " with ".join(names)
 
 

@@ -30,6 +30,14 @@ def compute_fingerprints(
     return _hash_rows(hashes, np.array(multipliers, np.uint32))
 
 
+def identify_rows(batch: RowBatch, features: FeatureSpec) -> Fingerprints:
+    """Return the hash of each row's `data.row_id`, or of its features if it has none."""
+    if batch.row_keys is None:
+        return compute_fingerprints(batch, features)
+    keys = batch.row_keys[:, 0]
+    return keys if keys.all() else np.where(keys, keys, compute_fingerprints(batch, features))
+
+
 def select_lowest(
     fingerprints: Fingerprints, fraction: float | NDArray[np.float64]
 ) -> NDArray[np.bool_]:

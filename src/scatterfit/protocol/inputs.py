@@ -2,16 +2,20 @@
 
 import asyncio
 import datetime
+from collections.abc import Callable
 from itertools import pairwise
+from typing import TypeVar
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from scatterfit.config.model import TunedSettings
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.errors import (
     InputUnavailableError,
     ObjectChangedError,
@@ -23,6 +27,8 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
 DIGEST_RANGE_SIZE = 8 << 20
+
+_Input = TypeVar("_Input", Dataset, KeyInput)
 
 
 class Inputs(msgspec.Struct, frozen=True):
@@ -36,9 +42,35 @@ class Inputs(msgspec.Struct, frozen=True):
     """The microseconds of `data.train_range` that no ancestor has trained on."""
     level_changes: dict[datetime.date, float] = {}
     """The `Promotion.level_change` of the ancestors of the last weeks, by their date."""
+    join: LabelJoin | None = None
+    estimated_cutoffs: dict[str, int] = {}
+    """By event stream. The join commits the exact ones."""
 
     def list_datasets(self) -> list[Dataset]:
         return [self.train, *filter(None, [self.holdout])]
+
+    def index_files(self) -> dict[str, tuple[InputFile, ...]]:
+        """Return the files of each input by a name for its role. Inputs can share files."""
+        streams = enumerate(self.join.list_inputs() if self.join else ())
+        files = {"train": self.train.files, "holdout": self.holdout.files if self.holdout else ()}
+        return files | {f"stream{index}": stream.files for index, stream in streams}
+
+    def list_files(self) -> list[InputFile]:
+        """Return each object or local file once."""
+        groups = self.index_files().values()
+        return list({(file.bucket, file.path): file for files in groups for file in files}.values())
+
+    def replace_files(self, convert_file: Callable[[InputFile], InputFile]) -> "Inputs":
+        """Return these inputs with the result of `convert_file` in place of each file."""
+
+        def convert_input(value: _Input) -> _Input:
+            return replace(value, files=tuple(map(convert_file, value.files)))
+
+        if join := self.join:
+            events = {name: convert_input(stream) for name, stream in join.events.items()}
+            join = replace(join, rows=convert_input(join.rows), events=events)
+        holdout = self.holdout and convert_input(self.holdout)
+        return replace(self, train=convert_input(self.train), holdout=holdout, join=join)
 
 
 async def read_input_range(client: StoreClient, file: InputFile, start: int, end: int) -> Buffer:

@@ -6,7 +6,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
-from scatterfit.data.dataset import Dataset
+from scatterfit.core.input_files import InputFile
 from scatterfit.errors import (
     BucketNotFoundError,
     CorruptObjectError,
@@ -61,30 +61,19 @@ async def _is_copy(client: StoreClient, old: str, new: str, prefixes: Sequence[s
 
 
 def _list_log_keys(spec: RunSpec, bucket: str) -> list[str]:
-    datasets = msgspec.json.decode(spec.inputs, type=Inputs).list_datasets()
-    files = (file for dataset in datasets for file in dataset.files)
+    files = msgspec.json.decode(spec.inputs, type=Inputs).list_files()
     return [file.path for file in files if file.name.startswith(f"s3://{bucket}/")]
 
 
 def _rename_buckets(spec: RunSpec, new_names: Mapping[str, str]) -> RunSpec:
-    inputs = msgspec.json.decode(spec.inputs, type=Inputs)
-    inputs = replace(
-        inputs,
-        train=_relocate_dataset(inputs.train, new_names),
-        holdout=inputs.holdout and _relocate_dataset(inputs.holdout, new_names),
-    )
+    def relocate_file(file: InputFile) -> InputFile:
+        if file.bucket not in new_names:
+            return file
+        return replace(file, bucket=new_names[file.bucket], key=file.path)
+
+    inputs = msgspec.json.decode(spec.inputs, type=Inputs).replace_files(relocate_file)
     return replace(
         spec,
         buckets=tuple(new_names.get(bucket, bucket) for bucket in spec.buckets),
         inputs=msgspec.Raw(msgspec.json.encode(inputs)),
     )
-
-
-def _relocate_dataset(dataset: Dataset, new_names: Mapping[str, str]) -> Dataset:
-    files = (
-        replace(file, bucket=new_names[file.bucket], key=file.path)
-        if file.bucket in new_names
-        else file
-        for file in dataset.files
-    )
-    return replace(dataset, files=tuple(files))

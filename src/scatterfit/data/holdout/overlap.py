@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints, select_lowest
+from scatterfit.data.fingerprints import Fingerprints, identify_rows, select_lowest
 from scatterfit.errors import InvalidInputError
 
 ROW_GROUP = np.dtype([("fingerprint", "<u8"), ("row_count", "<i8"), ("max_label", "<f4")])
@@ -96,7 +96,7 @@ class OverlapSample:
 
     def add_rows(self, batch: RowBatch, features: FeatureSpec) -> None:
         if self.rows.fraction:
-            fingerprints = compute_fingerprints(batch, features)
+            fingerprints = identify_rows(batch, features)
             self.rows.add_rows(fingerprints, batch.labels)
             is_positive = batch.labels > 0
             self.positives.add_rows(fingerprints[is_positive], batch.labels[is_positive])

@@ -1,9 +1,9 @@
 """Which rows `data.holdout_fraction` holds out.
 
-A hash of the row's features decides, so all copies of a row are on one side, whatever file they are
-in. Where independent rows have equal features, that would hold out whole values. The hash then
-includes the preceding rows, or the number of the occurrence if all rows have equally many copies.
-See journal/holdout-fraction.md.
+A hash of `data.row_id` decides, or else of the row's features, so all copies of a row are on one
+side, whatever file they are in. Where independent rows have equal features, that would hold out
+whole values. The hash then includes the preceding rows, or the number of the occurrence if all rows
+have equally many copies. See journal/holdout-fraction.md.
 """
 
 from collections.abc import Sequence
@@ -12,10 +12,15 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.config.features import FeatureSpec, HoldoutKey
+from scatterfit.config.features import ROW_ID_KEY, FeatureSpec, HoldoutKey
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches
-from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints, select_lowest
+from scatterfit.data.fingerprints import (
+    Fingerprints,
+    compute_fingerprints,
+    identify_rows,
+    select_lowest,
+)
 from scatterfit.data.holdout.copies import CopyHasher, count_copies
 from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.decorators import inline_kernel, kernel
@@ -49,8 +54,8 @@ def choose_holdout_key(
     """
     sample = concatenate_batches(batches)
     hash_keys = tuple(field.hash_key for field in features.fields)
-    if base and base.holdout_key and set(base.holdout_key.hash_keys) <= set(hash_keys):
-        key = base.holdout_key
+    key = base.holdout_key if base else None
+    if key and key != ROW_ID_KEY and set(key.hash_keys) <= set(hash_keys):
         if key.copy_count == 1:
             return key
         fingerprints = compute_fingerprints(sample, features, key.hash_keys)
@@ -115,12 +120,21 @@ class SplitHasher:
 
     def add_hashes(self, batch: RowBatch) -> RowBatch:
         """Return `batch` with `split_hashes`, which do not depend on the division into batches."""
+        if self._key == ROW_ID_KEY:
+            return add_row_id_hashes(batch, self._features)
         hashes = compute_fingerprints(batch, self._features, set(self._key.hash_keys))
         if self._key.copy_count > 1:  # As for a frequent row, the sequence's start matters.
             hashes = self._copy_hasher.hash_rows(batch, hashes) | np.uint64(1)
             return replace(batch, split_hashes=hashes)
         _add_context(hashes, batch.labels > 0, self._key.has_context, self._state, self._counters)
         return replace(batch, split_hashes=hashes)
+
+
+def add_row_id_hashes(batch: RowBatch, features: FeatureSpec) -> RowBatch:
+    """Return `batch` with the `split_hashes` of `ROW_ID_KEY`, which depend on no other row."""
+    if batch.split_hashes is not None:
+        return batch
+    return replace(batch, split_hashes=identify_rows(batch, features) & ~np.uint64(1))
 
 
 def limit_held_out(batch: RowBatch, max_fractions: float | NDArray[np.float64]) -> RowBatch:

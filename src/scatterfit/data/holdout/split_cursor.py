@@ -5,10 +5,14 @@ task, epoch or mixed order can move a row to the other side of `data.holdout_fra
 """
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from functools import partial
 
+from scatterfit.config.features import ROW_ID_KEY
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest, open_cursor
+from scatterfit.data.formats.mapped_cursor import MappedCursor
 from scatterfit.data.sources.content import Content
 
 SPLIT_BLOCK_SIZE = 1 << 20
@@ -21,6 +25,10 @@ def open_split_cursor(
     """Like `open_cursor`. Batches have `split_hashes` if the request holds out rows."""
     if not _is_split(request):
         return open_cursor(content, request, start, end)
+    if request.columns.features.holdout_key == ROW_ID_KEY and request.config.row_id:
+        columns = request.columns._replace(has_row_keys=True)
+        cursor = open_cursor(content, request._replace(columns=columns), start, end)
+        return MappedCursor(cursor, partial(_hash_row_ids, file, request))
     return _SplitCursor(open_cursor(content, request, _get_block_start(start), end), request, file)
 
 
@@ -36,6 +44,14 @@ def hash_as_one_sequence(
 
     max_fractions = np.repeat([file.max_holdout_fraction for file in files], row_counts)
     return limit_held_out(SplitHasher(request.columns.features).add_hashes(rows), max_fractions)
+
+
+def _hash_row_ids(file: InputFile, request: RowRequest, batch: RowBatch) -> RowBatch:
+    from scatterfit.data.holdout.split import add_row_id_hashes, limit_held_out
+
+    batch = add_row_id_hashes(batch, request.columns.features)
+    batch = limit_held_out(batch, file.max_holdout_fraction)
+    return batch if request.columns.has_row_keys else replace(batch, row_keys=None)
 
 
 class _SplitCursor:

@@ -35,7 +35,10 @@ def read_training_sample(train: Dataset, inspection: Inspection, row_count: int)
     rows, samples = _extend_samples(train, inspection, row_count)
     if train.config.holdout_fraction and rows.split_hashes is None:
         rows = SplitHasher(features).add_hashes(rows)
-    identifiers = identify_copies_among_repeats(rows, features)
+    has_row_ids = train.config.row_id is not None
+    identifiers = (
+        _number_ids(rows) if has_row_ids else identify_copies_among_repeats(rows, features)
+    )
     if train.order.is_mixed:
         order = order_rows(rows, count_file_rows(samples, len(train.files)), train.order)
         rows = select_rows(rows, order)
@@ -46,9 +49,18 @@ def read_training_sample(train: Dataset, inspection: Inspection, row_count: int)
     if not is_selected.all():
         rows = select_rows(rows, np.flatnonzero(is_selected))
         identifiers = identifiers[is_selected]
+    if has_row_ids:  # The samples of a large input precede the join.
+        return select_rows(rows, np.sort(np.unique(identifiers, return_index=True)[1]))
     if (fingerprints := identify_copies(rows, features)) is not None:
         identifiers = max(fingerprints, identifiers, key=count_repeats)
     return _gather_copies(rows, identifiers, generator)
+
+
+def _number_ids(rows: RowBatch) -> Fingerprints:
+    """A row without a key is distinct from all others."""
+    indices = np.arange(rows.row_count, dtype=np.uint64)
+    keys = indices if rows.row_keys is None else rows.row_keys[:, 0]
+    return np.where(keys, keys, indices)
 
 
 def _extend_samples(
@@ -62,8 +74,10 @@ def _extend_samples(
     order = train.order
     is_sorted = bool(order.ranges) or order.shuffles_blocks
     is_sorted |= order.interleaves_labels and not order.file_labels
-    samples = inspection.sampler.read_longer_samples(train.request, decoded_count, is_sorted)
-    return collect_batches([sample.rows for sample in samples], train.columns), samples
+    columns = train.columns._replace(has_row_keys=train.config.row_id is not None)
+    request = train.request._replace(columns=columns)
+    samples = inspection.sampler.read_longer_samples(request, decoded_count, is_sorted)
+    return collect_batches([sample.rows for sample in samples], columns), samples
 
 
 def _gather_copies(

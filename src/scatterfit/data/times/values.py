@@ -18,6 +18,7 @@ from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.time_bounds import TimeBounds
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.schema import find_partition_values, list_source_names
+from scatterfit.errors import InvalidInputError
 
 Result = TypeVar("Result")
 
@@ -48,6 +49,21 @@ class TimeReader:
             return np.concatenate([np.empty(0), *(times for times in arrays if times is not None)])
 
         return call_with_types(read_part, self._config)
+
+
+def has_column(file: InputFile, name: str, config: DataConfig, source: FileSource) -> bool:
+    """Return whether `file` can be opened with the column `name`, or with those that derive it."""
+    config = _isolate_time(replace(config, time=name, optional_columns=()), None)
+    config = replace(config, time=None)
+    file = replace(file, time_kind=None, time_range=None, excluded_intervals=())
+    reader = RangeReader([file], RowRequest(config, get_columns(config)), source)
+    try:
+        reader.open_cursor(FileRange(0, 0, 0)).describe_layout()
+    except ExpressionError:
+        return True
+    except InvalidInputError:
+        return False
+    return True
 
 
 def compute_partition_times(

@@ -18,7 +18,7 @@ from scatterfit.service.submission.continuation import (
     UnusableBaseError,
 )
 from scatterfit.service.submission.frames import FRAME_PREFIX
-from scatterfit.service.submission.inputs import Selection
+from scatterfit.service.submission.selection import Selection
 
 _logger = logging.getLogger(__name__)
 

@@ -26,7 +26,7 @@ from scatterfit.nightly.chain_matching import (
     select_matches,
     select_readings,
 )
-from scatterfit.service.submission.inputs import Selection
+from scatterfit.service.submission.selection import Selection
 from scatterfit.service.submission.trained_rows import TrainedRowMeter
 
 MAX_REPEATED_SHARE = 0.25

@@ -1,10 +1,11 @@
 """Lets a job have data frames as input, through temporary Parquet files."""
 
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 from msgspec.structs import replace
 
@@ -24,30 +25,28 @@ _INPUT_KEYS = ("train", "holdout")
 def open_job(source: JobSource) -> Iterator[Job]:
     """Like `load_job`, but a `dict` may have data frames. Their files exist within the block."""
     data = source.get("data") if isinstance(source, dict) else None
-    if not (isinstance(source, dict) and isinstance(data, dict) and _index_frames(data)):
+    if not (isinstance(source, dict) and isinstance(data, dict) and _replace_frames(data, "")[1]):
         yield load_job(source)
         return
     from scatterfit.data.formats.frames.conversion import write_frame
 
     with tempfile.TemporaryDirectory(prefix="scatterfit-") as directory:
-        frames = {str(Path(directory, name)): f for name, f in _index_frames(data).items()}
-        paths = {
-            key: [
-                str(Path(directory, name)) if is_frame(value) else value
-                for name, value in _index_values(data, key).items()
-            ]
-            for key in _INPUT_KEYS
+        data, frames = _replace_frames(data, directory)
+        job = load_job(source | {"data": data})
+
+        def write_frames(patterns: str | tuple[str, ...], config: DataConfig) -> tuple[str, ...]:
+            for path in filter(frames.__contains__, list_patterns(patterns)):
+                write_frame(frames[path], path, _get_frame_name(path), _add_row_id(config))
+            return tuple(FRAME_PREFIX * (path in frames) + path for path in list_patterns(patterns))
+
+        config = job.data
+        train = write_frames(config.train, config)
+        holdout = write_frames(config.holdout, _describe_holdout(config))
+        events = {
+            name: replace(table, input=write_frames(table.input, _describe_stream(config, name)))
+            for name, table in config.events.items()
         }
-        job = load_job(source | {"data": data | paths})
-        for path, frame in frames.items():
-            is_holdout = path in paths["holdout"]
-            config = _make_time_optional(job.data) if is_holdout else job.data
-            write_frame(frame, path, _get_frame_name(path), config)
-        train, holdout = (
-            tuple(FRAME_PREFIX + p if p in frames else p for p in list_patterns(patterns))
-            for patterns in (job.data.train, job.data.holdout)
-        )
-        yield replace(job, data=replace(job.data, train=train, holdout=holdout))
+        yield replace(job, data=replace(config, train=train, holdout=holdout, events=events))
 
 
 def describe_frame_file(pattern: str) -> InputFile:
@@ -56,22 +55,51 @@ def describe_frame_file(pattern: str) -> InputFile:
     return InputFile(_get_frame_name(path), Path(path).stat().st_size, key=path)
 
 
-def _make_time_optional(config: DataConfig) -> DataConfig:
-    return replace(config, optional_columns=(*config.optional_columns, *list_time_sources(config)))
+def _describe_holdout(config: DataConfig) -> DataConfig:
+    """A holdout needs no time, and has either the label columns or the ids."""
+    optional_names = [*list_time_sources(config), *config.events]
+    optional_names += list_time_sources(replace(config, time=config.row_id))
+    return replace(config, events={}, optional_columns=(*config.optional_columns, *optional_names))
+
+
+def _describe_stream(config: DataConfig, name: str) -> DataConfig:
+    """Return a table without a label column, whose only feature is the time."""
+    table = config.events[name]
+    stream = config.create_stream_config(name)
+    return replace(stream, label=name, events={name: table}, categorical=(table.time,))
+
+
+def _add_row_id(config: DataConfig) -> DataConfig:
+    """Training reads `data.row_id` only on request, but always reads the segments."""
+    names = (*config.segments, *filter(None, [config.row_id]))
+    return replace(config, segments=tuple(dict.fromkeys(names)))
 
 
 def _get_frame_name(path: str) -> str:
     return FRAME_NAME_PREFIX + Path(path).name
 
 
-def _index_frames(data: dict[str, Any]) -> dict[str, Any]:
-    values = (item for key in _INPUT_KEYS for item in _index_values(data, key).items())
-    return {name: value for name, value in values if is_frame(value)}
+def _replace_frames(data: dict[str, Any], directory: str) -> tuple[dict[str, Any], dict[str, Any]]:
+    """Return `data` with a path in `directory` for each frame, and the frames by path."""
+    frames = {}
 
+    def replace_value(value: Any, name: str) -> Any:
+        if isinstance(value, list | tuple) and any(map(is_frame, value)):
+            return [replace_value(item, f"{name}[{index}]") for index, item in enumerate(value)]
+        if not is_frame(value):
+            return value
+        frames[str(Path(directory, name))] = value
+        return str(Path(directory, name))
 
-def _index_values(data: dict[str, Any], key: str) -> dict[str, Any]:
-    """Return the paths and frames of `key` by names such as `data.train` or `data.train[1]`."""
-    values = data.get(key, ())
-    if isinstance(values, list | tuple):
-        return {f"data.{key}[{index}]": value for index, value in enumerate(values)}
-    return {f"data.{key}": values}
+    def replace_keys(table: Any, keys: Iterable[str], name: str) -> Any:
+        if not isinstance(table, dict):
+            return table
+        return table | {k: replace_value(table[k], f"{name}.{k}") for k in keys if k in table}
+
+    data = replace_keys(data, _INPUT_KEYS, "data")
+    if isinstance(events := data.get("events"), dict):
+        data["events"] = {
+            name: replace_keys(table, ["input"], f"data.events.{quote(str(name), safe='')}")
+            for name, table in events.items()
+        }
+    return data, frames

@@ -34,10 +34,10 @@ from scatterfit.service.submission.compilation import wait_for_imports
 from scatterfit.service.submission.continuation import Continuation, UnusableBaseError
 from scatterfit.service.submission.inputs import (
     ClientStorage,
-    Selection,
     inspect_inputs,
     select_inputs,
 )
+from scatterfit.service.submission.selection import Selection
 from scatterfit.storage.client import StoreClient
 
 

@@ -5,17 +5,20 @@ import logging
 import os
 from collections.abc import Sequence
 from functools import cache
-from itertools import chain
-from typing import NamedTuple
+from itertools import chain, islice
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.job import Job, list_patterns
+from scatterfit.config.features import ROW_ID_KEY
+from scatterfit.config.job import Job, list_input_patterns, list_patterns
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.label_counts import check_label_counts
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.sources.listing import create_repetition_error
 from scatterfit.data.sources.local import LocalStorage
@@ -30,7 +33,11 @@ from scatterfit.service.submission.listing import (
     URL_PREFIX,
     list_pattern_files,
 )
+from scatterfit.service.submission.selection import Selection, unite_ranges
 from scatterfit.storage.client import StoreClient
+
+if TYPE_CHECKING:
+    from scatterfit.service.submission.joining import Labelling
 
 HOLDOUT_EFFORT = 0.25
 """Without segments, the samples of the holdout give only its size and notes."""
@@ -62,16 +69,8 @@ class ClientStorage(LocalStorage):
 
 
 def has_store_input(job: Job) -> bool:
-    patterns = list_patterns(job.data.train) + list_patterns(job.data.holdout)
+    patterns = list_input_patterns(job.data)
     return any(pattern.startswith((URL_PREFIX, "iceberg://")) for pattern in patterns)
-
-
-class Selection(NamedTuple):
-    """The listed files of a job."""
-
-    train: list[InputFile]
-    holdout: list[InputFile]
-    table_schemas: dict[str, bytes]
 
 
 async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
@@ -80,7 +79,14 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
     live_files: dict[str, LiveFile] = {}
     train_patterns = list_patterns(job.data.train)
     patterns = train_patterns + list_patterns(job.data.holdout)
-    groups = await list_pattern_files(patterns, client, table_schemas, live_files)
+    listings = iter(
+        await list_pattern_files(list_input_patterns(job.data), client, table_schemas, live_files)
+    )
+    groups = list(islice(listings, len(patterns)))
+    events = {}
+    for name, table in job.data.events.items():
+        event_groups = islice(listings, len(list_patterns(table.input)))
+        events[name] = list(_index_files(list(chain.from_iterable(event_groups))).values())
     train = _index_files(list(chain.from_iterable(groups[: len(train_patterns)])))
     holdout = _index_files(list(chain.from_iterable(groups[len(train_patterns) :])))
     _check_disjoint_files(train, holdout)
@@ -90,7 +96,8 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
     with ThreadBridge() as bridge:
         source = ClientStorage(client, bridge)
         files = await asyncio.to_thread(select_by_time, config, groups, live_files, source)
-    return Selection(*files, table_schemas)
+    listed_rows = unite_ranges(train.values(), chain(*files)) if config.row_id else []
+    return Selection(*files, table_schemas, listed_rows, events)
 
 
 async def inspect_inputs(
@@ -115,55 +122,82 @@ def _inspect_selection(
 ) -> Inputs:
     wait_for_imports()
     from scatterfit.data.holdout.split import choose_holdout_key
-    from scatterfit.data.inspection.files import inspect_files, inspect_samples
+    from scatterfit.data.inspection.files import inspect_samples
     from scatterfit.data.inspection.partition_copies import has_partition_copies
     from scatterfit.data.inspection.profiling import add_profiles
     from scatterfit.data.sampling.sampler import Sampler
     from scatterfit.data.times.fit_times import request_times
-    from scatterfit.service.submission.tuning import tune_inputs
+    from scatterfit.service.submission.joining import Labelling, prepare_labels
+    from scatterfit.service.submission.tuning import TUNED_TYPES, tune_inputs
 
     options = get_row_options(job.model)
     config = replace(job.data, table_schemas=selection.table_schemas, path_templates={})
     holdout_files = selection.holdout
-    if config.label_delay_seconds or config.label_cutoff:
+    may_tune = job.training.tune and job.model.type in TUNED_TYPES and not base
+    labelling = Labelling(source)
+    if config.row_id:
+        labelling = prepare_labels(config, selection, source, may_tune)
+    has_delay = config.label_delay_seconds and config.label_columns
+    if has_delay or (config.label_cutoff and not config.events):
         from scatterfit.data.times.label_cutoff import resolve_cutoff
 
         config, holdout_files = resolve_cutoff(config, *selection[:2], options, source)
-    sampler = Sampler(selection.train, source)
+    sampler = Sampler(selection.train, labelling.source)
+    sampler.is_exact &= labelling.is_exact
     inspection = inspect_samples(sampler, config, options, job.training.seed, base)
     train, rows = inspection[:2]
     if train.is_exact:
         summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
     has_factors = job.model.type in ("fm", "deepfm")
-    if has_factors and not base and has_partition_copies(train, sampler.source):
+    if has_factors and not (base or config.row_id) and has_partition_copies(train, sampler.source):
         train = replace(train, summary=replace(train.summary, has_partition_copies=True))
     if job.data.holdout_fraction:
         features = get_features(train.config)
         base_features = base.features if base else None
-        key = choose_holdout_key(features, [rows], base_features, train.summary.row_count)
+        key = ROW_ID_KEY
+        if config.row_id is None:
+            key = choose_holdout_key(features, [rows], base_features, train.summary.row_count)
         train = replace(
             train, config=replace(train.config, features=replace(features, holdout_key=key))
         )
     holdout = None
     holdout_rows = rows if job.data.holdout_fraction else None
     if holdout_files:
-        holdout, holdout_rows = inspect_files(
-            holdout_files,
-            train.config,
-            source,
-            options,
-            effort=1 if job.data.segments else HOLDOUT_EFFORT,
-        )
-        # How the holdout is divided does not affect the model, and ranges download less.
-        holdout = replace(holdout, is_resident=holdout.is_resident and train.is_exact)
+        holdout, holdout_rows = _inspect_holdout(holdout_files, train, labelling, source)
+        train = replace(train, has_row_keys=holdout.has_row_keys)
     if job.data.shuffle is None and train.order.is_mixed:
         _logger.warning("note: the training order is: %s", train.order.describe())
     if train.order.shuffles_blocks and not train.order.file_periods:
         train = replace(train, summary=replace(train.summary, is_shuffled=True))
     inputs = Inputs(add_profiles(train, rows, holdout_rows), holdout)
-    inputs = inputs if base else tune_inputs(job, inputs, inspection)
+    if may_tune and labelling.has_real_labels:
+        inputs = tune_inputs(job, inputs, inspection)
+    inputs = replace(inputs, join=labelling.join, estimated_cutoffs=dict(labelling.cutoffs))
     return replace(inputs, train=request_times(inputs.train, inputs.holdout, sampler.source))
+
+
+def _inspect_holdout(
+    files: list[InputFile], train: Dataset, labelling: "Labelling", source: FileSource
+) -> tuple[Dataset, RowBatch]:
+    """The samples of a joined holdout lack its labels, and have its duplicates and open rows."""
+    from scatterfit.data.inspection.files import inspect_files
+    from scatterfit.service.submission.joining import has_columns
+
+    config = train.config
+    has_row_keys = False
+    if config.row_id and not labelling.has_joined_holdout:
+        has_row_keys = has_columns(files, [config.row_id], config, source)
+        config = replace(config, events={}, row_id=config.row_id if has_row_keys else None)
+    effort = 1 if config.segments else HOLDOUT_EFFORT
+    holdout, rows = inspect_files(files, config, source, train.options, effort=effort)
+    # How the holdout is divided does not affect the model, and ranges download less.
+    return replace(
+        holdout,
+        is_resident=holdout.is_resident and train.is_exact,
+        is_exact=holdout.is_exact and not labelling.has_joined_holdout,
+        has_row_keys=has_row_keys,
+    ), rows
 
 
 def _index_files(files: list[InputFile]) -> dict[str, InputFile]:

@@ -49,10 +49,8 @@ async def confirm_restored_logs(run: Run) -> None:
         ):
             await run.client.create(marker, b"")
 
-    datasets = msgspec.json.decode(run.spec.inputs, type=Inputs).list_datasets()
-    files = [
-        file for dataset in datasets for file in dataset.files if file.etag and not file.digest
-    ]
+    inputs = msgspec.json.decode(run.spec.inputs, type=Inputs)
+    files = [file for file in inputs.list_files() if file.etag and not file.digest]
     # The client may lack access to the logs. The workers report a log that they cannot read.
     with suppress(StoreError, InputUnavailableError):
         await map_concurrently(confirm_log, files, LOG_CONCURRENCY)

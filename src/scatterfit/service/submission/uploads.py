@@ -17,7 +17,6 @@ from msgspec.structs import replace
 
 from scatterfit.core.concurrency import TaskScope, gather, map_concurrently
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.dataset import Dataset
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError, StoreError, StoreUnavailableError
 from scatterfit.platforms.interface import FileUploader
@@ -59,7 +58,7 @@ async def upload_inputs(connection: Connection, keys: KeyLayout, inputs: Inputs)
     Returns None if `prune` revoked the lease, for example while this process was suspended. The
     caller must then start again with another run id.
     """
-    if not any(_is_local(file) for dataset in inputs.list_datasets() for file in dataset.files):
+    if not any(map(_is_local, inputs.list_files())):
         return inputs
     client = connection.client
     uploader = connection.platform.create_uploader(client)
@@ -115,8 +114,8 @@ async def restore_inputs(connection: Connection, run: Run, replay: Replay | None
                 return await wait_briefly(lambda: find_intact_etag(client, copy)) is not None
         return await find_intact_copy(client, file) is not None
 
-    datasets = msgspec.json.decode(run.spec.inputs, type=Inputs).list_datasets()
-    files = [file for dataset in datasets for file in dataset.files if file.digest]
+    inputs = msgspec.json.decode(run.spec.inputs, type=Inputs)
+    files = [file for file in inputs.list_files() if file.digest]
     results = await map_concurrently(restore_copy, files, UPLOAD_CONCURRENCY)
     if not all(results):
         _logger.warning(
@@ -137,35 +136,31 @@ async def _upload_datasets(
 ) -> Inputs:
     storage = LocalStorage()
 
-    async def upload_file(item: tuple[str, InputFile]) -> InputFile:
+    async def upload_file(item: tuple[str, InputFile]) -> dict[str, str]:
         name, file = item
-        if not _is_local(file):
-            return file
         prefix = FRAME_COPY_PREFIX if file.name.startswith(FRAME_NAME_PREFIX) else ""
         location = keys.get_uploaded_input(prefix + name)
         digest = await asyncio.to_thread(compute_file_digest, storage, file)
         await uploader.upload_object(location, file.size, partial(storage.read_file, file))
         info = await wait_until_visible(client, lambda: client.head(location), location.key)
-        return replace(
-            file,
-            bucket=location.bucket,
-            key=location.key,
-            etag=info.etag,
-            digest=digest,
-            local_status=(),
-        )
+        return {"bucket": location.bucket, "key": location.key, "etag": info.etag, "digest": digest}
 
-    async def upload_dataset(role: str, dataset: Dataset) -> Dataset:
-        items = [(f"{role}-{index}", file) for index, file in enumerate(dataset.files)]
-        is_small = all(file.size <= SMALL_FILE_SIZE for file in dataset.files)
-        concurrency = SMALL_UPLOAD_CONCURRENCY if is_small else UPLOAD_CONCURRENCY
-        files = await map_concurrently(upload_file, items, concurrency)
-        return replace(dataset, files=tuple(files))
-
+    items: dict[str, tuple[str, InputFile]] = {}
+    for role, files in inputs.index_files().items():
+        for index, file in enumerate(files):
+            if _is_local(file):
+                items.setdefault(file.name, (f"{role}-{index}", file))
+    is_small = all(file.size <= SMALL_FILE_SIZE for _, file in items.values())
+    concurrency = SMALL_UPLOAD_CONCURRENCY if is_small else UPLOAD_CONCURRENCY
     async with TaskScope() as scope:
         scope.start(_send_heartbeats(client, keys.get_uploaded_input(HEARTBEAT_NAME)))
-        copies = await gather(map(upload_dataset, ("train", "holdout"), inputs.list_datasets()))
-        return replace(inputs, train=copies[0], holdout=inputs.holdout and copies[1], tuned=None)
+        results = await map_concurrently(upload_file, list(items.values()), concurrency)
+    copies = dict(zip(items, results, strict=True))
+
+    def locate_copy(file: InputFile) -> InputFile:
+        return replace(file, **copies[file.name], local_status=()) if _is_local(file) else file
+
+    return replace(inputs.replace_files(locate_copy), tuned=None)
 
 
 def _is_local(file: InputFile) -> bool:

@@ -1,0 +1,61 @@
+"""Describes the join of a job with `data.row_id`, and gives inspection labelled rows."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.data.join.creation import create_join
+from scatterfit.data.join.local import run_join
+from scatterfit.data.join.spec import LabelJoin
+from scatterfit.data.sampling.sampled_labels import SampledLabelSource
+from scatterfit.data.times.values import has_column
+from scatterfit.service.submission.selection import Selection
+
+MAX_LOCAL_SIZE = 256 << 20
+MAX_LOCAL_RECORD_COUNT = 16_000_000
+"""The client computes the join itself up to this many records, and stored bytes of their keys."""
+
+
+class Labelling(NamedTuple):
+    source: FileSource
+    """Through which inspection reads the training rows."""
+    join: LabelJoin | None = None
+    cutoffs: Mapping[str, int] = {}
+    is_exact: bool = True
+    """Whether `source` yields the rows of the workers, and `cutoffs` are theirs."""
+    has_real_labels: bool = True
+    has_joined_holdout: bool = False
+
+
+def prepare_labels(
+    config: DataConfig, selection: Selection, source: FileSource, may_tune: bool
+) -> Labelling:
+    """The time of this call is bounded, whatever the size of the inputs."""
+    row_files = list(selection.listed_rows)
+    has_joined_holdout = bool(config.holdout_range)
+    if config.holdout and not has_columns(selection.holdout, list(config.events), config, source):
+        has_joined_holdout = True
+        row_files += selection.holdout
+    join = create_join(config, row_files, selection.events, source)
+    join = replace(join, trained_file_count=selection.trained_file_count)
+    size = sum(stream.size * stream.layout.read_fraction for stream in join.list_inputs())
+    record_count = sum(stream.row_count for stream in join.list_inputs())
+    if size <= MAX_LOCAL_SIZE and record_count <= MAX_LOCAL_RECORD_COUNT:
+        joined = run_join(join, config, selection.train, source)
+        cutoffs = {name: counts.cutoff for name, counts in joined.counts.labels.items()}
+        return Labelling(joined, join, cutoffs, has_joined_holdout=has_joined_holdout)
+    sampled = SampledLabelSource(source, join, config, may_tune)
+    return Labelling(
+        sampled, join, sampled.cutoffs, False, sampled.has_real_labels, has_joined_holdout
+    )
+
+
+def has_columns(
+    files: Sequence[InputFile], names: Sequence[str], config: DataConfig, source: FileSource
+) -> bool:
+    """Test the largest of `files`. If it has `names`, reading another file without them fails."""
+    largest = sorted(files, key=lambda file: file.size)[-1:]
+    return all(has_column(file, name, config, source) for file in largest for name in names)
