@@ -96,6 +96,9 @@ class RealRowSource(StoreRowSource):
         has_kernels.set()
         super().__init__(run, bridge, Executor(), has_kernels)
 
+    def _join_batches(self, batches: Iterator[RowBatch]) -> Iterator[RowBatch]:
+        return batches
+
     async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
         async with self._lock:
             return await self._bridge.call_in_thread(lambda: next(batches, None))

@@ -34,6 +34,8 @@ from scatterfit.core.set_aside import SetAsidePlan, plan_set_aside
 from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.holdout.set_aside import RowSplitter, SetAsideRows, decode_set_aside
+from scatterfit.data.join.revision import create_join_revision
+from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.order.revision import InputRevision, revise_dataset
 from scatterfit.data.reader import RowReader
@@ -72,7 +74,7 @@ class ReferenceResult:
     intercept: InterceptFit | None
     profile: InputProfile
     revision: InputRevision | None = None
-    """Set if the training has restarted."""
+    """Set if the job has a join, or the training has restarted."""
 
 
 def run_reference(
@@ -84,15 +86,24 @@ def run_reference(
     source: FileSource,
     thread_count: int | None = None,
     base: BaseVersion | None = None,
+    join: LabelJoin | None = None,
 ) -> ReferenceResult:
     """Train and evaluate with resolved tables. The result does not depend on `thread_count`.
 
     Memory holds one replica per thread, one version and the encoded payloads of one round.
     """
     grid = create_grid(training.shard_count)
+    join_revision = None
+    plan = plan_set_aside(train.config, training, summary, train.parsed_row_size, bool(holdout))
+    if join is not None:
+        from scatterfit.data.join.local import run_join
+
+        source = joined = run_join(join, train.config, train.files, source, None, thread_count)
+        join_revision = create_join_revision(train, joined.counts)
+        train = revise_dataset(train, join_revision)
+        summary = train.summary
     thread_count = thread_count or choose_thread_count(model, training, summary.row_count)
     read_holdout = RowReader(holdout, grid.shard_count, source).read_rows if holdout else None
-    plan = plan_set_aside(train.config, training, summary, train.parsed_row_size, bool(holdout))
 
     def run_pass(dataset: Dataset, summary: InputSummary) -> ReferenceResult | InputRevision:
         read_train = partial(RowReader(dataset, grid.shard_count, source).read_round, training)
@@ -101,13 +112,13 @@ def run_reference(
         return run_rounds(instance, training, grid, *arguments)
 
     result = run_pass(train, summary)
-    if isinstance(revision := result, InputRevision):
+    revision = join_revision
+    if isinstance(result, InputRevision):
+        revision = result.add_join_counts(join_revision)
         result = run_pass(revise_dataset(train, revision), revision.summary)
-        assert isinstance(result, ReferenceResult)
-        result = replace(result, revision=revision)
     assert isinstance(result, ReferenceResult)
     check_trained_labels(model, training, result.history)
-    return result
+    return replace(result, revision=revision)
 
 
 def run_rounds(

@@ -75,21 +75,28 @@ class StoreRowSource:
         if train.is_resident or train.order.is_mixed:  # Their readers need NumPy before any bytes.
             await self._has_kernels.wait()
         if stage.kind is StageKind.KEYED_EXCHANGE:
-            read_batch = partial(_read_next_batch, self._read_keys(stage, shard_index))
+            batches = self._read_keys(stage, shard_index)
         else:
             if self._joined_files is None:
                 files = await open_joined_source(self._run, self._files, self._bridge)
                 self._joined_files = self._joined_files or files
             is_training = stage.kind is StageKind.TRAINING
             read_rows = self._read_training_rows if is_training else self._read_holdout_rows
-            read_batch = partial(_join_next_batches, read_rows(stage, round_index, shard_index))
-        while batch := await asyncio.get_running_loop().run_in_executor(self._executor, read_batch):
+            batches = self._join_batches(read_rows(stage, round_index, shard_index))
+        while batch := await self._read_batch(batches):
             yield batch
+
+    async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(self._executor, lambda: next(batches, None))
+
+    def _join_batches(self, batches: Iterator[RowBatch]) -> Iterator[RowBatch]:
+        return iter(partial(_join_next_batches, batches), None)
 
     def _read_keys(self, stage: Stage, shard_index: int) -> Iterator[RowBatch]:
         join = self._run.get_inputs(stage).join
         assert join is not None
-        return iterate_source_keys(join, shard_index, len(stage.graph.shards), self._files)
+        yield from iterate_source_keys(join, shard_index, len(stage.graph.shards), self._files)
 
     def _get_reader(self, stage: Stage, dataset: Dataset) -> RowReader:
         """A reader keeps its cursors between tasks, until another stage of its kind begins."""
@@ -116,10 +123,6 @@ class StoreRowSource:
         if holdout := self._run.get_inputs(stage).holdout:
             interval = get_holdout_interval(stage.graph.grid.shard_count, shard_index)
             yield from self._get_reader(stage, holdout).read_rows(interval)
-
-
-def _read_next_batch(batches: Iterator[RowBatch]) -> RowBatch | None:
-    return next(batches, None)
 
 
 def _join_next_batches(batches: Iterator[RowBatch]) -> RowBatch | None:

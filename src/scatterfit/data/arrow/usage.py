@@ -9,6 +9,7 @@ from scatterfit.data.schema import list_job_steps
 def needs_arrow(format_name: str, config: DataConfig, columns: Columns) -> bool:
     """Return whether any column of a file is decoded to Arrow before it is hashed."""
     is_plain = config.has_only_plain_columns and not (config.time or _list_zoned_names(columns))
+    is_plain &= not (config.row_id or config.events or columns.has_positions)
     return format_name not in ("criteo", "csv", "tsv") or not is_plain or columns.list_count > 0
 
 
@@ -18,6 +19,7 @@ def list_plain_names(config: DataConfig, columns: Columns, has_label: bool) -> l
     excluded_names = {
         config.weight,
         config.time,
+        config.row_id,
         *config.segments,
         *config.derived,
         *features.fractions,

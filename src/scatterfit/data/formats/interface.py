@@ -109,6 +109,11 @@ def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> 
 
     Raises `InvalidInputError` if the file lacks a column or has an unsupported format.
     """
+    config = request.config
+    # Inspection chooses the types of a derived key.
+    is_inspected = config.row_id in config.derived and request.columns.features.is_provisional
+    if config.row_id and not (request.columns.has_row_keys or is_inspected):
+        request = request._replace(config=replace(config, row_id=None))
     head = content.read_head(_SIGNATURE_SIZE)
     module_name = next(name for name, signature in FORMATS.items() if signature.match(head))
 

@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
+from scatterfit.data.arrow.columns import ColumnTypeError
+from scatterfit.errors import InvalidInputError
 from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.observations import observe_categories, observe_columns
 from scatterfit.data.arrow.parquet_projection import list_added_names
@@ -122,7 +124,7 @@ class TableConverter:
                 kept_hashes = hashes
                 if hashes is not None and len(indices) < len(hashes):
                     kept_hashes = hashes.take(indices, axis=0)
-                converted, invalid = self._hash_rows(part, len(indices), kept_hashes)
+                converted, invalid = self._hash_rows(part, indices, kept_hashes)
                 failures += (failure._replace(rows=indices[failure.rows]) for failure in invalid)
                 end = int(source_rows[rows.stop])
                 skipped_count = _count_malformed_rows(failures, offset, end, max_skipped_count)
@@ -169,11 +171,16 @@ class TableConverter:
         return arrays, source_rows
 
     def _hash_rows(
-        self, arrays: Arrays, row_count: int, hashes: Hashes | None
+        self, arrays: Arrays, indices: Indices, hashes: Hashes | None
     ) -> tuple[RowBatch, list[RowFailure]]:
         """Return the valid rows, and the malformed ones."""
+        row_count = len(indices)
         hasher = RowHasher(arrays, row_count, self._context)
         batch = hasher.hash_rows(hashes)
+        if self._context.columns.has_positions:
+            batch = replace(batch, positions=indices)
+        if self._context.columns.has_row_keys:
+            batch = replace(batch, row_keys=self._hash_keys(arrays, str(self._config.row_id)))
         if self._context.columns.has_segment_names and batch.segment_hashes is not None:
             segment_arrays = [arrays[name] for name in self._config.segments]
             names = name_segment_values(segment_arrays, batch.segment_hashes)
@@ -185,6 +192,15 @@ class TableConverter:
         for failure in hasher.failures:
             is_valid[failure.rows] = False
         return select_rows(batch, slice(None) if is_valid.all() else is_valid, 0), hasher.failures
+
+    def _hash_keys(self, arrays: Arrays, name: str) -> NDArray[np.uint64]:
+        from scatterfit.data.join.keys import hash_keys
+
+        try:
+            return hash_keys(arrays[name])
+        except ColumnTypeError as error:
+            column = self.selector.describe_column(name)
+            raise InvalidInputError(f"{self._name}: {column} {error}") from None
 
 
 def _count_malformed_rows(failures: list[RowFailure], start: int, end: int, max_count: int) -> int:

@@ -5,7 +5,7 @@ import threading
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -112,9 +112,13 @@ class JoinedSource(LabellingSource):
 
         assert batch.positions is not None
         flags = np.zeros(batch.row_count, np.uint8)
-        bounds = batch.positions[[0, -1]] + (file_index << self._join.file_shift)
-        for source_index in self.counts.list_sources(bounds.tolist()):
-            look_up_flags(read_entries(source_index), batch.positions, flags)
+        # A batch can span small row groups that are read in another order than stored.
+        starts = 1 + np.flatnonzero(batch.positions[1:] < batch.positions[:-1])
+        for start, end in pairwise([0, *starts.tolist(), batch.row_count]):
+            positions = batch.positions[start:end]
+            bounds = positions[[0, -1]] + (file_index << self._join.file_shift)
+            for source_index in self.counts.list_sources(bounds.tolist()):
+                look_up_flags(read_entries(source_index), positions, flags[start:end])
         return flags
 
     def _apply_flags(

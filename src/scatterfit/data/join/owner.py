@@ -109,7 +109,7 @@ class Owner:
             yield block[:size]
 
     def _find_duplicates(self) -> Integers:
-        """Fill the table of candidates, count the other rows, and return the duplicates' entries."""
+        """Fill the candidates' table, count the other rows, and return the duplicates' entries."""
         duplicates = [np.empty(0, np.int64)]
         count = end_position = 0
         for part in self._parts:

@@ -71,7 +71,7 @@ def count_sent_flags(join: LabelJoin) -> int:
 
 
 class Source:
-    """The task of one source. `config` is the job's table, and `train_files` are its training rows."""
+    """The task of one source. `config` and `train_files` are those of the training input."""
 
     def __init__(
         self,

@@ -27,6 +27,7 @@ from scatterfit.data.formats.delimited.text_kernels import (
     SPARE_SEPARATOR_COUNT,
     Dialect,
 )
+from scatterfit.data.formats.positions import shift_positions
 from scatterfit.data.malformed_rows import (
     InvalidValueError,
     MalformedRowError,
@@ -86,7 +87,7 @@ class Parser(ABC):
                 raise
             if not size:
                 break
-            batches.append(batch)
+            batches.append(shift_positions(batch, offset))
             max_skipped_count -= batch.skipped_row_count
             offset += size
         return collect_batches(batches, self.columns), offset

@@ -1,12 +1,15 @@
 """Parquet. Only the job's columns are downloaded, and offsets map linearly to row indices."""
 
+import dataclasses
 from bisect import bisect_left, bisect_right
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
-from functools import cache, partial
+from functools import cache, cached_property, partial
 from itertools import accumulate, pairwise
 
+import numpy as np
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 from msgspec.structs import replace
 
 from scatterfit.core.buffers import Buffer
@@ -168,7 +171,7 @@ class ParquetCursor:
                 try:
                     for rows in converter.iterate_rows(batch, self._allowed_skip_count, hashes):
                         self._allowed_skip_count -= rows.skipped_row_count
-                        yield rows
+                        yield rows if rows.positions is None else self._locate_rows(rows, first)
                 except MalformedRowError as error:
                     position = (
                         f"{self._name}: row {self._get_stored_index(first + error.offset) + 1}"
@@ -204,7 +207,23 @@ class ParquetCursor:
 
     def _get_stored_index(self, row: int) -> int:
         rank = bisect_right(self._offsets, row) - 1
-        return sum(self._row_counts[: self._group_indices[rank]]) + row - self._offsets[rank]
+        return row + int(self._stored_shifts[rank])
+
+    @cached_property
+    def _stored_shifts(self) -> NDArray[np.int64]:
+        """For each selected row group, the stored index of a row minus its index in this cursor."""
+        return np.cumsum([0, *self._row_counts])[self._group_indices] - self._offsets[:-1]
+
+    def _locate_rows(self, batch: RowBatch, first: int) -> RowBatch:
+        """Replace positions that count from this cursor's row `first` by stored indices."""
+        assert batch.positions is not None
+        if not batch.row_count:
+            return batch
+        rows = batch.positions + first
+        ranks = slice(bisect_right(self._offsets, rows[0]) - 1, bisect_right(self._offsets, rows[-1]))
+        counts = np.diff(rows.searchsorted(self._offsets[ranks]), append=len(rows))
+        rows += self._stored_shifts[ranks].repeat(counts)
+        return dataclasses.replace(batch, positions=rows)
 
     def _decode_rows(self, first: int, last: int) -> DecodedRows:
         """Return some rows from `first` on."""

@@ -15,6 +15,7 @@ from scatterfit.data.formats.delimited.text_kernels import MIN_ZERO_FILL_SIZE
 from scatterfit.data.formats.interface import Layout, RowRequest
 from scatterfit.data.formats.text.detection import read_schema
 from scatterfit.data.formats.text.factory import create_parser
+from scatterfit.data.formats.positions import shift_positions
 from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError, create_row_error
 from scatterfit.data.schema import Schema
 from scatterfit.data.sources.content import (
@@ -160,6 +161,7 @@ class TextCursor:
                 raise create_row_error(position, error, self._request.config) from None
             if batch.skipped_row_count:
                 self._check_zero_fill(size)
+            batch = shift_positions(batch, self._offset)
             self._consume_text(min(size, len(self._text)))
             yield batch
             if size < stop:
