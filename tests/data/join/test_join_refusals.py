@@ -1,0 +1,73 @@
+"""Streams that do not fit together are refused with the cause, and ordinary ones are not."""
+
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from scatterfit.errors import InvalidInputError
+from simulation.streams import START_TIME, StreamSettings, create_data_table
+from tests.data.join.joining import join_streams, write_streams
+
+HOUR = 3600 * 10**6
+IDS = np.arange(72 * 100)
+TIMES = START_TIME + IDS * HOUR // 100
+HOURS = IDS // 100
+
+
+def join_events(is_kept=True, ids=IDS, times=TIMES + 10**6, name="clicked", table=(), **keys):
+    """Every second row has an event."""
+    rows = pa.table({"id": IDS, "time": TIMES, "serial": IDS, "site": IDS % 7})
+    events = pa.table({"id": ids, "time": times}).filter((IDS % 2 == 0) & is_kept)
+    write_streams(StreamSettings(0, len(IDS)), {"rows": rows, name: events})
+    events = {name: create_data_table("", [name])["events"][name] | dict(table)}
+    return join_streams([name], events=events, **keys)[2].counts.labels[name]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({"ids": IDS + 10**6}, "clicked.key 'id' matches almost nothing.* only 0 of 7,200"),
+        ({"ids": IDS + 7196}, "matches almost nothing.* only 2 of 7,200"),
+        ({"times": TIMES + 2 * HOUR}, "2.0 hours after its row.* time zones"),
+        ({"times": TIMES + (IDS % 14 - 5) * HOUR, "name": "converted"}, "time zones"),
+        ({"times": TIMES // 1000}, "different units"),
+        ({"is_kept": HOURS != 30}, "missing the hour from 2026-03-02T06:00:00Z: it has 0 events"),
+        ({"is_kept": (HOURS // 24 != 1) | (IDS % 100 == 0)}, "2026-03-02, like 23 other hours"),
+        ({"is_kept": HOURS >= 48}, "missing the hour from 2026-03-01T01"),
+        ({"is_kept": HOURS < 70, "label_cutoff": "2026-03-05"}, "hour from 2026-03-03T22"),
+        ({"label_cutoff": "2026-03-01T00:30:00Z"}, "no label is complete"),
+        ({"table": {"filter": "id < 0"}}, "no event .* that data.events.clicked.filter keeps"),
+        ({"table": {"key": "click_id"}}, "data.events.clicked: .*'click_id'"),
+        ({"table": {"time": "id"}}, "data.events.clicked: .*expected a date or a timestamp"),
+        ({"time": "serial"}, "data.events needs dates or timestamps"),
+    ],
+)
+def test_an_error_names_the_cause(arguments, message):
+    with pytest.raises(InvalidInputError, match=message):
+        join_events(**arguments)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "unmatched_count"),
+    [
+        ({"is_kept": HOURS % 24 > 5}, 0),
+        ({"is_kept": HOURS < 70}, 0),
+        ({"is_kept": IDS % 300 == 0}, 0),
+        ({"is_kept": HOURS != 30, "filter": "serial // 100 != 30"}, 0),
+        ({"filter": "serial % 1000 = 0"}, 3592),
+        ({"train_range": ["2026-03-02", "2026-03-02T00:06:00Z"]}, 3595),
+        ({"times": TIMES + 9 * HOUR, "name": "converted"}, 0),
+        ({"table": {"key": "own", "derived": {"own": "id - 9"}}, "ids": IDS + 9}, 0),
+    ],
+)
+def test_ordinary_streams_are_joined(arguments, unmatched_count):
+    assert join_events(**arguments).unmatched_event_count == unmatched_count
+
+
+def test_an_empty_file_declares_an_hour_without_events():
+    path = Path("clicked/dt=2026-03-02/hour=06/part-0.csv")
+    path.parent.mkdir(parents=True)
+    path.touch()
+    assert join_events(HOURS != 30).event_count == 3550

@@ -1,0 +1,133 @@
+"""Every row's labels and all counts equal those of a join in DuckDB."""
+
+from fractions import Fraction
+from itertools import pairwise
+from random import Random
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from scatterfit.core.labels import OPEN, POSITIVE
+from scatterfit.core.rows import RowOptions
+from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.inspection.files import inspect_files
+from scatterfit.data.join.exchange import JoinTasks
+from scatterfit.data.reader import RowReader
+from scatterfit.data.row_order import RowOrder
+from simulation.streams import START_TIME, WINDOW_SECONDS, StreamSettings, generate_streams
+from tests.data.join.joining import LABEL_NAMES, join_in_duckdb, join_streams, write_streams
+
+HOUR = 3600 * 10**6
+
+
+def read_rows(config, files, source, random):
+    """Return all rows in the order of their serial numbers, read by several shards."""
+    dataset, _ = inspect_files(files, config, source, RowOptions(has_numeric_values=True))
+    order = RowOrder(shuffles_blocks=random.random() < 0.4)
+    dataset = replace(dataset, is_resident=random.random() < 0.2, order=order)
+    count = random.choice([1, 5])
+    reader = RowReader(dataset, count, source)
+    intervals = pairwise(Fraction(index, count) for index in range(count + 1))
+    rows = concatenate_batches([batch for part in intervals for batch in reader.read_rows(part)])
+    order = rows.numeric_values[:, 0].argsort()
+    flags = rows.labels[:, None].astype(int) if rows.label_flags is None else rows.label_flags
+    return rows.numeric_values[order, 0], flags[order]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_random_streams_get_the_labels_and_counts_of_duckdb(seed):
+    random = Random(seed)
+    settings = StreamSettings(seed, random.choice([300, 7000]), ["integer", "text", "uuid"][seed % 3])
+    tables = generate_streams(settings)
+    if seed % 4 == 0:  # Readers then reorder files and row groups.
+        rows = tables["rows"][::-1]
+        tables["rows"] = rows.set_column(2, "serial", tables["rows"]["serial"])
+    write_streams(settings, tables)
+    keys = {}
+    conditions = ["true"]
+    if random.random() < 0.4:
+        conditions.append(keys.setdefault("filter", "serial % 5 != 1"))
+    if random.random() < 0.4:
+        keys["train_range"] = ["2026-03-01T20:00:00Z", "2026-03-04T12:00:00Z"]
+        conditions.append(f"time - {START_TIME} BETWEEN {20 * HOUR} AND {84 * HOUR - 1}")
+    if random.random() < 0.4:
+        keys["label_cutoff"] = "2026-03-04T06:00:00Z"
+    if condition := random.choice([None, "clicked", "viewed"]):
+        keys["conditional_labels"] = {"converted": condition}
+    names = LABEL_NAMES + ["viewed"] * (condition == "viewed")
+    random.shuffle(names)
+    config, files, source = join_streams(names, random.choice([1, 2, 9]), **keys)
+    serials, flags = read_rows(config, files, source, random)
+
+    database = join_in_duckdb(tables, " AND ".join(conditions), condition or "true")
+    expected = database.sql("FROM joined ORDER BY serial").fetchnumpy()
+    is_closed = np.ones((len(expected["serial"]), len(names)), bool)
+    for name in LABEL_NAMES:
+        events = database.sql(f"FROM {name}_events").fetchnumpy()
+        times = np.sort(np.ma.compressed(events["time"]))
+        cutoff = times[-1 - max(1, len(times) // 1000)]
+        cutoff = START_TIME + 78 * HOUR if "label_cutoff" in keys else cutoff
+        ends = np.ma.filled(expected["time"] + 10**6 * WINDOW_SECONDS[name][1], 2**62)
+        is_closed[:, names.index(name)] = ends <= cutoff
+        is_counted = ends <= cutoff - cutoff % (60 * 10**6)
+        is_counted &= expected[condition] if condition and name == "converted" else True
+        counts = source.counts.labels[name]
+        assert counts.cutoff == cutoff
+        assert counts.unmatched_event_count == (~events["is_matched"]).sum()
+        assert counts.closed_row_count == is_counted.sum()
+        assert counts.closed_positive_count == expected[name][is_counted].sum()
+    is_kept = is_closed.any(axis=1)
+    assert np.array_equal(serials, expected["serial"][is_kept])
+    assert np.array_equal(flags & POSITIVE, np.transpose([expected[n] for n in names])[is_kept])
+    assert np.array_equal(flags & OPEN == 0, is_closed[is_kept])
+    record_count = len(database.sql(f"FROM records WHERE {' AND '.join(conditions)}"))
+    assert source.counts.row_count == len(is_kept)
+    assert source.counts.duplicate_row_count == record_count - len(is_kept) > 0
+
+
+@pytest.mark.parametrize("time", ["time", "rank", None])
+def test_row_id_without_events_keeps_the_earliest_and_then_the_first_record(time):
+    settings = StreamSettings(1, 500)
+    rows = generate_streams(settings)["rows"]
+    rows = rows.append_column("rank", [np.random.default_rng(0).integers(-2, 3, len(rows)) / 2])
+    write_streams(settings, {"rows": rows})
+    serials, _ = read_rows(*join_streams(["viewed"], time=time), Random(0))
+    tables = generate_streams(settings) | {"rows": rows.set_column(1, "time", rows[time or "serial"])}
+    expected = join_in_duckdb(tables).sql("SELECT serial FROM joined ORDER BY 1").fetchnumpy()
+    assert np.array_equal(serials, expected["serial"])
+
+
+def test_a_record_of_a_trained_file_supersedes_an_earlier_one_of_a_new_file():
+    settings = StreamSettings(0, 600)
+    rows = generate_streams(settings)["rows"]
+    write_streams(settings, {"rows": rows})
+    config, files, source = join_streams(["viewed"], trained_file_count=1)
+    assert len(files) == 3
+    serials, _ = read_rows(config, files, source, Random(0))
+    ids = rows["id"].to_pylist()
+    assert {ids[int(serial)] for serial in serials[serials < 200]} == set(ids[:200])
+
+
+@pytest.mark.parametrize("key", [None, 17])
+def test_the_events_of_a_hot_key_take_few_bytes_and_are_counted_exactly(key, monkeypatch):
+    settings = StreamSettings(2, 300)
+    tables = generate_streams(settings)
+    key = key and tables["rows"]["id"][key].as_py()
+    times = START_TIME + 1_000_000 * np.arange(50_000)
+    hot_events = pa.table({"id": pa.array([key] * len(times), pa.int64()), "time": times})
+    tables["clicked"] = pa.concat_tables([tables["clicked"], hot_events])
+    write_streams(settings, tables)
+    sizes = []
+    reply_to_sources = JoinTasks.reply_to_sources
+
+    def measure_input(self, index, records):
+        sizes.append(sum(map(len, records)))
+        return reply_to_sources(self, index, records)
+
+    monkeypatch.setattr(JoinTasks, "reply_to_sources", measure_input)
+    counts = join_streams()[2].counts.labels["clicked"]
+    expected_count = len(join_in_duckdb(tables).sql("FROM clicked_events WHERE NOT is_matched"))
+    assert counts.unmatched_event_count == expected_count
+    assert max(sizes) < (3.5 if key else 1.5) * len(times)

@@ -1,0 +1,80 @@
+"""A key matches by its value, and the records keep what they were given."""
+
+import uuid
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from scatterfit.data.arrow.columns import ColumnTypeError
+from scatterfit.data.join.keys import hash_keys
+from scatterfit.data.join.record_kernels import decode_records, encode_records
+
+INTEGERS = st.integers(-(2**63), 2**63 - 1)
+
+
+def hash_value(value, kind=None):
+    return tuple(hash_keys(pa.array([value], kind))[0].tolist())
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.integers(-(2**63), 2**64 - 1) | st.integers(-100, 100))
+def test_an_integer_has_one_hash_in_every_type(value):
+    hashes = {
+        hash_value(value, pa.int64() if value < 0 else pa.uint64()),
+        hash_value(Decimal(value), pa.decimal128(38, 9)),
+        hash_value(str(value), pa.dictionary(pa.int8(), pa.string())),
+        *map(hash_value, [f" {value}", f"{value}.0", b"%d" % value]),
+    }
+    hashes |= {hash_value(float(value)), hash_value(value, pa.int8())} if abs(value) < 99 else set()
+    assert len(hashes) == 1
+    assert hashes != {(0, 0)}
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.uuids(version=4))
+def test_a_uuid_has_one_hash_in_every_notation(key):
+    hashes = set(map(hash_value, [str(key), str(key).upper(), key.hex, key.bytes]))
+    assert hashes == {hash_value(key.bytes, pa.uuid())} == {hash_value(key.bytes, pa.binary(16))}
+
+
+def test_similar_keys_differ_in_every_part_of_the_hash():
+    texts = {"007", "07", "7", "-7", "7.00", "7.5", "-", str(2**64), str(2**64 + 7), "0", "a\0"}
+    for base in (str(uuid.UUID(int=0)), "0" * 32, "x" * 7, "x" * 16, "x" * 17, "x" * 40):
+        for index in range(len(base)):
+            texts |= {base[:index] + symbol + base[index + 1 :] for symbol in "19afgG/:@`-\x10p"}
+    keys = hash_keys(pa.array(sorted(texts)))
+    assert all(len(set(part)) == len(texts) for part in keys.view(np.uint32).T.tolist())
+
+
+def test_consecutive_keys_collide_in_32_bits_as_often_as_random_ones():
+    integers = pa.array(np.arange(2**20))
+    for array in (integers, pa.compute.binary_join_element_wise("id", integers.cast("string"), "-")):
+        for part in hash_keys(array).view(np.uint32).T:
+            assert 85 < np.count_nonzero(np.diff(np.sort(part)) == 0) < 171  # 128 are expected.
+
+
+@pytest.mark.parametrize("kind", [pa.null(), pa.string(), pa.int32(), pa.float64(), pa.uuid()])
+def test_a_missing_key_is_zero(kind):
+    assert hash_value(None, kind) == hash_value("") == hash_value("NULL") == (0, 0)
+
+
+@pytest.mark.parametrize("value", [1.5, 2.0**53, True, [1]])
+def test_other_values_are_refused(value):
+    with pytest.raises(ColumnTypeError, match="has type"):
+        hash_value(value)
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.tuples(INTEGERS | st.just(1), st.sampled_from([0, 65535]), INTEGERS, INTEGERS)))
+def test_records_are_decoded_as_they_were_encoded(values):
+    records = np.array(values, np.int64).reshape(-1, 4)
+    columns = (records[:, :2].copy(), records[:, 2].copy(), records[:, 3].copy())
+    data, _, ends = encode_records(*columns, np.zeros((1, 4), np.int64), np.zeros(1, np.int64))
+    data.flags.writeable = False
+    decoded = np.empty_like(records)
+    assert decode_records(data, 0, np.zeros(4, np.int64), decoded) == ends[0]
+    assert np.array_equal(decoded, records)
