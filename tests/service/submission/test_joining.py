@@ -1,0 +1,105 @@
+"""A job on raw streams is inspected like its joined logs."""
+
+import asyncio
+
+import pytest
+
+import scatterfit
+from scatterfit.data.sources.local import LocalStorage
+from scatterfit.errors import InvalidInputError
+from scatterfit.service.submission.freezing import freeze_inputs
+from tests.jobs import INSTANT_EMULATOR
+from tests.streams import DAY, START, create_data, generate_rows, split_streams
+
+ROWS = generate_rows(30_000)
+IMPRESSIONS, EVENTS = split_streams(ROWS)
+HOLDOUT = generate_rows(3000, seed=1)
+RANGES = {"train_range": ["2026-03-02", "2026-03-14"], "holdout_range": ["2026-03-14", "2026-03-15"]}
+
+
+def train_streams(train=IMPRESSIONS, events=EVENTS, **keys):
+    job = {"data": create_data(train, events, **keys), "model": {"parameter_count": 100_000}}
+    return scatterfit.train_reference(job)
+
+
+@pytest.fixture(params=["joined", "real labels", "random labels"])
+def labelling(request, monkeypatch):
+    if request.param != "joined":
+        monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
+    if request.param == "random labels":
+        monkeypatch.setattr("scatterfit.data.sampling.sampled_labels.MAX_COMPLETE_SIZE", 0)
+    return request.param
+
+
+@pytest.mark.parametrize("holdout", [{}, {"holdout_range": None, "holdout_fraction": 0.2}])
+def test_streams_give_the_model_of_their_joined_logs(labelling, holdout):
+    result = train_streams(**RANGES | holdout)
+    expected = train_streams(ROWS, {}, row_id="id" if holdout else None, **RANGES | holdout)
+    assert result.row_count == expected.row_count
+    assert result.metrics.row_count == expected.metrics.row_count
+    assert result.labels["clicked"].positive_count == expected.labels["clicked"].positive_count
+    assert result.metrics.log_loss == pytest.approx(expected.metrics.log_loss, rel=0.005)
+    assert result.round_count == expected.round_count  # A restart would double it.
+    assert result.model_digest == expected.model_digest or labelling != "joined"
+
+
+@pytest.mark.parametrize("suffix", ["frame", "csv", "jsonl"])
+@pytest.mark.parametrize("dropped", [[], ["id", "ts"]])
+def test_holdout_with_label_columns_is_used_as_it_is(tmp_path, suffix, dropped):
+    holdout = HOLDOUT.drop(columns=dropped)
+    holdout.to_csv(tmp_path / "csv", index=False)
+    holdout.to_json(tmp_path / "jsonl", orient="records", lines=True, date_format="iso")
+    metrics = train_streams(holdout=holdout if suffix == "frame" else tmp_path / suffix).metrics
+    assert (metrics.row_count, metrics.positive_count) == (len(HOLDOUT), HOLDOUT.clicked.sum())
+
+
+@pytest.mark.parametrize("suffix", ["frame", "jsonl"])
+def test_holdout_without_label_columns_is_joined_and_lacks_the_training_ids(tmp_path, suffix):
+    holdout = IMPRESSIONS[IMPRESSIONS.id.between(19_000, 24_999)]
+    holdout.to_json(tmp_path / "jsonl", orient="records", lines=True, date_format="iso")
+    holdout = holdout if suffix == "frame" else tmp_path / suffix
+    metrics = train_streams(IMPRESSIONS[IMPRESSIONS.id < 20_000], holdout=holdout).metrics
+    assert (metrics.row_count, metrics.positive_count) == (5000, ROWS.clicked[20_000:25_000].sum())
+
+
+def test_holdout_that_repeats_ids_with_other_features_is_refused():
+    with pytest.raises(InvalidInputError, match=r"data\.holdout repeats rows"):
+        train_streams(holdout=ROWS[:3000].assign(site=-1))
+
+
+def test_holdout_without_closed_rows_has_no_metrics(labelling):
+    result = train_streams(label="converted", label_cutoff="2026-03-16", **RANGES)
+    is_open = ROWS.ts.between(START + 7 * DAY, START + 12 * DAY, "neither")
+    assert result.labels["converted"].immature_row_count == is_open.sum()
+    assert result.metrics.log_loss is None
+
+
+def test_client_reads_a_bounded_number_of_files_of_large_streams(tmp_path, monkeypatch):
+    monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.sampling.sampled_labels.MAX_COMPLETE_SIZE", 0)
+    IMPRESSIONS.to_parquet(tmp_path / "rows")
+    for index, events in EVENTS["clicked"].groupby(EVENTS["clicked"].id // 100):
+        events.to_csv(tmp_path / f"clicks-{index}.csv", index=False)
+    names = set()
+    read_file = LocalStorage.read_file
+
+    def record_read(storage, file, start, end):
+        names.add(file.name)
+        return read_file(storage, file, start, end)
+
+    monkeypatch.setattr(LocalStorage, "read_file", record_read)
+    data = create_data(tmp_path / "rows", {"clicked": tmp_path / "clicks-*"})
+    job = scatterfit.load_job({"data": data | {"train_range": ["2026-03-05", "2026-03-10"]}})
+    inputs = asyncio.run(freeze_inputs(job, None))[1]
+    assert len(names) <= 45
+    assert inputs.train.summary.positive_rate == pytest.approx(ROWS.clicked.mean(), rel=0.25)
+
+
+def test_generated_streams_train_on_workers_like_the_reference(tmp_path):
+    path = scatterfit.generate_logs(tmp_path, 30_000, workload=scatterfit.StreamWorkload(day_count=2))
+    overrides = {"emulator": INSTANT_EMULATOR, "data.label_cutoff": "2026-03-11"}
+    job = scatterfit.load_job(path, overrides=overrides | {"model.parameter_count": 100_000})
+    result = scatterfit.train(job)
+    assert result.row_count == 30_000
+    assert result.labels["converted"].metrics.log_loss > 0
+    assert result.model_digest == scatterfit.train_reference(job).model_digest
