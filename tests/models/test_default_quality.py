@@ -25,14 +25,9 @@ def test_model_of_random_labels_is_not_worse_than_a_constant():
     assert measure_gain(train, holdout) > -0.002
 
 
-UNEVEN_COPIES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="real effects of the combinations give such rows too"
-)
-
-
 @pytest.mark.parametrize(
     "layout",
-    ["4 files", "16 files", "shuffled", "cumulative", pytest.param("uneven", marks=UNEVEN_COPIES)],
+    ["4 files", "16 files", "shuffled", "cumulative"]
 )
 def test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_constant(layout):
     train, holdout = generate_rows(5000, 10, 0, 0.06), generate_rows(20_000, 10, 1, 0.06)
@@ -42,9 +37,18 @@ def test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_consta
         "16 files": np.tile(train.index, 16),
         "shuffled": random.permutation(train.index.repeat(8)[300:]),
         "cumulative": np.concatenate([train.index[:end] for end in range(500, 5001, 500)]),
-        "uneven": random.permutation(train.index.repeat(random.integers(1, 9, len(train)))),
     }[layout]
     assert measure_gain(train.iloc[indices].reset_index(drop=True), holdout) > 0.03
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_unevenly_many_copies_with_a_row_id_give_a_better_model_than_a_constant(is_large, monkeypatch):
+    if is_large:
+        monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
+    train, holdout = generate_rows(5000, 10, 0, 0.06), generate_rows(20_000, 10, 1, 0.06)
+    random = np.random.default_rng(0)
+    indices = random.permutation(train.index.repeat(random.integers(1, 9, len(train))))
+    assert measure_gain(train.iloc[indices].reset_index(), holdout, row_id="index") > 0.03
 
 
 def test_copies_in_partitions_that_are_a_feature_give_a_better_model_than_a_constant():
@@ -70,15 +74,15 @@ def test_counts_in_a_large_input_give_most_of_the_gain_of_single_rows(tmp_path, 
     assert gain > 0.85 * expected_gain
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidInputError, reason="equal labels of equal features count as copies"
-)
 def test_independent_holdout_of_aggregated_rows_with_determined_labels_is_accepted():
     users = np.random.default_rng(0).integers(0, 20_000, 35_000)
     rows = pd.DataFrame({"user": users, "label": users % 3 == 0})
     counts = rows[:30_000].value_counts().reset_index().sample(frac=1, random_state=0)
     holdout = rows[30_000:].assign(count=1)
-    assert measure_gain(counts, holdout, tune=False, categorical=["user"], weight="count") > 0
+    keys = {"tune": False, "categorical": ["user"], "weight": "count"}
+    with pytest.raises(InvalidInputError, match=r"repeats rows .* data\.row_id"):
+        measure_gain(counts, holdout, **keys)
+    assert measure_gain(counts.reset_index(), holdout.reset_index(), row_id="index", **keys) > 0
 
 
 def test_very_heavy_row_does_not_lower_the_prediction_of_another_value(tmp_path):

@@ -77,13 +77,16 @@ def test_copies_of_rows_with_repeated_features_are_on_one_side(copy_count, is_sh
     assert 0.74 < scatterfit.train_reference(create_job("train")).metrics.auc < 0.81
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="independent rows of the same users look alike"
-)
-def test_unequally_many_copies_of_rows_with_repeated_features_are_on_one_side():
+@pytest.mark.parametrize("is_large", [False, True])
+def test_unequally_many_copies_of_rows_with_a_row_id_are_on_one_side(is_large, monkeypatch):
+    if is_large:
+        monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
     indices = np.arange(25_000).repeat(np.random.default_rng(0).integers(1, 9, 25_000))
-    write_tables(train=shuffle_rows(generate_table(25_000, 5000).take(indices)))
-    assert scatterfit.train_reference(create_job("train")).metrics.auc < 0.81
+    table = generate_table(25_000, 5000).take(indices).append_column("id", [indices])
+    write_tables(train=shuffle_rows(table))
+    result = scatterfit.train_reference(create_job("train", row_id="id"))
+    assert 0.74 < result.metrics.auc < 0.81
+    assert result.row_count + result.metrics.row_count == 25_000
 
 
 @pytest.mark.parametrize("user_count", [5000, 10**9])

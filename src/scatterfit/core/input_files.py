@@ -43,6 +43,8 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     excluded_intervals: tuple[TimeInterval, ...] = ()
     """Sorted, disjoint and half-open. If there are any, readers drop the rows whose time is in one
     of them or is missing."""
+    trained_intervals: tuple[tuple[TimeInterval, ...], ...] = ()
+    """For each of several labels, the times at which a chain has trained that head on its rows."""
 
     @property
     def path(self) -> str:

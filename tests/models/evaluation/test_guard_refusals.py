@@ -18,8 +18,7 @@ def generate_rows(row_count, seed):
     return rows.assign(label=random.random(row_count) < 0.24 + rows.ad % 2 * 0.12)
 
 
-@pytest.mark.xfail(strict=True, raises=ModelError, reason="the guard's sample has the late labels")
-def test_large_guard_sample_accepts_late_labels():
+def test_large_guard_sample_accepts_declared_late_labels():
     train, holdout = (generate_rows(100_000, seed) for seed in range(2))
     delays = np.random.default_rng(0).exponential(len(train) / 7, len(train))
     train["label"] &= train.index + delays < len(train)
@@ -27,6 +26,10 @@ def test_large_guard_sample_accepts_late_labels():
         "data": {"train": train, "holdout": holdout, "categorical": NAMES},
         "training": {"shard_count": 4, "divergence_check_fraction": 0.5},
     }
+    with pytest.raises(ModelError, match=r"data\.label_delay_seconds"):
+        scatterfit.train_reference(job)
+    train["ts"] = pd.to_datetime(train.index, unit="s")
+    job["data"] |= {"time": "ts", "label_delay_seconds": len(train) / 2}
     assert scatterfit.train_reference(job).metrics.normalized_entropy < 1
 
 

@@ -133,9 +133,10 @@ def check_overlap(train: OverlapSample, holdout: OverlapSample, size_ratio: floa
     if matches.excess_share > MAX_COPIED_SHARE and has_same_labels:
         raise InvalidInputError(
             f"data.holdout repeats rows of data.train: {len(labels) - conflict_count} of "
-            f"{matches.compared_count} distinct rows that were compared have the features and the "
-            "label of a training row, so the metrics would overstate the model; remove those rows "
-            "from one of the inputs, or use data.holdout_fraction"
+            f"{matches.compared_count} distinct rows that were compared have the label and the id "
+            "or features of a training row, so the metrics would overstate the model; remove those "
+            "rows from one of the inputs, or use data.holdout_fraction. If they are independent "
+            "rows, set data.row_id to a column of both inputs"
         )
 
 

@@ -23,17 +23,21 @@ def open_label_cursor(file: InputFile, request: RowRequest, open_cursor: OpenCur
     """
     has_cutoff = file.time_kind == "instant" and not request.is_prediction
     open_start = get_open_start(request.config) if has_cutoff else None
+    has_trained_heads = has_cutoff and len(file.trained_intervals) == request.columns.label_count
+    needs_times = open_start is not None or has_trained_heads
 
     def finish_batch(batch: RowBatch) -> RowBatch:
-        if open_start is None and batch.label_flags is None:
+        if not needs_times and batch.label_flags is None:
             return batch
-        from scatterfit.data.labels.flags import finish_labels
+        from scatterfit.data.labels.flags import finish_labels, mark_trained_rows
 
+        if has_trained_heads:
+            batch = mark_trained_rows(batch, file.trained_intervals)
         batch = finish_labels(batch, request.config, open_start)
-        keeps_times = open_start is None or request.columns.has_times
+        keeps_times = not needs_times or request.columns.has_times
         return batch if keeps_times else dataclasses.replace(batch, times=None)
 
-    if open_start is not None:
+    if needs_times:
         cursor = open_cursor(request._replace(columns=request.columns._replace(has_times=True)))
     elif (index := request.columns.time_field_index) is not None:
         cursor = _open_with_field_times(request, index, open_cursor)

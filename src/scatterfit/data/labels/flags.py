@@ -11,6 +11,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.labels import OPEN, POSITIVE, TRAINED, UNMET, LabelCounts, OpenRows
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
+from scatterfit.data.order.intervals import Intervals, select_times
 
 Flags = NDArray[np.uint8]
 
@@ -22,6 +23,14 @@ def add_label_flags(
     label_flags = _copy_flags(batch, label_count)
     label_flags[:, label_index] |= flags.astype(np.uint8)
     return _replace_flags(batch, label_flags)
+
+
+def mark_trained_rows(batch: RowBatch, intervals: Sequence[Intervals]) -> RowBatch:
+    """Return `batch` with `TRAINED` set for each label in the rows within its `intervals`."""
+    flags = _copy_flags(batch, len(intervals))
+    for index, times in enumerate(intervals):
+        flags[:, index] |= np.uint8(TRAINED) * select_times(batch, times)
+    return replace(batch, label_flags=flags)
 
 
 def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -> RowBatch:
