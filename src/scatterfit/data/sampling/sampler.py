@@ -98,7 +98,7 @@ class Sampler:
         """Return samples in input order. Raises `InvalidInputError` for what is invalid in them."""
         if request.config.time is not None:  # The choice of the order needs them.
             request = request._replace(columns=request.columns._replace(has_times=True))
-        if request.config.row_id and request.config.holdout_fraction:  # Tuning needs the split.
+        if request.config.row_id:  # Tuning drops duplicates and held-out rows by them.
             request = request._replace(columns=request.columns._replace(has_row_keys=True))
         is_first_call = self.size and self.layout == Layout()
         if is_first_call:

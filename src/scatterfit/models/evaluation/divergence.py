@@ -114,5 +114,7 @@ def check_loss(
 
 def create_divergence_error(comparison: str, rate_keys: str) -> ModelError:
     return ModelError(
-        f"training diverged: {comparison}; lower {rate_keys}, or raise training.round_count"
+        f"training diverged: {comparison}; lower {rate_keys}, or raise training.round_count. "
+        "If the newest labels are incomplete, set data.label_delay_seconds, and if the logs have "
+        "copies of rows, set data.row_id"
     )

@@ -17,6 +17,7 @@ from scatterfit.nightly.comparison_rows import sample_same_rows
 from scatterfit.nightly.gate import Comparison, estimate_ratio_error, exceeds_loss_ratio
 from scatterfit.nightly.incumbent_rows import IncumbentRows
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
+from scatterfit.protocol.join import open_joined_source
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.scoring import score_run
@@ -37,7 +38,8 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
         feature_sets.append((config, get_row_options(other_job.model)))
     trained = IncumbentRows(await read_chain(incumbent), incumbent.spec, job.data, holdout)
     with ThreadBridge() as bridge:
-        source = StoreFileSource(candidate.client, bridge, candidate.keys)
+        files = StoreFileSource(candidate.client, bridge, candidate.keys)
+        source = await open_joined_source(candidate, files, bridge)
         samples, has_trained_rows = await asyncio.to_thread(
             sample_same_rows, holdout, feature_sets, source, trained
         )

@@ -143,10 +143,9 @@ def _inspect_selection(
 
         config, holdout_files = resolve_cutoff(config, *selection[:2], options, source)
     sampler = Sampler(selection.train, labelling.source)
-    sampler.is_exact &= labelling.is_exact
     inspection = inspect_samples(sampler, config, options, job.training.seed, base)
     train, rows = inspection[:2]
-    if train.is_exact:
+    if train.is_exact and labelling.is_exact:
         summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
     has_factors = job.model.type in ("fm", "deepfm")
@@ -174,7 +173,8 @@ def _inspect_selection(
     if may_tune and labelling.has_real_labels:
         inputs = tune_inputs(job, inputs, inspection)
     inputs = replace(inputs, join=labelling.join, estimated_cutoffs=dict(labelling.cutoffs))
-    return replace(inputs, train=request_times(inputs.train, inputs.holdout, sampler.source))
+    train = replace(inputs.train, is_exact=train.is_exact and labelling.is_exact)
+    return replace(inputs, train=request_times(train, inputs.holdout, sampler.source))
 
 
 def _inspect_holdout(
