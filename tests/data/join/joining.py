@@ -25,7 +25,7 @@ def write_streams(settings, tables=None):
 
 def join_streams(label_names=LABEL_NAMES, shard_count=3, trained_file_count=0, **keys):
     """Return the job's table, its training files and the joined source."""
-    job = load_job({"data": create_data_table("", label_names) | keys})
+    job = load_job({"data": create_data_table("", label_names) | keys, "model": {"type": "deepfm"}})
     files = asyncio.run(select_inputs(job, None)).train
     event_files = {
         name: [InputFile(str(path), path.stat().st_size) for path in sorted(Path(name).rglob("*.*"))]
