@@ -1,0 +1,121 @@
+"""Along a chain on raw streams, each head trains on a row once."""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+from msgspec.structs import replace
+
+import scatterfit
+from scatterfit.data.join.local import run_join
+from scatterfit.data.labels.flags import select_head
+from scatterfit.data.reader import RangeReader, list_whole_ranges
+from scatterfit.data.sources.local import LocalStorage
+from scatterfit.errors import InvalidJobError
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.run import read_run
+from scatterfit.service.connection import Connection
+from tests.platforms.test_toy_platform import ToyPlatform
+from tests.streams import DAY, START, create_data, generate_rows, split_streams
+
+ROWS = generate_rows(24_000, day_count=12)
+ROWS["ts"] += pd.to_timedelta(ROWS.id, "us")  # The fraction of a row's second is its id.
+BOTH_LABELS = ["clicked", "converted"]
+
+
+def list_records():
+    """Any record may be late, and a duplicate may have a later time than its original."""
+    random = np.random.default_rng(0)
+    records = split_streams(ROWS)[0].reset_index(drop=True)
+    is_retry = records.duplicated() & (random.random(len(records)) < 0.5)
+    records["ts"] += pd.to_timedelta(is_retry * 1, "s")
+    late_day_counts = random.choice(3, len(records), p=[0.8, 0.1, 0.1])
+    return records.assign(arrival_day=(records.ts - START).dt.days + late_day_counts)
+
+
+RECORDS = list_records()
+
+
+def write_streams(day):
+    """Later files come first in the listing."""
+    Path("rows").mkdir(exist_ok=True)
+    for arrival_day, records in RECORDS[RECORDS.arrival_day < day].groupby("arrival_day"):
+        records.to_parquet(f"rows/part-{99 - arrival_day}")
+    for name, events in split_streams(ROWS)[1].items():
+        events[events.ts < START + day * DAY].to_parquet(name)
+
+
+def train_night(platform, day, labels, registry=(), **keys):
+    """Return the result, and the ids that each head has trained on."""
+    keys |= {"train_range": ["{date-15}", "{date-1}"], "holdout_range": ["{date-1}", "{date}"]}
+    keys["conditional_labels"] = {"converted": "clicked"} if len(labels) > 1 else {}
+    job = {
+        "date": (START + day * DAY).date(),
+        "data": create_data("rows", {name: name for name in labels}, labels, **keys),
+        "model": {"type": "deepfm", "parameter_count": 100_000},
+        "registry": dict(registry),
+    }
+    result = scatterfit.train(job, platform=platform)
+    assert result.promotion.is_promoted, result.promotion.failures
+    run = asyncio.run(read_run(Connection(platform).client, platform.buckets, result.run_id))
+    inputs = msgspec.json.decode(run.spec.inputs, type=Inputs)
+    inputs = inputs.replace_files(lambda file: replace(file, bucket="", key=""))
+    train = inputs.train
+    source = run_join(inputs.join, train.config, train.files, LocalStorage())
+    reader = RangeReader(train.files, train.request, source)
+    ids = {name: [] for name in labels}
+    for part in list_whole_ranges(train.files):
+        for batch in reader.read_range(part):
+            for index, name in enumerate(labels):
+                ids[name] += (select_head(batch, index).times % 1e6).tolist()
+    return result, ids
+
+
+@pytest.mark.parametrize(
+    ("labels", "cutoff"), [(BOTH_LABELS, "{date}"), (BOTH_LABELS, None), (["converted"], None)]
+)
+def test_each_head_trains_on_a_row_once(labels, cutoff):
+    platform = ToyPlatform()
+    nights = []
+    for day in (9, 10, 12):
+        write_streams(day)
+        nights.append(train_night(platform, day, labels, label_cutoff=cutoff))
+    assert nights[-1][0].promotion.is_compared == ("clicked" in labels)
+    rows = ROWS[ROWS.id.isin(RECORDS.id[RECORDS.arrival_day < 12])]
+    expected = {"clicked": rows[rows.ts < START + 11 * DAY]}
+    expected["converted"] = rows[(rows.ts <= START + 5 * DAY) & (rows.clicked | (len(labels) == 1))]
+    for name in labels:
+        ids = sorted(value for _, night_ids in nights for value in night_ids[name])
+        assert ids == list(expected[name].id[: len(ids)])
+        is_exact = cutoff or name == "clicked"
+        assert len(ids) >= (1 if is_exact else 0.98) * len(expected[name])
+
+
+def compact_rows(max_arrival_day):
+    for path in Path("rows").iterdir():
+        path.unlink()
+    RECORDS[RECORDS.arrival_day <= max_arrival_day].sort_values("ad").to_parquet("rows/compacted")
+
+
+@pytest.mark.parametrize("has_late_rows", [False, True])
+def test_compaction_repeats_no_row_and_loses_none_silently(has_late_rows):
+    platform = ToyPlatform()
+    nights = []
+    for day in (9, 10):
+        write_streams(day)
+        nights.append(train_night(platform, day, BOTH_LABELS)[1])
+    write_streams(11)
+    compact_rows(10 if has_late_rows else 9)
+    if has_late_rows:
+        with pytest.raises(InvalidJobError, match=r"registry\.late_rows"):
+            train_night(platform, 11, BOTH_LABELS)
+    else:
+        RECORDS[RECORDS.arrival_day == 10].to_parquet("rows/new")
+    nights.append(train_night(platform, 11, BOTH_LABELS, [("late_rows", "skip")] * has_late_rows)[1])
+    for name in BOTH_LABELS:
+        ids = [value for night_ids in nights for value in night_ids[name]]
+        assert len(set(ids)) == len(ids)
+        assert len(nights[2][name]) > 0.7 * len(nights[1][name])
