@@ -33,7 +33,9 @@ def generate_streams(settings: StreamSettings) -> dict[str, pa.Table]:
     count = settings.row_count
     unit = int(random.choice([1, 1000, 1_000_000]))
     ids = random.permutation(count) * int(random.choice([1, 10**13])) - 5
-    times = START_TIME + np.sort(random.integers(DAY_COUNT * 86_400_000_000 // unit, size=count)) * unit
+    times = (
+        START_TIME + np.sort(random.integers(DAY_COUNT * 86_400_000_000 // unit, size=count)) * unit
+    )
     copies, originals = random.integers(count, size=(2, count // 10))
     ids[copies] = ids[originals]
     times[copies] = times[originals] + random.choice([-unit, 0, 0, unit, 10**11], len(copies))
@@ -42,9 +44,9 @@ def generate_streams(settings: StreamSettings) -> dict[str, pa.Table]:
         return pa.array(values, mask=random.random(len(values)) < 0.01)
 
     rows = {"id": add_nulls(ids), "time": add_nulls(times), "serial": np.arange(count)}
-    tables = {"rows": pa.table(rows | {"site": ids % 7})}
+    tables = {"rows": pa.table(rows | {"site": ids % 7, "viewed": rows["serial"] % 3 == 0})}
     for name, (lower, upper) in WINDOW_SECONDS.items():
-        lower, upper = lower * 10**6, upper * 10**6  # noqa: PLW2901
+        lower, upper = lower * 10**6, upper * 10**6
         indices = random.integers(count, size=count // 2)
         indices[: len(indices) // 10] = indices[0]
         delays = random.integers(lower - 10**8, upper + upper // 2, len(indices))
@@ -81,8 +83,7 @@ def create_data_table(prefix: str, label_names: list[str]) -> dict[str, object]:
         if name in label_names
     }
     data = {"train": f"{prefix}rows", "time": "time", "row_id": "id", "events": events}
-    data |= {"numeric": ["serial"], "categorical": ["site"], "label": label_names}
-    return data | {"derived": {"viewed": "serial % 3 = 0"} if "viewed" in label_names else {}}
+    return data | {"numeric": ["serial"], "categorical": ["site"], "label": label_names}
 
 
 def _format_keys(ids: pa.Array, kind: str, file_format: str, random: Random) -> pa.Array:
@@ -106,6 +107,8 @@ def _encode_table(table: pa.Table, file_format: str, random: Random) -> bytes:
     elif file_format.startswith("csv"):
         pyarrow.csv.write_csv(table, stream)
     else:
-        stream.writelines(json.dumps(row, default=str).encode() + b"\n" for row in table.to_pylist())
+        stream.writelines(
+            json.dumps(row, default=str).encode() + b"\n" for row in table.to_pylist()
+        )
     data = stream.getvalue()
     return gzip.compress(data, 1, mtime=0) if file_format.endswith(".gz") else data

@@ -7,4 +7,4 @@ from scatterfit.data.keyed_exchange import pack_section, unpack_section
 @settings(derandomize=True)
 @given(st.lists(st.binary(max_size=40)))
 def test_a_section_keeps_its_parts(parts):
-    assert list(map(bytes, unpack_section(pack_section(parts, reader_input_count=17)))) == parts
+    assert list(map(bytes, unpack_section(pack_section(parts)))) == parts

@@ -25,10 +25,7 @@ def test_model_of_random_labels_is_not_worse_than_a_constant():
     assert measure_gain(train, holdout) > -0.002
 
 
-@pytest.mark.parametrize(
-    "layout",
-    ["4 files", "16 files", "shuffled", "cumulative"]
-)
+@pytest.mark.parametrize("layout", ["4 files", "16 files", "shuffled", "cumulative"])
 def test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_constant(layout):
     train, holdout = generate_rows(5000, 10, 0, 0.06), generate_rows(20_000, 10, 1, 0.06)
     random = np.random.default_rng(0)
@@ -42,7 +39,9 @@ def test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_consta
 
 
 @pytest.mark.parametrize("is_large", [False, True])
-def test_unevenly_many_copies_with_a_row_id_give_a_better_model_than_a_constant(is_large, monkeypatch):
+def test_unevenly_many_copies_with_a_row_id_give_a_better_model_than_a_constant(
+    is_large, monkeypatch
+):
     if is_large:
         monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
     train, holdout = generate_rows(5000, 10, 0, 0.06), generate_rows(20_000, 10, 1, 0.06)

@@ -11,7 +11,6 @@ from scatterfit.service.submission.defaults import resolve_computation
 from scatterfit.service.submission.freezing import freeze_inputs
 
 
-
 @pytest.mark.parametrize(
     ("seed_count", "user_count", "columns", "has_pilot"),
     [
@@ -32,7 +31,9 @@ def test_default_pilot_round(tmp_path, monkeypatch, seed_count, user_count, colu
 
 def test_row_id_drops_copies_that_differ_in_several_fields(tmp_path, monkeypatch):
     monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
-    job = write_partitions(tmp_path, 1, 10**9, categorical=["user", "region", "server"], row_id="id")
+    job = write_partitions(
+        tmp_path, 1, 10**9, categorical=["user", "region", "server"], row_id="id"
+    )
     result = scatterfit.train_reference(job)
     assert (result.row_count, result.duplicate_row_count) == (40_000, 15 * 40_000)
     assert result.progressive_log_loss == pytest.approx(np.log(2), rel=0.01)

@@ -28,7 +28,9 @@ def join_streams(label_names=LABEL_NAMES, shard_count=3, trained_file_count=0, *
     job = load_job({"data": create_data_table("", label_names) | keys, "model": {"type": "deepfm"}})
     files = asyncio.run(select_inputs(job, None)).train
     event_files = {
-        name: [InputFile(str(path), path.stat().st_size) for path in sorted(Path(name).rglob("*.*"))]
+        name: [
+            InputFile(str(path), path.stat().st_size) for path in sorted(Path(name).rglob("*.*"))
+        ]
         for name in job.data.events
     }
     join = create_join(job.data, sorted(files, key=lambda f: f.name), event_files, LocalStorage())
@@ -41,7 +43,7 @@ def join_in_duckdb(tables, condition="true", conversion_condition="true"):
     connection = duckdb.connect(config={"threads": 1})
     connection.register("records", tables["rows"])
     connection.execute(
-        f"CREATE TABLE joined AS SELECT *, serial % 3 = 0 AS viewed FROM records WHERE {condition} "
+        f"CREATE TABLE joined AS FROM records WHERE {condition} "
         "QUALIFY id IS NULL OR row_number() OVER (PARTITION BY id ORDER BY time, serial) = 1"
     )
     for name, label_condition in zip(LABEL_NAMES, ["true", conversion_condition], strict=True):

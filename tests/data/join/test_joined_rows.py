@@ -39,7 +39,9 @@ def read_rows(config, files, source, random):
 @pytest.mark.parametrize("seed", range(30))
 def test_random_streams_get_the_labels_and_counts_of_duckdb(seed):
     random = Random(seed)
-    settings = StreamSettings(seed, random.choice([300, 7000]), ["integer", "text", "uuid"][seed % 3])
+    settings = StreamSettings(
+        seed, random.choice([300, 7000]), ["integer", "text", "uuid"][seed % 3]
+    )
     tables = generate_streams(settings)
     if seed % 4 == 0:  # Readers then reorder files and row groups.
         rows = tables["rows"][::-1]
@@ -94,7 +96,9 @@ def test_row_id_without_events_keeps_the_earliest_and_then_the_first_record(time
     rows = rows.append_column("rank", [np.random.default_rng(0).integers(-2, 3, len(rows)) / 2])
     write_streams(settings, {"rows": rows})
     serials, _ = read_rows(*join_streams(["viewed"], time=time), Random(0))
-    tables = generate_streams(settings) | {"rows": rows.set_column(1, "time", rows[time or "serial"])}
+    tables = generate_streams(settings) | {
+        "rows": rows.set_column(1, "time", rows[time or "serial"])
+    }
     expected = join_in_duckdb(tables).sql("SELECT serial FROM joined ORDER BY 1").fetchnumpy()
     assert np.array_equal(serials, expected["serial"])
 

@@ -43,7 +43,7 @@ def test_a_uuid_has_one_hash_in_every_notation(key):
 
 def test_similar_keys_differ_in_every_part_of_the_hash():
     texts = {"007", "07", "7", "-7", "7.00", "7.5", "-", str(2**64), str(2**64 + 7), "0", "a\0"}
-    for base in (str(uuid.UUID(int=0)), "0" * 32, "x" * 7, "x" * 16, "x" * 17, "x" * 40):
+    for base in (str(uuid.UUID(int=0)), "2" * 32, "x" * 7, "x" * 16, "x" * 17, "x" * 40):
         for index in range(len(base)):
             texts |= {base[:index] + symbol + base[index + 1 :] for symbol in "19afgG/:@`-\x10p"}
     keys = hash_keys(pa.array(sorted(texts)))
@@ -52,7 +52,10 @@ def test_similar_keys_differ_in_every_part_of_the_hash():
 
 def test_consecutive_keys_collide_in_32_bits_as_often_as_random_ones():
     integers = pa.array(np.arange(2**20))
-    for array in (integers, pa.compute.binary_join_element_wise("id", integers.cast("string"), "-")):
+    for array in (
+        integers,
+        pa.compute.binary_join_element_wise("id", integers.cast("string"), "-"),
+    ):
         for part in hash_keys(array).view(np.uint32).T:
             assert 85 < np.count_nonzero(np.diff(np.sort(part)) == 0) < 171  # 128 are expected.
 

@@ -14,7 +14,10 @@ from tests.streams import DAY, START, create_data, generate_rows, split_streams
 ROWS = generate_rows(30_000)
 IMPRESSIONS, EVENTS = split_streams(ROWS)
 HOLDOUT = generate_rows(3000, seed=1)
-RANGES = {"train_range": ["2026-03-02", "2026-03-14"], "holdout_range": ["2026-03-14", "2026-03-15"]}
+RANGES = {
+    "train_range": ["2026-03-02", "2026-03-14"],
+    "holdout_range": ["2026-03-14", "2026-03-15"],
+}
 
 
 def train_streams(train=IMPRESSIONS, events=EVENTS, **keys):
@@ -96,7 +99,9 @@ def test_client_reads_a_bounded_number_of_files_of_large_streams(tmp_path, monke
 
 
 def test_generated_streams_train_on_workers_like_the_reference(tmp_path):
-    path = scatterfit.generate_logs(tmp_path, 30_000, workload=scatterfit.StreamWorkload(day_count=2))
+    path = scatterfit.generate_logs(
+        tmp_path, 30_000, workload=scatterfit.StreamWorkload(day_count=2)
+    )
     overrides = {"emulator": INSTANT_EMULATOR, "data.label_cutoff": "2026-03-11"}
     job = scatterfit.load_job(path, overrides=overrides | {"model.parameter_count": 100_000})
     result = scatterfit.train(job)

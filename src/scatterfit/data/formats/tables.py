@@ -13,7 +13,6 @@ from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import ColumnTypeError
-from scatterfit.errors import InvalidInputError
 from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.observations import observe_categories, observe_columns
 from scatterfit.data.arrow.parquet_projection import list_added_names
@@ -39,6 +38,7 @@ from scatterfit.data.formats.frames.lossy_types import check_lossy_types
 from scatterfit.data.formats.frames.readings import check_readings, has_readings
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import list_job_steps, list_source_names
+from scatterfit.errors import InvalidInputError
 
 BATCH_VALUE_COUNT = 1 << 20
 

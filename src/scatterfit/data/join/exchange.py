@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
@@ -36,7 +37,8 @@ class JoinTasks:
         shard_count: int,
     ) -> None:
         self._join = join
-        self._config = config
+        # Inspection may have given `config` the default cutoff of its label columns.
+        self._config = replace(config, label_cutoff=join.rows.config.label_cutoff)
         self._train_files = train_files
         self._shard_count = shard_count
 

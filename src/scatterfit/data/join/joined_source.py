@@ -79,7 +79,7 @@ class JoinedSource(LabellingSource):
         offset = self._offsets[file_index] + start
         if start < file.size:
             self._read_answer(offset * len(self._locks) // self._offsets[-1])
-        read_entries = lru_cache(2)(lambda index: self._read_entries(index, file_index))
+        read_entries = lru_cache(2)(lambda index: self.read_entries(index, file_index))
 
         def apply_answers(batch: RowBatch) -> RowBatch:
             if batch.row_count:
@@ -94,7 +94,8 @@ class JoinedSource(LabellingSource):
         with self._locks[source_index]:
             return self._read_cached_answer(source_index)
 
-    def _read_entries(self, source_index: int, file_index: int) -> "Integers":
+    def read_entries(self, source_index: int, file_index: int) -> "Integers":
+        """Return the entries that one source has for a file, with positions in that file."""
         import numpy as np
 
         from scatterfit.data.join.record_kernels import decode_entries

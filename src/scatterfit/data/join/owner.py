@@ -148,7 +148,7 @@ class Owner:
         flags = rows[:, LOW_KEY].copy()
 
         def count_rows(flag: int, counts: Integers) -> list[int]:
-            selected = rows.take(np.flatnonzero(flags & flag << LABEL_SHIFT), axis=0)
+            selected = rows.take(np.flatnonzero(flags >> LABEL_SHIFT & flag == flag), axis=0)
             return list(map(int, self._count_closed_rows(name, selected, counts)))
 
         early_flag = rule.flag << EARLY_SHIFT

@@ -9,8 +9,8 @@ from itertools import accumulate, pairwise
 
 import numpy as np
 import pyarrow.parquet as pq
-from numpy.typing import NDArray
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
@@ -220,7 +220,9 @@ class ParquetCursor:
         if not batch.row_count:
             return batch
         rows = batch.positions + first
-        ranks = slice(bisect_right(self._offsets, rows[0]) - 1, bisect_right(self._offsets, rows[-1]))
+        ranks = slice(
+            bisect_right(self._offsets, rows[0]) - 1, bisect_right(self._offsets, rows[-1])
+        )
         counts = np.diff(rows.searchsorted(self._offsets[ranks]), append=len(rows))
         rows += self._stored_shifts[ranks].repeat(counts)
         return dataclasses.replace(batch, positions=rows)

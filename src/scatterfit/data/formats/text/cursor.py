@@ -13,9 +13,9 @@ from scatterfit.data.formats.delimited.parser import Parser, count_line_feeds, c
 from scatterfit.data.formats.delimited.quoting import check_inherited_quoting
 from scatterfit.data.formats.delimited.text_kernels import MIN_ZERO_FILL_SIZE
 from scatterfit.data.formats.interface import Layout, RowRequest
+from scatterfit.data.formats.positions import shift_positions
 from scatterfit.data.formats.text.detection import read_schema
 from scatterfit.data.formats.text.factory import create_parser
-from scatterfit.data.formats.positions import shift_positions
 from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError, create_row_error
 from scatterfit.data.schema import Schema
 from scatterfit.data.sources.content import (

@@ -1,1 +1,0 @@
-"""A prototype of the label join on the keyed exchange."""
