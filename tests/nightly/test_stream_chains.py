@@ -114,7 +114,9 @@ def test_compaction_repeats_no_row_and_loses_none_silently(has_late_rows):
             train_night(platform, 11, BOTH_LABELS)
     else:
         RECORDS[RECORDS.arrival_day == 10].to_parquet("rows/new")
-    nights.append(train_night(platform, 11, BOTH_LABELS, [("late_rows", "skip")] * has_late_rows)[1])
+    nights.append(
+        train_night(platform, 11, BOTH_LABELS, [("late_rows", "skip")] * has_late_rows)[1]
+    )
     for name in BOTH_LABELS:
         ids = [value for night_ids in nights for value in night_ids[name]]
         assert len(set(ids)) == len(ids)

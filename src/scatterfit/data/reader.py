@@ -18,7 +18,7 @@ from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
 from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_split_cursor
-from scatterfit.data.join.joined_source import find_labelling_source
+from scatterfit.data.join.joined_source import JoinedSource, find_labelling_source
 from scatterfit.data.labels.cursors import OpenCursor, open_label_cursor
 from scatterfit.data.order.alignment import list_file_ends, locate_task
 from scatterfit.data.order.plan import ReadPlan, Window, split_window
@@ -71,6 +71,7 @@ class RangeReader:
         else:
             content = open_content(read_head(file, self._source))
         open_cursor: OpenCursor = partial(open_split_cursor, file, content, start=start, end=end)
+        open_cursor = self._observe_records(file_index, open_cursor)
         if labelling_source := find_labelling_source(self._source):
             open_cursor = partial(
                 labelling_source.open_cursor, file, start, open_cursor=open_cursor
@@ -125,6 +126,10 @@ class RangeReader:
                 yield read_rows(start, end)
             del read_rows  # Frees the cursor before the next one is awaited.
 
+    def _observe_records(self, file_index: int, open_cursor: OpenCursor) -> OpenCursor:
+        """Wrap the cursors of a file before the join and the labels' windows drop any rows."""
+        return open_cursor
+
     def _bind_cursor(self, cursor: Cursor, whole: FileRange) -> RangeFunction:
         """Return the function that reads the consecutive parts of `whole`."""
         return cursor.read_rows
@@ -143,12 +148,17 @@ class _CountingReader(RangeReader):
         super().__init__(dataset.files, request, source, dataset.layout)
         self._dataset = dataset
 
-    def _bind_cursor(self, cursor: Cursor, whole: FileRange) -> RangeFunction:
-        if self._dataset.has_row_counts:
-            from scatterfit.data.profile.row_counts import observe_row_counts
+    def _observe_records(self, file_index: int, open_cursor: OpenCursor) -> OpenCursor:
+        if not self._dataset.has_row_counts:
+            return open_cursor
+        from scatterfit.data.profile.row_counts import create_row_observer
 
-            features = self._request.columns.features
-            cursor = MappedCursor(cursor, partial(observe_row_counts, features, whole.file_index))
+        source = find_labelling_source(self._source)
+        cutoffs = source.counts.get_cutoffs() if isinstance(source, JoinedSource) else {}
+        observe_rows = create_row_observer(self._dataset, file_index, cutoffs)
+        return lambda request: MappedCursor(open_cursor(request), observe_rows)
+
+    def _bind_cursor(self, cursor: Cursor, whole: FileRange) -> RangeFunction:
         if self._dataset.label_counting is None:
             return cursor.read_rows
         from scatterfit.data.order.label_ranges import CountingCursor

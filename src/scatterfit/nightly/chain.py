@@ -6,7 +6,7 @@ Warm starts, holdouts and the gate all read this record, and no ancestor's run.
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cache, lru_cache
 from os.path import normpath
 
@@ -23,7 +23,7 @@ from scatterfit.core.input_files import InputFile, TimeKind
 from scatterfit.core.row_counts import RowCounts
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.labels.maturity import get_open_start
+from scatterfit.data.labels.maturity import list_closed_times
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
     Intervals,
@@ -31,7 +31,7 @@ from scatterfit.data.order.intervals import (
     subtract_intervals,
 )
 from scatterfit.data.order.path_times import assign_path_times
-from scatterfit.data.order.times import MAX_TIME, merge_intervals
+from scatterfit.data.order.times import merge_intervals
 from scatterfit.nightly.chain_counts import ChainCounts
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
@@ -60,6 +60,8 @@ class Reading(msgspec.Struct, frozen=True, omit_defaults=True):
     split_digest: str = ""
     """See `compute_split_digest`."""
     held_out_fraction: float = 0.0
+    label_index: int = 0
+    """The head, which keeps its rows if `label` is renamed."""
 
     def get_unseen_fraction(self, split_digest: str) -> float:
         """Return the fraction of the lowest hashes of that split which was not trained on."""
@@ -98,9 +100,16 @@ class Chain(msgspec.Struct, frozen=True):
     counts: ChainCounts = msgspec.field(default_factory=ChainCounts)
 
 
-def add_run(chain: Chain, spec: RunSpec, counts: RowCounts | None = None) -> Chain:
-    """Return the record of a run, given that of its base and the `counts` of its tasks."""
-    train = msgspec.json.decode(spec.inputs, type=Inputs).train
+def add_run(
+    chain: Chain,
+    spec: RunSpec,
+    counts: RowCounts | None = None,
+    cutoffs: Mapping[str, int] | None = None,
+) -> Chain:
+    """Return the record of a run, given its base's, and what its tasks and its join have found."""
+    inputs = msgspec.json.decode(spec.inputs, type=Inputs)
+    train = inputs.train
+    closed_times = list_closed_times(train.config, cutoffs or inputs.estimated_cutoffs)
     config = train.config
     files = [file for file in train.files if file.size]
     if not any(file.time_kind for file in files):  # As in the specs of earlier releases.
@@ -110,27 +119,33 @@ def add_run(chain: Chain, spec: RunSpec, counts: RowCounts | None = None) -> Cha
     held_out_fraction = get_held_out_fraction(spec, train)
 
     @cache
-    def describe_rows(excluded: Intervals, max_fraction: float) -> TrainedRows:
+    def describe_rows(excluded: Intervals, max_fraction: float) -> list[TrainedRows]:
         fraction = min(held_out_fraction, max_fraction)
         split_digest = compute_split_digest(config, config, excluded) if fraction else ""
-        reading = Reading(config.first_label, row_filter, split_digest, fraction)
-        intervals = subtract_intervals(get_closed_times(config), excluded)
-        return TrainedRows(intervals, (readings.setdefault(reading, len(readings)),))
+        rows = []
+        for index, name in enumerate(config.label_names):
+            reading = Reading(name, row_filter, split_digest, fraction, index)
+            intervals = subtract_intervals(closed_times[index], excluded)
+            rows.append(TrainedRows(intervals, (readings.setdefault(reading, len(readings)),)))
+        return rows
 
     added = [
         describe_file(
-            spec.job, file, [describe_rows(file.excluded_intervals, file.max_holdout_fraction)]
+            spec.job, file, describe_rows(file.excluded_intervals, file.max_holdout_fraction)
         )
         for file in files
     ]
-    times = get_range_times(config) if config.train_range else unite_instants(added)
-    intervals = merge_intervals(chain.intervals.get(config.first_label, ()), times)
+    times = _get_range_times(config) or unite_instants(added)
+    intervals = {
+        name: merge_intervals(chain.intervals.get(name, ()), intersect_intervals(times, closed))
+        for name, closed in zip(config.label_names, closed_times, strict=True)
+    }
     merged = merge_files([*chain.files, *added])
     old_count = max(0, len(merged) - len(added) - chain.listed_count - MAX_OLD_FILE_COUNT)
     return Chain(
         readings=tuple(readings),
         files=(*_merge_by_day(merged[:old_count]), *merged[old_count:]),
-        intervals=chain.intervals | {config.first_label: intervals},
+        intervals=chain.intervals | intervals,
         counts=get_comparable_counts(chain, config).add_counts(counts, unite_instants(added)),
     )
 
@@ -151,9 +166,15 @@ def unite_instants(files: Iterable[TrainedFile]) -> Intervals:
     return merge_intervals(*(file.intervals for file in files if file.time_kind == "instant"))
 
 
-def measure_new_duration(chain: Chain, config: DataConfig) -> float:
-    """Return the microseconds of `data.train_range` that `chain` lacks, or 0 without that key."""
-    times = subtract_intervals(get_range_times(config), chain.intervals.get(config.first_label, ()))
+def measure_new_duration(chain: Chain, inputs: Inputs) -> float:
+    """Return the closed microseconds of `data.train_range` that a head lacks, or else 0."""
+    config = inputs.train.config
+    closed_times = list_closed_times(config, inputs.estimated_cutoffs)
+    unseen_times = (
+        subtract_intervals(closed, chain.intervals.get(name, ()))
+        for name, closed in zip(config.label_names, closed_times, strict=True)
+    )
+    times = intersect_intervals(_get_range_times(config), merge_intervals(*unseen_times))
     return float(sum(end - start for start, end in times))
 
 
@@ -197,16 +218,8 @@ def get_file_times(config: DataConfig, file: InputFile) -> Intervals:
     return subtract_intervals(bounds, file.excluded_intervals)
 
 
-def get_closed_times(config: DataConfig) -> Intervals:
-    """Return the times that `data.label_delay_seconds` admits, given an inspected `config`."""
-    open_start = get_open_start(config)
-    return ALL_TIMES if open_start is None else ((-MAX_TIME, open_start),)
-
-
-def get_range_times(config: DataConfig) -> Intervals:
-    """Return the closed times of `data.train_range`, or none without that key."""
-    bounds = parse_time_range(config.train_range)
-    return intersect_intervals((bounds,), get_closed_times(config)) if bounds else ()
+def _get_range_times(config: DataConfig) -> Intervals:
+    return tuple(filter(None, [parse_time_range(config.train_range)]))
 
 
 def describe_row_filter(config: DataConfig) -> RowFilter | None:

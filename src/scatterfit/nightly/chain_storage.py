@@ -13,7 +13,7 @@ from scatterfit.protocol.backups import read_either_copy
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.model_copies import open_model, read_model
-from scatterfit.protocol.outcome import read_evaluation
+from scatterfit.protocol.outcome import read_evaluation, read_revision
 from scatterfit.protocol.run import Run
 
 _logger = logging.getLogger(__name__)
@@ -25,7 +25,7 @@ async def read_chain(model: Run) -> Chain:
     If the record is damaged, or of an earlier release and thus absent, it is derived from the specs
     of the ancestors. The next warm start stores the result.
     """
-    runs = [(model.spec, await _read_row_counts(model))]
+    runs = [(model.spec, await _read_row_counts(model), await _read_cutoffs(model))]
     chain = None
     while (run_id := model.spec.job.warm_start_run) and not (chain := await _read_record(model)):
         try:
@@ -33,10 +33,10 @@ async def read_chain(model: Run) -> Chain:
         except (CorruptObjectError, InvalidJobError) as error:
             _logger.warning("note: the training rows of ancestor %s are unknown: %s", run_id, error)
             break
-        runs.append((model.spec, await _read_row_counts(model)))
+        runs.append((model.spec, await _read_row_counts(model), await _read_cutoffs(model)))
     chain = chain or Chain()
-    for spec, counts in reversed(runs):
-        chain = await asyncio.to_thread(add_run, chain, spec, counts)
+    for spec, counts, cutoffs in reversed(runs):
+        chain = await asyncio.to_thread(add_run, chain, spec, counts, cutoffs)
     return chain
 
 
@@ -45,6 +45,11 @@ async def _read_row_counts(model: Run) -> RowCounts | None:
         return None
     counts = (await read_model(model, read_evaluation)).profile.get(PROFILE_KEY)
     return msgspec.convert(counts, RowCounts, str_keys=True) if counts else None
+
+
+async def _read_cutoffs(model: Run) -> dict[str, int] | None:
+    revision = await read_model(model, read_revision) if model.spec.job.data.events else None
+    return revision.join.get_cutoffs() if revision and revision.join else None
 
 
 async def _read_record(model: Run) -> Chain | None:

@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.features import Field
 from scatterfit.config.job import Job, apply_tuned_settings
+from scatterfit.core.rows import InputSummary
 from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import fold_name
@@ -18,7 +19,7 @@ from scatterfit.models.interface.family import load_family
 from scatterfit.nightly.registry import DamagedEntry, Registry
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_model, read_model
-from scatterfit.protocol.outcome import read_evaluation, read_success
+from scatterfit.protocol.outcome import read_evaluation, read_revision, read_success
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import describe_layout_conflict
 from scatterfit.storage.client import StoreClient
@@ -120,7 +121,17 @@ def inherit_tuned_settings(job: Job, base: Job) -> Job:
     return apply_tuned_settings(job, tuned)
 
 
-def adopt_base(job: Job, inputs: Inputs, base: Run) -> tuple[Job, Inputs]:
+async def read_base_summary(job: Job, base: Run) -> InputSummary:
+    """Return the summary that `base` has trained with, which a join or a restart has revised."""
+    inputs = msgspec.json.decode(base.spec.inputs, type=Inputs)
+    may_be_revised = (inputs.join or inputs.train.label_counting) and not job.warm_start_version
+    revision = await read_model(base, read_revision) if may_be_revised else None
+    return (revision or inputs.train).summary
+
+
+def adopt_base(
+    job: Job, inputs: Inputs, base: Run, base_summary: InputSummary
+) -> tuple[Job, Inputs]:
     """Set `job.warm_start_run`, and fill the job's open layout settings from that run.
 
     A conflicting setting raises `InvalidJobError`.
@@ -131,7 +142,6 @@ def adopt_base(job: Job, inputs: Inputs, base: Run) -> tuple[Job, Inputs]:
     if has_pilot_key and job.training.pilot_fraction is None:  # The base has trained factors.
         job = replace(job, training=replace(job.training, pilot_fraction=0.0))
     # A model's constant bias follows from this rate, and is not part of any slice.
-    base_summary = msgspec.json.decode(base.spec.inputs, type=Inputs).train.summary
     summary = replace(
         inputs.train.summary,
         positive_rate=base_summary.positive_rate,

@@ -7,6 +7,7 @@ control log decides instead: `succeeded` and `cancelled` compete for the same ep
 import asyncio
 from contextlib import suppress
 
+from scatterfit.data.order.revision import InputRevision
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.garbage import sweep_finished_run
 from scatterfit.protocol.manifest import Evaluation
@@ -38,6 +39,11 @@ async def read_evaluation(run: Run) -> Evaluation:
     evaluation = (await run.get_result()).manifest.evaluation
     assert evaluation is not None
     return evaluation
+
+
+async def read_revision(run: Run) -> InputRevision | None:
+    """Return the last revision of the input of a run that is known to have a result."""
+    return (await run.get_result()).manifest.revision
 
 
 async def record_success(run: Run, control: Control, author: str, time: float) -> Control:

@@ -96,6 +96,10 @@ class JoinCounts(msgspec.Struct, frozen=True, kw_only=True):
     source_ends: tuple[int, ...]
     """For each source, the position after the rows of it and of all earlier sources."""
 
+    def get_cutoffs(self) -> dict[str, int]:
+        """Return the cutoff of each stream."""
+        return {name: counts.cutoff for name, counts in self.labels.items()}
+
     def list_sources(self, positions: Iterable[int]) -> range:
         """Return the sources of the rows from the first to the second of two `positions`."""
         first, last = (bisect_right(self.source_ends, position) for position in positions)

@@ -1,7 +1,26 @@
 """The time from which the window of a label column is open at `data.label_cutoff`."""
 
+from collections.abc import Mapping
+
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import parse_instant
+from scatterfit.data.order.intervals import Intervals
+from scatterfit.data.order.times import MAX_TIME
+
+
+def list_closed_times(config: DataConfig, cutoffs: Mapping[str, int]) -> list[Intervals]:
+    """Return the times at which each label and its condition are closed.
+
+    `config` is inspected, and `cutoffs` has the cutoff of each event stream.
+    """
+    open_start = get_open_start(config)
+    ends = dict.fromkeys(config.label_columns, MAX_TIME if open_start is None else open_start)
+    for name, events in config.events.items():
+        ends[name] = cutoffs[name] - events.window_microseconds[1] + 1
+    return [
+        ((-MAX_TIME, min(ends[name], ends[config.conditional_labels.get(name, name)])),)
+        for name in config.label_names
+    ]
 
 
 def get_open_start(config: DataConfig) -> int | None:

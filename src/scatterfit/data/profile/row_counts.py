@@ -1,7 +1,7 @@
 """Counts the rows of each hour and file for the record of a chain. See journal/chain-record.md."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
@@ -16,7 +16,12 @@ from scatterfit.core.row_counts import (
     sum_counts,
 )
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import select_rows
+from scatterfit.data.dataset import Dataset
 from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints
+from scatterfit.data.labels.maturity import list_closed_times
+from scatterfit.data.order.intervals import ALL_TIMES, select_times, subtract_intervals
+from scatterfit.data.order.times import merge_intervals
 from scatterfit.data.profile.interface import ProfiledTask, ProfileMember
 from scatterfit.data.profile.period_labels import index_periods
 
@@ -39,12 +44,27 @@ def count_hours(batch: RowBatch, features: FeatureSpec) -> dict[int, RowCount]:
     return {hour: c for hour, c in zip(hours.tolist(), counts, strict=True) if c.row_count}
 
 
-def observe_row_counts(features: FeatureSpec, file_index: int, batch: RowBatch) -> RowBatch:
-    """Return `batch` with its `RowCounts` as an observation."""
-    if not (hours := count_hours(batch, features)):
-        return batch
-    counts = RowCounts(hours, {file_index: sum_counts(hours.values())})
-    return dataclasses.replace(batch, observations=(*batch.observations, counts))
+def create_row_observer(
+    dataset: Dataset, file_index: int, cutoffs: Mapping[str, int]
+) -> Callable[[RowBatch], RowBatch]:
+    """Return a function that adds a batch's `RowCounts` to its observations.
+
+    A chain counts a record once: in the run in which the first of its labels is closed.
+    """
+    features = dataset.columns.features
+    times = subtract_intervals(
+        merge_intervals(*list_closed_times(dataset.config, cutoffs)),
+        merge_intervals(*dataset.files[file_index].trained_intervals),
+    )
+
+    def observe_rows(batch: RowBatch) -> RowBatch:
+        counted = batch if times == ALL_TIMES else select_rows(batch, select_times(batch, times))
+        if not (hours := count_hours(counted, features)):
+            return batch
+        counts = RowCounts(hours, {file_index: sum_counts(hours.values())})
+        return dataclasses.replace(batch, observations=(*batch.observations, counts))
+
+    return observe_rows
 
 
 def _mix_bits(values: Fingerprints) -> Fingerprints:

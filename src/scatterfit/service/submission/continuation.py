@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
-from functools import cache
+from functools import cache, reduce
 
 import msgspec
 from msgspec.structs import replace
@@ -34,10 +34,10 @@ from scatterfit.nightly.chain_matching import (
     select_matches,
     select_readings,
 )
-from scatterfit.service.submission.selection import Selection
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.service.submission.recounting import FileTimes, LateRows, Recounter
+from scatterfit.service.submission.selection import Selection
 from scatterfit.service.submission.trained_rows import TrainedRowMeter
 
 MAX_REPEATED_SHARE = 0.25
@@ -115,6 +115,7 @@ class Continuation:
             self._check_repeated_share()
         if self._job.registry and (config.time or config.train_range):
             repeated_times = self._select_late_rows(base, copies)
+            self._prefer_trained_records()
             self._exclude_trained_times(repeated_times)
             if not repeated_times:
                 self._check_repeated_share()
@@ -191,18 +192,20 @@ class Continuation:
             return
         files = self._selection.train
         meter = self._create_meter(files)
+        parts = (  # No head repeats the rows of `trained_intervals`.
+            (index, match.remove_times(merge_intervals(*files[index].trained_intervals)))
+            for index, match in self._matches.items()
+        )
+        matches = {index: match for index, match in parts if match.rows}
         certain = {
             index: match._replace(rows=rows)
-            for index, match in self._matches.items()
+            for index, match in matches.items()
             if (rows := tuple(part for part in match.rows if part.is_certain))
         }
         share = sum(meter.measure_shares(certain).values())
         if share > MAX_REPEATED_SHARE:
             raise UnusableBaseError(f"its chain has already trained on {share:.0%} of data.train")
-        if (
-            certain != self._matches
-            and sum(meter.measure_shares(self._matches).values()) > MAX_REPEATED_SHARE
-        ):
+        if certain != matches and sum(meter.measure_shares(matches).values()) > MAX_REPEATED_SHARE:
             raise ReplacedFilesError(files, self._matches)
 
     def _match_copies(
@@ -250,15 +253,26 @@ class Continuation:
                 self._trained_counts[hour] = count
         return recounter.convert_file_hours(late_rows.mixed_indices if policy == "train" else {})
 
-    def _get_trained_times(self, index: int) -> Intervals:
-        """Return the times at which the chain has trained on all selected rows of a file."""
+    def _get_trained_times(self, index: int, label_index: int | None = None) -> Intervals:
+        """Return the times at which a head, or any, has trained on all selected rows of a file."""
         match = self._matches[index]
         is_whole = match.is_rewritten or match.share == 1
         if self._selection.train[index].time_kind != "instant" or not is_whole:
             return ()
         filters = (None, self._row_filter)
-        rows = select_readings(self._chain, match.rows, lambda r: r.row_filter in filters)
+        rows = select_readings(
+            self._chain,
+            match.rows,
+            lambda r: r.row_filter in filters and label_index in (None, r.label_index),
+        )
         return merge_intervals(*(part.intervals for part in rows if part.is_certain))
+
+    def _prefer_trained_records(self) -> None:
+        """A late record with a trained id must be the duplicate, whatever its time and its name."""
+        names = {self._selection.train[index].name for index in self._matches}
+        files = sorted(self._selection.listed_rows, key=lambda file: file.name not in names)
+        count = sum(file.name in names for file in files)
+        self._selection = self._selection._replace(listed_rows=files, trained_file_count=count)
 
     def _exclude_trained_times(self, repeated_times: FileTimes) -> None:
         files: list[InputFile] = []
@@ -267,9 +281,13 @@ class Continuation:
             if (match := self._matches.get(index)) is None:
                 files.append(file)
                 continue
-            times = subtract_intervals(
-                self._get_trained_times(index), repeated_times.get(index, ())
+            head_times = tuple(
+                subtract_intervals(self._get_trained_times(index, i), repeated_times.get(index, ()))
+                for i in range(len(self._config.label_names))
             )
+            if len(set(head_times)) > 1:
+                file = replace(file, trained_intervals=head_times)
+            times = reduce(intersect_intervals, head_times)
             unseen_times = subtract_intervals(get_file_times(self._config, file), times)
             if unseen_times and (unseen := exclude_times(file, times)):
                 matches[len(files)] = match

@@ -19,6 +19,7 @@ from scatterfit.nightly.warm_start import (
     list_bases,
     order_fields_like_base,
     pin_unnamed_base,
+    read_base_summary,
 )
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import read_model
@@ -60,7 +61,7 @@ async def freeze_job(job: Job, connection: Connection | None) -> FrozenJob:
     selection = await select_inputs(job, client)
     frozen = await _freeze_warm_start(job, selection, connection) if connection else None
     frozen = frozen or FrozenJob(*await _inspect_job(job, client, selection, None))
-    duration = measure_new_duration(frozen.base_chain or Chain(), frozen.inputs.train.config)
+    duration = measure_new_duration(frozen.base_chain or Chain(), frozen.inputs)
     train = frozen.inputs.train
     has_row_counts = job.registry is not None and get_time_kind(train.files) == "instant"
     train = replace(train, has_row_counts=has_row_counts)
@@ -100,7 +101,8 @@ async def _continue_chain(
     chain = await read_chain(base)
     continuation = await asyncio.to_thread(Continuation, job, selection, chain, source)
     selection = await asyncio.to_thread(continuation.select_unseen_rows, base.spec)
-    job, inputs = adopt_base(*await _inspect_job(job, base.client, selection, base), base)
+    summary = await read_base_summary(job, base)
+    job, inputs = adopt_base(*await _inspect_job(job, base.client, selection, base), base, summary)
     inputs = await add_level_forecast(inputs, job.date, base)
     train = await asyncio.to_thread(continuation.limit_held_out_rows, inputs.train)
     chain = await asyncio.to_thread(continuation.update_record)

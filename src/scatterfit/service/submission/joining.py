@@ -45,7 +45,7 @@ def prepare_labels(
     record_count = sum(stream.row_count for stream in join.list_inputs())
     if size <= MAX_LOCAL_SIZE and record_count <= MAX_LOCAL_RECORD_COUNT:
         joined = run_join(join, config, selection.train, source)
-        cutoffs = {name: counts.cutoff for name, counts in joined.counts.labels.items()}
+        cutoffs = joined.counts.get_cutoffs()
         return Labelling(joined, join, cutoffs, has_joined_holdout=has_joined_holdout)
     sampled = SampledLabelSource(source, join, config, may_tune)
     return Labelling(
