@@ -14,8 +14,9 @@ well as a constant". Before this fix, a limit of 1 refused 8 more of 18 jobs wit
 normalized entropies on the holdout were 0.985 to 1.000 (measured). Afterwards it still refuses a default job on a
 rising trend, whose model has 0.983 on later rows.
 
-**Status:** open with `divergence_check_fraction = 0.5` and labels that are two days late: 2 of those 18 jobs fail.
+**Status:** fixed. With `divergence_check_fraction = 0.5` and labels that are two days late, 2 of those 18 jobs are refused
+until they set `data.label_delay_seconds`, which the error names.
 
 **Test:** `tests/service/test_calibration.py::test_small_logs_that_end_on_a_busy_weekend_have_not_diverged`.
 
-For the open case, `tests/models/evaluation/test_guard_refusals.py::test_large_guard_sample_accepts_late_labels` is expected to fail.
+`tests/models/evaluation/test_guard_refusals.py::test_large_guard_sample_accepts_declared_late_labels` has the late labels.

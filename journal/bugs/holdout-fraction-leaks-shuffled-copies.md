@@ -11,9 +11,10 @@ changes. Hashing the features alone gives an AUC of 0.499 (`journal/holdout-frac
 Independent rows never have such counts, so their holdout is unchanged. The run above reports 0.763 for 0.762
 (measured). A warm start does this only if its base did, because another hash would move rows to the other side.
 
-**Status:** open above 64 MiB, where a sample does not show the counts, and if the number of copies varies. Five
+**Status:** fixed by `data.row_id`. Without that key, no fix exists above 64 MiB, where a sample does not show the counts,
+or if the number of copies varies. Five
 rows of one user with a click may then be one event that was delivered five times, which belongs on one side, or
 five events, which must be divided.
 
 **Test:** `tests/service/test_holdout_leaks.py::test_copies_of_rows_with_repeated_features_are_on_one_side`. The
-next test has the open case, and is expected to fail.
+next test has the key.

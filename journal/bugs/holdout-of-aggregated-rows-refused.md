@@ -7,7 +7,7 @@ the features nearly determine the label. Of ten generated inputs, only the two w
 
 **Cause:** Each combination occurs once in training and has the same label in the holdout, as a copy would.
 
-**Status:** open. Use `holdout_fraction`. Two prototypes changed the rows that `check_overlap` gets. One counts a
+**Status:** fixed by `data.row_id`, which the refusal names. Without ids, no fix exists. Two prototypes changed the rows that `check_overlap` gets. One counts a
 row as often as its weight, and the other hashes the weight with the features. Refusals in 10 seeds (measured):
 
 | Training rows | Holdout | Expected | Today | Weight as count | Weight hashed |
@@ -23,5 +23,4 @@ The first fixes the refusal but accepts copied holdouts, whose metrics would sil
 does not say whether its weights are counts. Neither prototype was kept.
 
 **Test:**
-`tests/models/test_default_quality.py::test_independent_holdout_of_aggregated_rows_with_determined_labels_is_accepted`,
-expected to fail.
+`tests/models/test_default_quality.py::test_independent_holdout_of_aggregated_rows_with_determined_labels_is_accepted`.

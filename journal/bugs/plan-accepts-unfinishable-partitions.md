@@ -45,4 +45,4 @@ which may differ in one field. The cost is that read for each large partitioned 
 `tests/data/inspection/test_partition_copies.py` and
 `tests/models/evaluation/test_guard_refusals.py::test_partitions_with_the_same_rows_do_not_diverge` show it.
 
-**Status:** open for copies that differ in several fields, as the expected failure in the first of those files shows.
+**Status:** fixed. Copies that differ in several fields need `data.row_id`, which the error of a divergence names.

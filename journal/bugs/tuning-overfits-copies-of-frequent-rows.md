@@ -28,7 +28,8 @@ too, and lose on ordinary logs. Normalized entropy on new generated rows, measur
 The models of Criteo, Frappe, MovieLens-1M and iPinYou keep their digests. The search takes about 0.3 s for each
 million rows that inspection has read (measured).
 
-**Status:** open for shuffled copies whose number varies, whose input is above 64 MiB, or that differ in a random
+**Status:** fixed by `data.row_id`.
+Without that key, no fix exists for shuffled copies whose number varies, whose input is above 64 MiB, or that differ in a random
 field. A third attempt would have rejected settings that lose on held-out combinations. It cannot separate these
 two inputs with the same 2,744 combinations (summed log loss gain over a constant on a tenth of the rows):
 
@@ -50,4 +51,4 @@ Training also takes each copy as a row, so 160 copies act as 160 epochs, and giv
 
 **Test:** `tests/data/holdout/test_copies.py` and
 `tests/models/test_default_quality.py::test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_constant`,
-whose case `uneven` is expected to fail.
+and the next test, which has the key.
