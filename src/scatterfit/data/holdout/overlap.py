@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints, select_lowest
+from scatterfit.data.fingerprints import Fingerprints, identify_rows, select_lowest
 from scatterfit.errors import InvalidInputError
 
 ROW_GROUP = np.dtype([("fingerprint", "<u8"), ("row_count", "<i8"), ("max_label", "<f4")])
@@ -96,7 +96,7 @@ class OverlapSample:
 
     def add_rows(self, batch: RowBatch, features: FeatureSpec) -> None:
         if self.rows.fraction:
-            fingerprints = compute_fingerprints(batch, features)
+            fingerprints = identify_rows(batch, features)
             self.rows.add_rows(fingerprints, batch.labels)
             is_positive = batch.labels > 0
             self.positives.add_rows(fingerprints[is_positive], batch.labels[is_positive])
@@ -133,9 +133,10 @@ def check_overlap(train: OverlapSample, holdout: OverlapSample, size_ratio: floa
     if matches.excess_share > MAX_COPIED_SHARE and has_same_labels:
         raise InvalidInputError(
             f"data.holdout repeats rows of data.train: {len(labels) - conflict_count} of "
-            f"{matches.compared_count} distinct rows that were compared have the features and the "
-            "label of a training row, so the metrics would overstate the model; remove those rows "
-            "from one of the inputs, or use data.holdout_fraction"
+            f"{matches.compared_count} distinct rows that were compared have the label and the id "
+            "or features of a training row, so the metrics would overstate the model; remove those "
+            "rows from one of the inputs, or use data.holdout_fraction. If they are independent "
+            "rows, set data.row_id to a column of both inputs"
         )
 
 

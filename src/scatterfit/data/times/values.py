@@ -18,6 +18,7 @@ from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.time_bounds import TimeBounds
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.schema import find_partition_values, list_source_names
+from scatterfit.errors import InvalidInputError
 
 Result = TypeVar("Result")
 
@@ -47,7 +48,22 @@ class TimeReader:
             arrays = (batch.times for batch in cursor.read_rows(0, part.end))
             return np.concatenate([np.empty(0), *(times for times in arrays if times is not None)])
 
-        return _call_with_types(read_part, self._config)
+        return call_with_types(read_part, self._config)
+
+
+def has_column(file: InputFile, name: str, config: DataConfig, source: FileSource) -> bool:
+    """Return whether `file` can be opened with the column `name`, or with those that derive it."""
+    config = _isolate_time(replace(config, time=name, optional_columns=()), None)
+    config = replace(config, time=None)
+    file = replace(file, time_kind=None, time_range=None, excluded_intervals=())
+    reader = RangeReader([file], RowRequest(config, get_columns(config)), source)
+    try:
+        reader.open_cursor(FileRange(0, 0, 0)).describe_layout()
+    except ExpressionError:
+        return True
+    except InvalidInputError:
+        return False
+    return True
 
 
 def compute_partition_times(
@@ -90,7 +106,7 @@ def _evaluate_partitions(
         parts = evaluator.evaluate_rows(arrays, range(len(rows)))
         return pa.concat_arrays([part.arrays[name] for part in parts])
 
-    return _call_with_types(evaluate_rows, config)
+    return call_with_types(evaluate_rows, config)
 
 
 def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
@@ -115,7 +131,7 @@ def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
     )
 
 
-def _call_with_types(function: Callable[[DataConfig], Result], config: DataConfig) -> Result:
+def call_with_types(function: Callable[[DataConfig], Result], config: DataConfig) -> Result:
     """Call `function` again whenever its rows suggest other types for the expressions."""
     failures: list[ExpressionError] = []
     while True:
