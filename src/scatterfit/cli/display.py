@@ -16,6 +16,7 @@ from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeEl
 from scatterfit.cli import START_TIME
 from scatterfit.cli.escaping import escape_message, escape_stream, print_error
 from scatterfit.core.billing import Cost, RequestCounts
+from scatterfit.core.labels import tabulate_labels
 from scatterfit.core.segments import tabulate_segments
 from scatterfit.errors import FAILED_CHECK_EXIT_STATUS, INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
@@ -185,7 +186,8 @@ def format_result(result: RunResult) -> str:
 def print_result(result: RunResult, is_json: bool) -> None:
     print(result.encode_json().decode() if is_json else format_result(result))
     if not is_json:
-        for table in tabulate_segments(result.segment_metrics):
+        tables = [tabulate_labels(result.labels), *tabulate_segments(result.segment_metrics)]
+        for table in filter(None, tables):
             print()
             print_table(table)
 

@@ -4,6 +4,7 @@ This module declares a batch's columns and their size without importing NumPy. `
 has every operation that must handle all columns.
 """
 
+import math
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
@@ -23,6 +24,9 @@ class HeadSummary(msgspec.Struct, frozen=True):
     positive_rate: float
     row_fraction: float
     """Their share of the weight of all rows."""
+    unit_weight: float = 1.0
+    high_weight: float = 1.0
+    class_weight_ratio: float = 1.0
 
 
 class InputSummary(msgspec.Struct, frozen=True):
@@ -74,6 +78,15 @@ class InputSummary(msgspec.Struct, frozen=True):
     def effective_row_count(self) -> float:
         """The number of unweighted rows that carry as much information as the input."""
         return self.row_count * self.mean_weight / self.unit_weight
+
+    def select_head(self, label_index: int) -> "InputSummary":
+        """Return the summary of one head's rows. If the sample had none, it assumes all rows."""
+        summary = msgspec.structs.replace(self, heads=())
+        if not self.heads or (label_index, self.heads[0].row_fraction) == (0, 1):
+            return summary
+        values = msgspec.structs.asdict(self.heads[label_index])
+        row_count = math.ceil(self.row_count * (values.pop("row_fraction") or 1))
+        return msgspec.structs.replace(summary, row_count=row_count, **values)
 
 
 class RowOptions(msgspec.Struct, frozen=True):
@@ -190,6 +203,8 @@ class RowBatch:
     """Whether each row has a value in each of `FeatureSpec.cross_only_names`, if there are any."""
     label_flags: "NDArray[np.uint8] | None" = None
     """Shape (row_count, label_count), C order, for several labels: the bits of `core/labels.py`."""
+    label_index: int = 0
+    """The label that `labels` has, in a result of `select_head`."""
     positions: "NDArray[np.int64] | None" = None
     """Shape (row_count,), if requested: the stored index in a file, or the offset in its text."""
     row_keys: "NDArray[np.uint64] | None" = None

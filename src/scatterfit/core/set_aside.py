@@ -6,10 +6,11 @@ import msgspec
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.rows import InputSummary
+from scatterfit.core.rows import HeadSummary, InputSummary
 from scatterfit.core.schedule import count_rounds, get_pilot_fraction
 
 SAMPLE_ROW_COUNT = 400_000
+MIN_HEAD_SAMPLE_FRACTION = 0.25
 FINGERPRINT_COUNT = 500_000
 MIN_PART_FINGERPRINT_COUNT = 1024
 MAX_TASK_SIZE = 32 << 20
@@ -42,6 +43,14 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     """False in a stored run that hashed the rows of `data.holdout_fraction` in training order."""
     forecast_ratio: float | None = None
     """`InputSummary.forecast_ratio`."""
+    heads: tuple[HeadSummary, ...] = ()
+    is_warm_start: bool = False
+    """Like `heads`, that of the `InputSummary`."""
+
+    def get_head_stride(self, label_index: int) -> int:
+        """Return a `sample_stride` with which a head of few rows still gets a large sample."""
+        fraction = (self.heads[label_index].row_fraction if self.heads else 0) or 1
+        return math.ceil(self.sample_stride * min(1, fraction / MIN_HEAD_SAMPLE_FRACTION))
 
 
 def get_max_fingerprint_count(part_count: int) -> int:
@@ -78,4 +87,6 @@ def plan_set_aside(
         class_weight_ratio=summary.class_weight_ratio,
         is_split_in_file_order=True,
         forecast_ratio=summary.forecast_ratio,
+        heads=summary.heads,
+        is_warm_start=summary.is_warm_start,
     )

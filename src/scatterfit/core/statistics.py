@@ -52,7 +52,7 @@ class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
     run_task_count: int = msgspec.field(default=0, name="r")
     """The tasks that have found a run of one label. The caller of `train_shard` fills this in."""
     heads: tuple[HeadSums, ...] = msgspec.field(default=(), name="h")
-    """For several labels. The other losses and predictions are then those of the first head."""
+    """For several labels. The losses are then only in here."""
 
     @property
     def loss_sum(self) -> float:

@@ -80,7 +80,7 @@ def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0)
         selected["list_hashes"] = batch.list_hashes[_select_list_values(batch, rows)]
     selected["segment_names"] = batch.segment_names
     selected["value_samples"] = batch.value_samples
-    return RowBatch(**selected, skipped_row_count=skipped_row_count)
+    return RowBatch(**selected, skipped_row_count=skipped_row_count, label_index=batch.label_index)
 
 
 def count_dropped_rows(batch: RowBatch, source: RowBatch) -> RowBatch:
@@ -120,6 +120,7 @@ def concatenate_batches(batches: Sequence[RowBatch]) -> RowBatch:
         arrays["segment_names"] = dict(ChainMap(*names))
     return RowBatch(
         **arrays,
+        label_index=parts[0].label_index,
         value_samples=tuple(sample for batch in batches for sample in batch.value_samples),
         observations=tuple(item for batch in batches for item in batch.observations),
         skipped_row_count=sum(batch.skipped_row_count for batch in batches),

@@ -109,10 +109,7 @@ def decode_set_aside(data: Buffer) -> SetAsideRows:
     rows = msgspec.msgpack.decode(data, type=_EncodedRows)
     return SetAsideRows(
         rows.round_index,
-        [
-            HeadSample(_decode_batch(sample), np.frombuffer(weights, np.int64).reshape(-1, 2))
-            for sample, weights in rows.samples
-        ],
+        [_decode_sample(*sample, index) for index, sample in enumerate(rows.samples)],
         _decode_batch(rows.holdout),
         rows.overlap_sample,
         rows.profile,
@@ -133,10 +130,15 @@ def _encode_batch(batch: RowBatch | None) -> _EncodedBatch:
     }
 
 
-def _decode_batch(encoded: _EncodedBatch) -> RowBatch | None:
+def _decode_sample(rows: _EncodedBatch, weights: bytes, label_index: int) -> HeadSample:
+    running_weights = np.frombuffer(weights, np.int64).reshape(-1, 2)
+    return HeadSample(_decode_batch(rows, label_index), running_weights)
+
+
+def _decode_batch(encoded: _EncodedBatch, label_index: int = 0) -> RowBatch | None:
     """The copies are aligned and writable, as the signatures of the kernels require."""
     arrays: dict[str, Any] = {
         name: np.frombuffer(data, dtype).reshape(shape).copy()
         for name, (dtype, shape, data) in encoded.items()
     }
-    return RowBatch(**arrays) if arrays else None
+    return RowBatch(**arrays, label_index=label_index) if arrays else None

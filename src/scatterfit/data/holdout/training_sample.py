@@ -32,7 +32,7 @@ class HeadSampler:
         self._plan = plan
         self._label_index = label_index
         self._shard_index = shard_index
-        self._stride = plan.head_strides[label_index] if plan.head_strides else plan.sample_stride
+        self._stride = plan.get_head_stride(label_index)
         # With one shard, this makes the sample independent of the number of rounds.
         self._row_index = sum(totals.select_head(label_index).row_count for totals in history)
         self._parts: list[RowBatch] = []

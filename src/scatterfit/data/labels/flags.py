@@ -1,5 +1,6 @@
 """Sets and applies `RowBatch.label_flags`, which decide the rows of each head."""
 
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from typing import Any
 
@@ -51,17 +52,21 @@ def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -
     return batch if len(names) > 1 else replace(batch, label_flags=None)
 
 
-def mark_head_rows(flags: Flags, label_index: int) -> NDArray[np.bool_]:
-    """Return which rows the head of a label trains on and scores."""
-    return flags[:, label_index] <= POSITIVE
+def split_heads(batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
+    """Yield the rows of each head of each batch, unless there are none."""
+    for batch in batches:
+        count = 1 if batch.label_flags is None else batch.label_flags.shape[1]
+        heads = (select_head(batch, index) for index in range(count))
+        yield from (rows for rows in heads if rows.row_count)
 
 
 def select_head(batch: RowBatch, label_index: int) -> RowBatch:
     """Return the rows of one head as a batch with a single label."""
     if (flags := batch.label_flags) is None:
         return batch
-    batch = replace(batch, labels=_convert_labels(flags[:, label_index]), label_flags=None)
-    is_used = mark_head_rows(flags, label_index)
+    labels = _convert_labels(flags[:, label_index])
+    batch = replace(batch, labels=labels, label_flags=None, label_index=label_index)
+    is_used = flags[:, label_index] <= POSITIVE
     return batch if is_used.all() else select_rows(batch, np.flatnonzero(is_used))
 
 

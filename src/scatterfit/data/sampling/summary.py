@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from scatterfit.core.labels import POSITIVE
 from scatterfit.core.rows import Columns, HeadSummary, InputSummary, RowBatch
 from scatterfit.data.features.profiles import list_field_hashes
+from scatterfit.data.labels.flags import select_head
 from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.sampling.weights import WeightProfile, profile_weights
 from scatterfit.data.skew import FieldSkew, Skew
@@ -32,6 +33,7 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
     if columns.options.has_real_labels:
         squares = np.square(labels.astype(np.float64) - mean_label)
         label_variance = math.fsum((scales * squares).tolist()) / (weight_sum or 1)
+    head_indices = range(columns.label_count if columns.label_count > 1 else 0)
     return InputSummary(
         field_count=columns.field_count,
         numeric_count=columns.numeric_count,
@@ -41,22 +43,28 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
         mean_list_value_count=list_value_count / row_count,
         mean_weight=weight_sum / row_count,
         label_variance=label_variance,
-        heads=_summarize_heads(samples, scales),
+        heads=tuple(_summarize_head(samples, columns, index, weight_sum) for index in head_indices),
         **profile._asdict(),
     )
 
 
-def _summarize_heads(
-    samples: Sequence[RowSample], weights: NDArray[np.float64]
-) -> tuple[HeadSummary, ...]:
-    parts = [sample.rows.label_flags for sample in samples if sample.rows.label_flags is not None]
-
-    def summarize_head(flags: NDArray[np.uint8]) -> HeadSummary:
-        weight = math.fsum(weights[flags <= POSITIVE].tolist())
-        rate = math.fsum(weights[flags == POSITIVE].tolist()) / (weight or 1)
-        return HeadSummary(rate, weight / (math.fsum(weights.tolist()) or 1))
-
-    return tuple(map(summarize_head, np.concatenate(parts).T)) if parts else ()
+def _summarize_head(
+    samples: Sequence[RowSample], columns: Columns, label_index: int, weight_sum: float
+) -> HeadSummary:
+    parts = [sample._replace(rows=select_head(sample.rows, label_index)) for sample in samples]
+    count = sum(part.rows.row_count for part in parts)
+    min_rate = 0.5 / (count + 1)  # The bias must be near the truth even if the sample is small.
+    if not count:
+        return HeadSummary(min_rate, 0.0)
+    own = summarize_samples(parts, columns._replace(label_count=1))
+    has_all_rows = count == sum(sample.rows.row_count for sample in samples)
+    return HeadSummary(
+        own.positive_rate or min_rate,
+        1.0 if has_all_rows else own.row_count * own.mean_weight / (weight_sum or 1),
+        own.unit_weight,
+        own.high_weight,
+        own.class_weight_ratio,
+    )
 
 
 def measure_skew(rows: RowBatch) -> Skew:

@@ -72,8 +72,8 @@ class HeadEvaluator:
         first_index = find_first_checked_round(self._history, self._training)
         checked = [batch for index, batch in batches.items() if index >= first_index]
         return HeadScores(
-            measure_sample_loss(replica, checked, self._index) if checked else None,
-            score_samples(replica, samples, self._index),
+            measure_sample_loss(replica, checked) if checked else None,
+            score_samples(replica, samples),
             {index: b.times.tobytes() for index, b in batches.items() if b.times is not None},
         )
 
@@ -126,7 +126,7 @@ class HeadEvaluator:
     def _fit_intercept(
         self, shards: Sequence[HeadScores], holdout: LogitTotals, profile: InputProfile
     ) -> InterceptFit | None:
-        """The forecast and the ratio of the class weights are those of the first label."""
+        """A chain forecasts the level of its first label only."""
         data, plan, training = self._data, self._plan, self._training
         assert plan is not None
         rows = np.frombuffer(join_rounds([s.scored_rows for s in shards], training), SCORED_ROW)
@@ -145,6 +145,6 @@ class HeadEvaluator:
             self._totals.positive_count,
             holdout,
             not data.holdout_fraction,
-            1.0 if self._index else plan.class_weight_ratio,
+            (plan.heads[self._index] if plan.heads else plan).class_weight_ratio,
             facts,
         )

@@ -130,7 +130,8 @@ class LogitSums:
                 groups.append(_Group(exponent, sums.tolist(), cells, counts, weights, positions))
         payload.weighted_groups = groups
         payload.bin_step = self._bin_step
-        payload.further_heads = {i: sums.encode_sums() for i, sums in self.further_heads.items()}
+        heads = sorted(self.further_heads.items())
+        payload.further_heads = {index: sums.encode_sums() for index, sums in heads}
         return msgspec.msgpack.encode(payload)
 
 
@@ -139,7 +140,7 @@ def select_head_sums(payloads: Sequence[Buffer], label_index: int) -> Sequence[B
     if not label_index:
         return payloads
     shards = (msgspec.msgpack.decode(data, type=_Payload).further_heads for data in payloads)
-    return [heads[label_index] for heads in shards if heads]
+    return [heads[label_index] for heads in shards if label_index in heads]
 
 
 def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:

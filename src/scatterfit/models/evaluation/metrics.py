@@ -29,25 +29,18 @@ SEGMENT_BIN_STEP = 16
 def evaluate_logits(batches: OutputBatches) -> Buffer:
     """Return the encoded sums over pairs of finite logits and their rows.
 
-    The logits of several labels have one column each. Segments describe the first label.
+    Each batch has the rows of one head. Segments describe the first label.
     """
     totals = LogitSums()
 
-    def split_heads() -> OutputBatches:
-        for logits, batch in batches:
-            if logits.ndim == 1:
-                yield logits, batch
-            elif batch.row_count:
-                assert batch.label_flags is not None
-                for index, column in enumerate(logits.T):
-                    rows = select_head(batch, index)
-                    values = column[mark_head_rows(batch.label_flags, index)]
-                    if index:
-                        totals.further_heads[index].add_rows(values, rows.labels, rows.weights)
-                    else:
-                        yield values, rows
+    def iterate_first_head() -> OutputBatches:
+        for logits, rows in batches:
+            if rows.label_index:
+                totals.further_heads[rows.label_index].add_rows(logits, rows.labels, rows.weights)
+            else:
+                yield logits, rows
 
-    return sum_outputs(split_heads(), totals, lambda: LogitSums(SEGMENT_BIN_STEP))
+    return sum_outputs(iterate_first_head(), totals, lambda: LogitSums(SEGMENT_BIN_STEP))
 
 
 def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:

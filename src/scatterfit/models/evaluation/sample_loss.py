@@ -13,7 +13,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import count_rounds
 from scatterfit.core.statistics import Statistics, select_head_history, sum_statistics
 from scatterfit.data.batches import concatenate_batches
-from scatterfit.models.evaluation.metrics import evaluate_logits
+from scatterfit.models.evaluation.logit_sums import select_head_sums
 from scatterfit.models.interface.composite import (
     CompositeReplica,
     compute_head_logits,
@@ -71,17 +71,12 @@ def find_first_checked_round(history: Sequence[Statistics], training: ResolvedTr
     return len(row_counts) + 1
 
 
-def measure_sample_loss(
-    replica: Replica, batches: Sequence[RowBatch], label_index: int = 0
-) -> SampleLoss:
+def measure_sample_loss(replica: Replica, batches: Sequence[RowBatch]) -> SampleLoss:
     """Evaluate one or more batches of one head's training rows."""
     rows = concatenate_batches(batches)
     weights = [1.0] * rows.row_count if rows.weights is None else rows.weights.tolist()
     learner = replica.learner if isinstance(replica, CompositeReplica) else None
-    if scorer := get_intercept_learner(replica):
-        sums = evaluate_logits([(compute_head_logits(scorer, rows, label_index), rows)])
-    else:
-        sums = replica.evaluate_shard([rows])
+    (sums,) = select_head_sums([replica.evaluate_shard([rows])], rows.label_index)
     return SampleLoss(
         bytes(sums),
         rows.row_count,

@@ -23,7 +23,7 @@ SCORED_ROW = np.dtype(
 
 
 def score_samples(
-    replica: Replica, round_samples: dict[int, HeadSample], label_index: int
+    replica: Replica, round_samples: dict[int, HeadSample]
 ) -> dict[int, bytes]:
     """A stratum continues into the shard's next round, so the round count does not affect it."""
     samples = {index: sample.rows for index, sample in round_samples.items() if sample.rows}
@@ -38,7 +38,7 @@ def score_samples(
     )
     ends[-1] = starts[-1]
     rows = np.empty(batch.row_count, SCORED_ROW)
-    rows["logit"] = compute_head_logits(learner, batch, label_index)
+    rows["logit"] = learner.compute_logits(batch)
     rows["is_positive"] = batch.labels > 0
     rows["weight"] = 1 if batch.weights is None else batch.weights
     rows["stratum_weight"], rows["stratum_positive_weight"] = np.diff(ends, axis=0, prepend=0).T

@@ -64,7 +64,7 @@ class InterceptLearner(Learner, Protocol):
     """The learner of a model with an `intercept_name`, whose metrics are those of logits."""
 
     def compute_logits(self, batch: RowBatch) -> Floats:
-        """Return one value per row, or for several labels one column per label."""
+        """Return those of the head of `batch.label_index`."""
 
 
 @dataclass(frozen=True)
@@ -168,11 +168,6 @@ def get_intercept_learner(replica: Replica) -> InterceptLearner | None:
     if isinstance(replica, CompositeReplica) and replica.intercept_name:
         return cast(InterceptLearner, replica.learner)
     return None
-
-
-def compute_head_logits(learner: InterceptLearner, batch: RowBatch, label_index: int) -> Floats:
-    logits = learner.compute_logits(batch)
-    return logits if logits.ndim == 1 else logits[:, label_index].copy()
 
 
 def apply_intercept(replica: Replica, fit: InterceptFit | None) -> Replica:

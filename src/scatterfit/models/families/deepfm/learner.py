@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 
 import numpy as np
 
@@ -22,6 +23,14 @@ from scatterfit.models.families.deepfm.training import train_batch
 from scatterfit.models.families.fm.shape import FM_WIDTH
 from scatterfit.models.families.fm.step_sizes import StepSettings
 from scatterfit.models.families.fm.working_table import TableSpec, WorkingTable
+import msgspec
+from collections.abc import Iterator
+from scatterfit.core.statistics import select_head_history, sum_statistics
+from scatterfit.data.labels.flags import split_heads
+from scatterfit.models.embeddings.head_rows import get_tensor_prefix, iterate_table_batches, remix_hashes
+from scatterfit.models.families.deepfm.heads import Head, HeadSpec, HeadTask, plan_head_round
+from scatterfit.models.families.fm.undo_log import UndoLog
+from scatterfit.models.row_weights import compute_relative_weights, count_rows
 from scatterfit.models.minibatches import iterate_minibatches
 from scatterfit.models.network.rounds import RoundPlan
 
@@ -35,12 +44,12 @@ class DeepFmSpec:
     training: ResolvedTraining
     table: TableSpec
     rule: DeepFmRule
-    step_settings: StepSettings
     plans: Sequence[RoundPlan]
     widths: Sequence[int]
     initial_network: Network
-    parameter_exchange: DenseExchange
-    moment_exchange: DenseExchange
+    heads: Sequence[HeadSpec]
+    unit_weight: float
+    """That of all rows, as opposed to those of one head."""
 
 
 class DeepFmLearner:
@@ -49,47 +58,78 @@ class DeepFmLearner:
     def __init__(self, spec: DeepFmSpec, responses: Sequence[Buffer] | None = None) -> None:
         self._spec = spec
         self._table = WorkingTable(spec.table, responses)
-        parameters = copy_aligned(spec.initial_network.parameters)
-        self._network = spec.initial_network._replace(parameters=parameters)
-        self._second_moments = np.zeros_like(parameters)
+        self._heads = [Head(head, spec.initial_network) for head in spec.heads]
 
     @property
     def arrays(self) -> list[Floats]:
-        return [self._table.get_rows(), self._network.parameters, self._second_moments]
+        dense = ((head.network.parameters, head.second_moments) for head in self._heads)
+        return [self._table.get_rows(), *chain.from_iterable(dense)]
 
     def train_shard(
         self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
     ) -> tuple[list[list[Buffer]], Statistics]:
         spec = self._spec
-        steps, plan = spec.step_settings, spec.plans[len(history)]
-        check_progressive_loss(history, spec.training, float(steps.bias), float(steps.high_weight))
-        dense = create_dense_state(self._network, self._second_moments, plan.batch_size)
+        plan = spec.plans[len(history)]
+        tasks = [self._start_task(index, history) for index in range(len(self._heads))]
+        row_totals: list[Statistics] = []
+
+        def train_head(table: Floats, rows: RowBatch, _: int, log: UndoLog) -> Statistics:
+            return tasks[rows.label_index].train_rows(table, rows, log)
+
+        block_size = ROWS_PER_KERNEL_CALL // plan.batch_size * plan.batch_size
+        blocks = iterate_minibatches(batches, block_size)
+        if len(tasks) > 1:
+            blocks = _count_blocks(blocks, spec.unit_weight, row_totals)
         table_sections, totals = self._table.train_shard(
-            iterate_minibatches(batches, ROWS_PER_KERNEL_CALL // plan.batch_size * plan.batch_size),
+            iterate_table_batches(blocks),
             shard_index,
-            partial(train_batch, dense, steps, plan),
+            train_head,
             partial(spec.rule.compute_local_update, plan),
         )
-        parameter_sections = spec.parameter_exchange.encode_sections(
-            self._network.parameters, dense.network.parameters, totals.row_count
-        )
-        moment_sections = spec.moment_exchange.encode_sections(
-            self._second_moments, dense.second_moments, totals.row_count
-        )
-        return [table_sections, parameter_sections, moment_sections], totals
+        if len(tasks) > 1:
+            heads = tuple(task.compute_sums(spec.unit_weight) for task in tasks)
+            totals = msgspec.structs.replace(sum_statistics(row_totals), heads=heads)
+        dense_sections = (task.encode_sections(totals.row_count) for task in tasks)
+        return [table_sections, *chain.from_iterable(dense_sections)], totals
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
-        return evaluate_logits((self.compute_logits(batch), batch) for batch in batches)
+        return evaluate_logits((self.compute_logits(rows), rows) for rows in split_heads(batches))
 
     def compute_logits(self, batch: RowBatch) -> Floats:
-        bias = float(self._spec.step_settings.bias)
-        batch = self._table.translate_batch(batch)
-        return DeepFmPredictor(self._table.get_rows(), self._network, bias).compute_logits(batch)
+        head = self._heads[batch.label_index]
+        bias = float(head.spec.step_settings.bias)
+        batch = self._table.translate_batch(remix_hashes(batch))
+        return DeepFmPredictor(self._table.get_rows(), head.network, bias).compute_logits(batch)
 
     def export_tensors(self) -> dict[str, Floats]:
-        """Return the tensors of type `fm`, and those of the layers."""
+        """Return the tensors of type `fm` with one bias per head, and those of the layers."""
         return {
-            "bias": np.array([self._spec.step_settings.bias], np.float32),
+            "bias": np.array([head.step_settings.bias for head in self._spec.heads], np.float32),
             "parameters": self._table.get_rows()[:, :FM_WIDTH],
-            **export_layers(self._network, self._spec.widths),
+            **{
+                get_tensor_prefix(index) + name: values
+                for index, head in enumerate(self._heads)
+                for name, values in export_layers(head.network, self._spec.widths).items()
+            },
         }
+
+    def _start_task(self, label_index: int, history: Sequence[Statistics]) -> HeadTask:
+        """Raises `ModelError` if the head has diverged."""
+        spec, head = self._spec, self._heads[label_index]
+        history = select_head_history(history, label_index)
+        steps = head.spec.step_settings
+        subject = f" of data.label[{label_index}]" if len(self._heads) > 1 else ""
+        check_progressive_loss(
+            history, spec.training, float(steps.bias), float(steps.high_weight), subject
+        )
+        return HeadTask(head, plan_head_round(head.spec, spec.plans[len(history)], history))
+
+
+def _count_blocks(
+    blocks: Iterable[RowBatch], unit_weight: float, totals: list[Statistics]
+) -> Iterator[RowBatch]:
+    """Yield `blocks`, and append the counts of all rows of each one to `totals`."""
+    for block in blocks:
+        weights = None if block.weights is None else compute_relative_weights(block, unit_weight)
+        totals.append(count_rows(block.labels, weights))
+        yield block

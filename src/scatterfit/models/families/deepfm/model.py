@@ -1,6 +1,10 @@
 """Creates the model of a `deepfm` job."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import RowBatch
+from scatterfit.models.embeddings.head_rows import iterate_table_batches
+from scatterfit.models.families.deepfm.heads import HeadSpec
 
 import numpy as np
 
@@ -24,6 +28,11 @@ from scatterfit.models.network.layer_exchange import LayerExchange, WeightMatrix
 from scatterfit.models.network.rounds import RoundPlan, list_round_plans
 
 
+class _HeadsModel(TableModel):
+    def list_keys(self, batches: Iterable[RowBatch]) -> Sequence[Buffer]:
+        return super().list_keys(iterate_table_batches(batches))
+
+
 def create_deepfm_model(
     widths: Sequence[int],
     hash_bucket_count: int,
@@ -40,21 +49,33 @@ def create_deepfm_model(
     encoding = encoding or derive_encoding_settings(training, summary, hash_bucket_count)
     network = initialize_layers(widths, training.seed)
     moments = np.zeros_like(network.parameters)
+    dense_exchanges = (
+        LayerExchange(network.parameters, _list_matrices(network), plans, grid),
+        DenseExchange("RMSProp's second moments", moments, OuterStep(), grid),
+    )
+    heads = [
+        HeadSpec(
+            derive_step_settings(training, rows, is_pilot=True),
+            rows.row_count == summary.row_count,
+            _list_plans(training, rows),
+            *dense_exchanges,
+        )
+        for rows in map(summary.select_head, range(len(summary.heads) or 1))
+    ]
     spec = DeepFmSpec(
         training=training,
         table=create_table_spec(
             FM_SHAPE, hash_bucket_count, training, grid, rule, encoding, SparseTableExchange
         ),
         rule=rule,
-        step_settings=step_settings,
         plans=plans,
         widths=widths,
         initial_network=network,
-        parameter_exchange=LayerExchange(network.parameters, _list_matrices(network), plans, grid),
-        moment_exchange=DenseExchange("RMSProp's second moments", moments, OuterStep(), grid),
+        heads=heads,
+        unit_weight=summary.unit_weight,
     )
-    return TableModel(
-        exchanges=[spec.table.exchange, spec.parameter_exchange, spec.moment_exchange],
+    return _HeadsModel(
+        exchanges=[spec.table.exchange, *dense_exchanges * len(heads)],
         create_learner=lambda: DeepFmLearner(spec),
         combine_evaluations=combine_evaluations,
         combine_bins=compute_reliability,

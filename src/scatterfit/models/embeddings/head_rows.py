@@ -1,0 +1,31 @@
+"""Each head has its own hash buckets, which are spread over the one table. See journal/heads.md."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+
+import numpy as np
+
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.labels.flags import split_heads
+
+HEAD_MULTIPLIER = 0x9E3779B1
+"""Odd, so a product with it permutes the hashes. Exports depend on this value."""
+
+
+def remix_hashes(batch: RowBatch) -> RowBatch:
+    """Return `batch` with the hashes that select the hash buckets of `batch.label_index`."""
+    if not batch.label_index:
+        return batch
+    multiplier = np.uint32(pow(HEAD_MULTIPLIER, batch.label_index, 2**32))
+    list_hashes = None if batch.list_hashes is None else batch.list_hashes * multiplier
+    return replace(batch, hashes=batch.hashes * multiplier, list_hashes=list_hashes)
+
+
+def iterate_table_batches(batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
+    """Yield the rows of each head of each batch, with the hashes of that head."""
+    return map(remix_hashes, split_heads(batches))
+
+
+def get_tensor_prefix(label_index: int) -> str:
+    """Return what precedes the names of a head's dense tensors in an export."""
+    return f"heads.{label_index}." if label_index else ""

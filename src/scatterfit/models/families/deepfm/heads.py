@@ -1,0 +1,97 @@
+"""The network of one label, and its schedule. journal/heads.md has the measurements."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.statistics import HEAD_SCALE, HeadSums, Statistics, sum_statistics
+from scatterfit.exchange.dense import DenseExchange
+from scatterfit.kernels.arrays import Floats
+from scatterfit.models.families.deepfm.dense_step import create_dense_state
+from scatterfit.models.families.deepfm.layers import Network, copy_aligned
+from scatterfit.models.families.deepfm.training import train_batch
+from scatterfit.models.families.fm.step_sizes import StepSettings
+from scatterfit.models.families.fm.undo_log import UndoLog
+from scatterfit.models.network.rounds import DECAY_FRACTION, RoundPlan
+
+MIN_EARLY_DECAY = 0.2
+"""A head's last rows are only estimated, so any rows after them must still be learned."""
+
+
+@dataclass(frozen=True)
+class HeadSpec:
+    step_settings: StepSettings
+    has_all_rows: bool
+    plans: Sequence[RoundPlan]
+    """Those of a model that has only this head's rows."""
+    parameter_exchange: DenseExchange
+    moment_exchange: DenseExchange
+
+
+class Head:
+    """The dense arrays of one version."""
+
+    def __init__(self, spec: HeadSpec, initial_network: Network) -> None:
+        self.spec = spec
+        self.network = initial_network._replace(parameters=copy_aligned(initial_network.parameters))
+        self.second_moments = np.zeros_like(initial_network.parameters)
+
+
+class HeadTask:
+    """Trains a copy of a head's dense arrays in the round of `plan`."""
+
+    def __init__(self, head: Head, plan: RoundPlan) -> None:
+        self._head = head
+        self._plan = plan
+        self._dense = create_dense_state(head.network, head.second_moments, plan.batch_size)
+        self.totals = Statistics()
+
+    def train_rows(self, table: Floats, batch: RowBatch, log: UndoLog) -> Statistics:
+        steps, row_index = self._head.spec.step_settings, self.totals.row_count
+        part = train_batch(self._dense, steps, self._plan, table, batch, row_index, log)
+        self.totals = sum_statistics((self.totals, part))
+        return part
+
+    def encode_sections(self, row_count: int) -> list[list[Buffer]]:
+        """`row_count` is the shard's weight in the merge."""
+        head, dense = self._head, self._dense
+        return [
+            head.spec.parameter_exchange.encode_sections(
+                head.network.parameters, dense.network.parameters, row_count
+            ),
+            head.spec.moment_exchange.encode_sections(
+                head.second_moments, dense.second_moments, row_count
+            ),
+        ]
+
+    def compute_sums(self, unit_weight: float) -> HeadSums:
+        """Return `totals` for weights in units of `unit_weight`, with a single rounding."""
+        totals = self.totals
+        scale = HEAD_SCALE * self._head.spec.step_settings.unit_weight / unit_weight
+        sums = (totals.weight_sum, totals.positive_weight_sum, totals.loss_sum)
+        return HeadSums(*(round(scale * value) for value in sums))
+
+
+def plan_head_round(
+    spec: HeadSpec, run_plan: RoundPlan, history: Sequence[Statistics]
+) -> RoundPlan:
+    """Return the plan of the round after `history`, which has the totals of this head's rows.
+
+    Those may lie in a part of the input, as closed rows do. So the head's step sizes follow its own
+    progress. They decay no later than those of `run_plan`, which the merge rule assumes.
+    """
+    if spec.has_all_rows:
+        return run_plan
+    plan = spec.plans[len(history)]
+    counts = [totals.row_count / plan.batch_size for totals in history]
+    earlier_counts = (count / p.shard_count for count, p in zip(counts, spec.plans, strict=False))
+    remaining_count = plan.decay_step_count / DECAY_FRACTION - math.fsum(counts) / plan.shard_count
+    min_count = MIN_EARLY_DECAY * plan.decay_step_count + plan.step_count
+    return plan._replace(
+        earlier_step_count=math.fsum(earlier_counts),
+        remaining_step_count=min(max(remaining_count, min_count), plan.remaining_step_count),
+    )
