@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 
+from scatterfit.protocol import topology
 from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.worker.rounds import keyed_exchange
 from simulation.checker import check_history
@@ -19,6 +20,11 @@ from tests.simulation.test_scripted_faults import list_writes, simulate_and_chec
 SCENARIO = Scenario(
     model="sum", shard_count=2, round_count=2, exchange_shard_count=4, max_one_level_shard_count=1
 )
+
+
+@pytest.fixture(autouse=True)
+def relay_keys_above_three_shards(monkeypatch):
+    monkeypatch.setattr(topology, "MAX_DIRECT_KEY_SHARD_COUNT", 3)
 
 
 @pytest.fixture
@@ -76,11 +82,18 @@ def test_two_levels_read_about_four_square_roots_of_sections_per_shard():
     assert 100 < sum(request.method == "get" for request in requests) <= 100 * 4 * math.sqrt(100)
 
 
-def test_a_section_above_the_limit_fails_the_run_before_it_is_stored():
+def test_keys_go_directly_to_their_owners_while_replies_are_relayed(monkeypatch):
+    monkeypatch.setattr(topology, "MAX_DIRECT_KEY_SHARD_COUNT", 4)
+    world = simulate_and_check(SCENARIO)
+    assert list_writes(world, "relayed-replies")
+    assert not list_writes(world, "relayed-keys")
+
+
+def test_a_task_above_the_size_limit_fails_the_run():
     constants = {"scatterfit.data.keyed_exchange.MAX_TASK_INPUT_SIZE": 64}
     world = simulate_and_check(SCENARIO, constants=constants, expected_states=("failed",))
-    assert "the limit is 32" in world.history.final_reason
-    assert not list_writes(world, "rounds/0000/")
+    assert "the limit of 64 bytes" in world.history.final_reason
+    assert not list_writes(world, "replies")
 
 
 def test_the_checker_finds_a_relay_that_reorders_its_sources(monkeypatch):

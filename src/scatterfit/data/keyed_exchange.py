@@ -3,9 +3,7 @@
 Every shard is both a source and an owner. The protocol moves opaque bytes. Imports no kernel.
 """
 
-import struct
 from collections.abc import Iterable, Sequence
-from itertools import accumulate, pairwise
 from typing import NamedTuple, Protocol
 
 from scatterfit.core.buffers import Buffer
@@ -13,7 +11,6 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.order.revision import InputRevision
 from scatterfit.errors import InvalidInputError
 
-PART_HEADER_SIZE = struct.calcsize("<Q")
 MAX_TASK_INPUT_SIZE = 512 << 20
 """No task reads more bytes. That is twice the planned size, which leaves room for hot keys."""
 
@@ -28,7 +25,7 @@ class Answer(NamedTuple):
 class KeyedExchange(Protocol):
     """Each method is a deterministic function of its arguments. Sequences are in shard order."""
 
-    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> Sequence[Buffer]:
+    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> Iterable[Buffer]:
         """Return the records for each owner."""
 
     def reply_to_sources(self, owner_index: int, records: Sequence[Buffer]) -> Sequence[Buffer]:
@@ -48,18 +45,3 @@ def check_input_size(size: int) -> None:
             "Either one value of data.row_id has tens of millions of records, which a filter can "
             "exclude, or the input has far more rows than its sample suggests"
         )
-
-
-def pack_section(parts: Sequence[Buffer]) -> bytes:
-    """Join `parts` for a relay, or for the task after it."""
-    sizes = [memoryview(part).nbytes for part in parts]
-    return b"".join([struct.pack(f"<{1 + len(sizes)}Q", len(sizes), *sizes), *parts])
-
-
-def unpack_section(section: Buffer) -> list[Buffer]:
-    """Return views of the parts that `pack_section` has joined."""
-    (count,) = struct.unpack_from("<Q", section)
-    sizes = struct.unpack_from(f"<{count}Q", section, offset=PART_HEADER_SIZE)
-    view = memoryview(section)
-    offsets = accumulate(sizes, initial=PART_HEADER_SIZE * (1 + count))
-    return [view[start:end] for start, end in pairwise(offsets)]

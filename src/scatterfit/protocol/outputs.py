@@ -8,10 +8,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.buffers import Buffer
+from scatterfit.core.buffers import PART_HEADER_SIZE, Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.schedule import get_round_fraction, is_pilot_round
-from scatterfit.data.keyed_exchange import PART_HEADER_SIZE
 from scatterfit.errors import CorruptObjectError
 from scatterfit.kernels.pages import map_pages
 from scatterfit.protocol.manifest import Commit, Manifest
@@ -105,8 +104,10 @@ class RoundOutputs:
             node.input_step if is_relay else task.step, 0
         )
         part_size = PART_HEADER_SIZE + math.ceil(output_size / len(self.graph.shards))
-        groups = [node.input_shards] * section_count if is_relay else self.graph.grid.slice_groups
-        return [_add_margin(part_size * len(group)) for group in groups]
+        slice_groups = self.graph.get_grid(task.step).slice_groups
+        groups = [node.input_shards] * section_count if is_relay else slice_groups
+        sizes = {length: _add_margin(part_size * length) for length in set(map(len, groups))}
+        return [sizes[len(group)] for group in groups]
 
     async def has_output(self, task: Task) -> bool:
         """Return whether the output of `task` exists, without reading or verifying it."""

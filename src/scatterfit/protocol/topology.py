@@ -4,12 +4,14 @@ from enum import StrEnum
 from typing import NamedTuple
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.grid import Grid, split_evenly
+from scatterfit.core.grid import Grid, create_grid, split_evenly
 
 DELTA_SECTION, PARAMETER_SECTION, OPTIMIZER_SECTION = range(3)
 SUMMARY_SECTION, ANSWER_SECTION = range(2)
 READERS_PER_BUNDLE = 64
 """All readers request a bundle at once, so more of them would queue at its store server."""
+MAX_DIRECT_KEY_SHARD_COUNT = 900
+"""Up to this many shards, a request per pair costs less than moving all keys through relays."""
 
 
 class Step(StrEnum):
@@ -90,6 +92,10 @@ class TaskGraph:
             return Node(1, self.row_steps[-1], self.shards)
         return self._nodes[task.step][task.shard_index]
 
+    def get_grid(self, source: Step) -> Grid:
+        """Return the grid along which the outputs of a step reach all shards."""
+        return self.grid
+
     def _add_row_step(self, step: Step, section_count: int) -> None:
         self._nodes[step] = dict.fromkeys(self.shards, Node(section_count))
 
@@ -99,9 +105,10 @@ class TaskGraph:
         A source has a section per slice group. With two levels, a `relay` task reads that section
         from a shard group, and writes one per slice of the group.
         """
-        shard_groups = self.grid.shard_groups
-        columns = list(enumerate(self.grid.slice_groups))
-        if not self.grid.is_two_level:
+        grid = self.get_grid(source)
+        shard_groups = grid.shard_groups
+        columns = list(enumerate(grid.slice_groups))
+        if not grid.is_two_level:
             self._nodes[target] = {
                 index: Node(section_count, source, self.shards, index) for index in self.shards
             }
@@ -176,14 +183,18 @@ class EvaluationGraph(TaskGraph):
 
 
 class KeyedExchangeGraph(TaskGraph):
-    """Keys go to their owners, and replies return, both along the path of the merge phase."""
+    """Keys go to their owners, and the far smaller replies return along the merge phase's path."""
 
     retained_steps = (Step.ANSWER,)
 
     def __init__(self, grid: Grid) -> None:
         super().__init__(grid)
         group_count = len(grid.slice_groups)
-        self._add_row_step(Step.KEYS, group_count)
+        self._key_grid = create_grid(grid.shard_count, MAX_DIRECT_KEY_SHARD_COUNT)
+        self._add_row_step(Step.KEYS, len(self._key_grid.slice_groups))
         self._add_all_to_all(Step.KEYS, Step.RELAYED_KEYS, Step.REPLIES, group_count)
         self._add_all_to_all(Step.REPLIES, Step.RELAYED_REPLIES, Step.ANSWER, section_count=2)
         self._add_commit(Step.ANSWER)
+
+    def get_grid(self, source: Step) -> Grid:
+        return self._key_grid if source is Step.KEYS else self.grid

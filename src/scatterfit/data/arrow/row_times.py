@@ -19,6 +19,7 @@ Times = NDArray[np.float64]
 Indices = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
+_UNIT_MICROSECONDS = {"s": 1e6, "ms": 1e3}
 _MIN_INSTANT_SECONDS = 86_400
 """Text such as `07:30` is parsed as a smaller number, and has no date."""
 
@@ -31,6 +32,8 @@ def is_instant_type(kind: pa.DataType) -> bool:
 def convert_times(array: pa.Array, kind: TimeKind) -> tuple[Times, Mask]:
     """Return the times, and whether each value is missing or has `kind`. All others are NaN."""
     value_type = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
+    if pa.types.is_timestamp(value_type) and kind == "instant":
+        return _convert_timestamps(array), np.ones(len(array), np.bool_)
     try:
         numbers, is_parsed = convert_numbers(array)
     except ColumnTypeError:
@@ -41,12 +44,21 @@ def convert_times(array: pa.Array, kind: TimeKind) -> tuple[Times, Mask]:
         is_instant = np.isnan(convert_numbers(array, version=1)[0])
         is_instant &= (numbers <= 0) | (numbers >= _MIN_INSTANT_SECONDS)
     has_time = ~np.isnan(numbers) & (is_instant == (kind == "instant"))
-    if pa.types.is_timestamp(array.type) and array.type.unit == "ns":
-        numbers = view_numbers(array.view(pa.int64())) // 1000
-    elif kind == "instant":
+    if kind == "instant":
         numbers = np.rint(numbers * 1e6)
     has_time &= np.isfinite(numbers)
     return np.where(has_time, numbers, np.nan), has_time | is_missing
+
+
+def _convert_timestamps(array: pa.Array) -> Times:
+    if pa.types.is_dictionary(array.type):
+        array = array.dictionary.take(array.indices)
+    counts = view_numbers(array.view(pa.int64()))
+    unit = array.type.unit
+    times: Times = (counts // 1000 if unit == "ns" else counts) * _UNIT_MICROSECONDS.get(unit, 1.0)
+    if array.null_count:
+        times[view_numbers(array.is_null().cast(pa.uint8())).view(np.bool_)] = np.nan
+    return times
 
 
 def drop_excluded_rows(

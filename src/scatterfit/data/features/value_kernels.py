@@ -124,7 +124,7 @@ def _parse_decimal(start: int, end: int) -> tuple[float, bool]:
             is_valid &= is_suffix_valid
             break
     value = float(sign * mantissa)
-    while exponent != 0:
+    while exponent != 0 and is_valid:  # The rest of a date is scanned as a huge exponent.
         step = max(-308, min(exponent, 308))
         value = value * _POWERS_OF_TEN[step] if step > 0 else value / _POWERS_OF_TEN[-step]
         exponent -= step

@@ -1,6 +1,6 @@
 """The label join as a `KeyedExchange`."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 
 import msgspec
@@ -42,7 +42,7 @@ class JoinTasks:
         self._train_files = train_files
         self._shard_count = shard_count
 
-    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> list[bytes]:
+    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> Iterator[bytes]:
         source = Source(self._join, self._config, self._train_files, self._shard_count)
         return source.split_rows(source_index, batches)
 

@@ -1,6 +1,6 @@
 """The join in one process. It keeps the records in temporary files, so its memory is bounded."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate
 from pathlib import Path
@@ -26,10 +26,9 @@ class _PartFiles:
         self._paths = [Path(f"{prefix}-{index}") for index in range(shard_count)]
         self._offsets: dict[int, list[int]] = {}
 
-    def write_parts(self, writer_index: int, parts: Sequence[bytes]) -> None:
-        self._offsets[writer_index] = [0, *accumulate(map(len, parts))]
+    def write_parts(self, writer_index: int, parts: Iterable[bytes]) -> None:
         with self._paths[writer_index].open("wb") as file:
-            file.writelines(parts)
+            self._offsets[writer_index] = [0, *accumulate(map(file.write, parts))]
 
     def read_parts(self, reader_index: int) -> list[Buffer]:
         parts: list[Buffer] = []

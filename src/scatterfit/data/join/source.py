@@ -1,6 +1,6 @@
 """The first step of the join: a source divides its rows and events among the owners."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -88,7 +88,7 @@ class Source:
         self._end_position = 0
         self._first_training_time = MISSING_TIME
 
-    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> list[bytes]:
+    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> Iterator[bytes]:
         """Return a `KeyPart` for each owner, given the batches of `iterate_source_keys`."""
         for batch in batches:
             self._add_batch(batch)
@@ -105,7 +105,7 @@ class Source:
             own_summary = summary if index == source_index else None
             return msgspec.msgpack.encode(KeyPart(counts, records, hour_counts[1:], own_summary))
 
-        return list(map(encode_part, range(self._owner_count)))
+        return map(encode_part, range(self._owner_count))
 
     def _add_batch(self, batch: RowBatch) -> None:
         (origin,) = batch.observations

@@ -15,6 +15,7 @@ from scatterfit.errors import FunctionError, StoreError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import launch_fleet
 from scatterfit.planner.gate import predict_gate_usage
+from scatterfit.planner.join import plan_join_stage
 from scatterfit.protocol.control import append_control, create_control, create_first_control
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
@@ -37,6 +38,11 @@ def create_spec(
     checkpoint_interval: int = 1,
 ) -> RunSpec:
     train = inputs.train
+    stages = list_training_stages(
+        job.training.round_count, checkpoint_interval, job.workers.has_working_sets
+    )
+    if inputs.join is not None:
+        stages = (plan_join_stage(inputs.join, job.workers), *stages[1:])
     return RunSpec(
         run_id=run_id,
         submit_time=time.time(),
@@ -48,9 +54,7 @@ def create_spec(
         round_count=job.training.round_count,
         max_one_level_shard_count=MAX_ONE_LEVEL_SHARD_COUNT,
         inputs=msgspec.Raw(msgspec.json.encode(inputs)),
-        stages=list_training_stages(
-            job.training.round_count, checkpoint_interval, job.workers.has_working_sets
-        ),
+        stages=stages,
         set_aside=plan_set_aside(
             job.data, job.training, train.summary, train.parsed_row_size, bool(inputs.holdout)
         ),

@@ -63,17 +63,17 @@ class EvaluationRound(Round):
         headers, sections = await operations.read_inputs(task)
         payloads = list(map(self._remove_summary, sections))
         skipped_row_count = operations.sum_complete_coverage(headers).statistics.skipped_row_count
-        if revision := await operations.compute_in_thread(
+        revision = self._parent.revision if self._parent else None
+        if restart := await operations.compute_in_thread(
             task, lambda: self._find_revision(payloads)
         ):
-            manifest = operations.create_manifest(0, revision=revision)
+            manifest = operations.create_manifest(0, revision=restart.add_join_counts(revision))
         else:
             result = await operations.compute_in_thread(
                 task, lambda: self._create_evaluator().combine_shards(self._worker.model, payloads)
             )
             digest = await self._compute_digest(task, sections, result.intercept)
             evaluation = Evaluation(digest, skipped_row_count=skipped_row_count, **result._asdict())
-            revision = self._parent.revision if self._parent else None
             manifest = operations.create_manifest(
                 skipped_row_count, history=self._history, evaluation=evaluation, revision=revision
             )

@@ -1,13 +1,14 @@
 """The round that exchanges records by key before the training. It has no replica."""
 
 from abc import abstractmethod
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from functools import cached_property
+from itertools import islice
 
-from scatterfit.core.buffers import Buffer
+from scatterfit.core.buffers import Buffer, join_parts, split_parts
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
-from scatterfit.data.keyed_exchange import KeyedExchange, pack_section, unpack_section
+from scatterfit.data.keyed_exchange import KeyedExchange, check_input_size
 from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
 from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task
@@ -45,7 +46,7 @@ class KeyedExchangeRound(Round):
 
     async def _scatter_keys(self, task: Task) -> None:
         def split_rows(batches: Iterable[RowBatch]) -> list[bytes]:
-            return self._pack_parts(self._exchange.split_rows(task.shard_index, batches))
+            return self._pack_parts(task, self._exchange.split_rows(task.shard_index, batches))
 
         async def get_function() -> RowFunction[RowBatch, list[bytes]]:
             return split_rows
@@ -55,14 +56,13 @@ class KeyedExchangeRound(Round):
         await self._operations.write_shard_output(task, sections, Statistics())
 
     async def _relay_parts(self, task: Task) -> None:
-        headers, sections = await self._operations.read_inputs(task)
+        headers, sections = await self._operations.read_inputs(task, check_input_size)
         with translate_corruption():
             coverage = sum_coverage(headers)
-        group_count = len(self._stage.graph.grid.shard_groups)
 
         def transpose_parts() -> Payloads:
-            columns = zip(*map(unpack_section, sections), strict=True)
-            return Payloads([pack_section(parts, group_count) for parts in columns])
+            columns = zip(*map(split_parts, sections), strict=True)
+            return Payloads(list(map(join_parts, columns)))
 
         payloads = await self._operations.compute_in_thread(task, transpose_parts)
         sections.clear()
@@ -72,7 +72,7 @@ class KeyedExchangeRound(Round):
         _, records = await self._read_parts(task)
 
         def create_replies() -> list[bytes]:
-            return self._pack_parts(self._exchange.reply_to_sources(task.shard_index, records))
+            return self._pack_parts(task, self._exchange.reply_to_sources(task.shard_index, records))
 
         sections = await self._operations.compute_in_thread(task, create_replies)
         records.clear()
@@ -87,7 +87,7 @@ class KeyedExchangeRound(Round):
 
     async def _commit_answers(self, task: Task) -> None:
         operations = self._operations
-        headers, summaries = await operations.read_inputs(task)
+        headers, summaries = await operations.read_inputs(task, check_input_size)
         with translate_corruption():
             coverage = get_common_coverage(headers)
         revision = await operations.compute_in_thread(
@@ -103,15 +103,12 @@ class KeyedExchangeRound(Round):
 
     async def _read_parts(self, task: Task) -> tuple[Coverage, list[Buffer]]:
         """Return what each shard has sent to the shard of `task`, each exactly once."""
-        headers, sections = await self._operations.read_inputs(task)
+        headers, sections = await self._operations.read_inputs(task, check_input_size)
         coverage = self._operations.sum_complete_coverage(headers)
-        return coverage, [part for section in sections for part in unpack_section(section)]
+        return coverage, [part for section in sections for part in split_parts(section)]
 
-    def _pack_parts(self, parts: Sequence[Buffer]) -> list[bytes]:
+    def _pack_parts(self, task: Task, parts: Iterable[Buffer]) -> list[bytes]:
         """Return the sections of a task that has one part for each shard."""
-        grid = self._stage.graph.grid
-        input_count = max(map(len, grid.shard_groups))
-        return [
-            pack_section(parts[group.start : group.stop], input_count)
-            for group in grid.slice_groups
-        ]
+        remaining_parts = iter(parts)
+        groups = self._stage.graph.get_grid(task.step).slice_groups
+        return [join_parts(list(islice(remaining_parts, len(group)))) for group in groups]

@@ -12,12 +12,14 @@ from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundCorrupted, RoundInterrupted, RunComplete
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.rounds.evaluation import EvaluationRound
+from scatterfit.worker.rounds.join import JoinRound
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.training import TrainingRound
 from scatterfit.worker.rounds.working_sets import WorkingSetEvaluationRound, WorkingSetTrainingRound
 
 MAX_GENERATIONS_PER_ROUND = 8
 ROUND_CLASSES: dict[StageKind, type[Round]] = {
+    StageKind.KEYED_EXCHANGE: JoinRound,
     StageKind.TRAINING: TrainingRound,
     StageKind.EVALUATION: EvaluationRound,
 }

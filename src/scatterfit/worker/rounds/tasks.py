@@ -104,14 +104,24 @@ class TaskOperations:
                     prefetcher.release(key, is_preview=previewed_key is not None)
         return result, dropped
 
-    async def read_inputs(self, task: Task) -> tuple[list[Header], list[Buffer]]:
-        """Wait for the sections that `task` reads, and return them in summation order."""
+    async def read_inputs(
+        self, task: Task, check_size: Callable[[int], None] = lambda size: None
+    ) -> tuple[list[Header], list[Buffer]]:
+        """Wait for the sections that `task` reads, and return them in summation order.
+
+        `check_size` is called with the bytes so far, after each section.
+        """
+        size = 0
         graph = self._outputs.graph
         section_index = graph.get_node(task).input_section_index
 
         async def read_section(source: Task) -> Section | None:
+            nonlocal size
             section = self._own_sections.pop(source, None)
-            return section or await self._outputs.read_section(source, section_index)
+            if section := section or await self._outputs.read_section(source, section_index):
+                size += section.header.payload_size
+                check_size(size)
+            return section
 
         activity = f"read for {task.step}"
         with self._worker.timeline.record_span(task.round_index, activity), translate_corruption():
