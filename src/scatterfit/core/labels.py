@@ -1,10 +1,12 @@
 """The state of a row's labels, and what a run counts and reports for each. Imports no kernel."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
 
-from scatterfit.core.metrics import Metrics
+from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.metrics import Metrics, ReliabilityBin
 
 POSITIVE = 1
 """A bit of `RowBatch.label_flags`. A head trains on and scores only rows with no other bit."""
@@ -14,6 +16,8 @@ OPEN = 4
 """The label's window ends after the cutoff."""
 TRAINED = 8
 """An earlier run of the chain has trained the label's head on this row."""
+
+_BINARY_METRIC_NAMES = ("log_loss", "normalized_entropy", "auc", "calibration")
 
 
 class LabelCounts(NamedTuple):
@@ -32,12 +36,36 @@ class OpenRows(msgspec.Struct, frozen=True, omit_defaults=True):
     """Only for several labels. In a profile, they include the rows that were not left out."""
 
 
+class HeadEvaluation(msgspec.Struct, frozen=True):
+    """The fields of an `Evaluation` that each head has."""
+
+    metrics: Metrics
+    reliability: tuple[ReliabilityBin, ...] = ()
+    intercept: InterceptFit | None = None
+
+
 class LabelResult(msgspec.Struct, frozen=True, kw_only=True):
     """The result of a run for one label."""
 
     positive_count: int
     """The training rows whose label is positive, including immature ones."""
     immature_row_count: int
-    """The training rows whose `data.label_delay_seconds` end after `data.label_cutoff`."""
+    """The training rows whose window or `data.label_delay_seconds` ends after the cutoff."""
+    unmatched_event_count: int = 0
+    """The records of `data.events` that label no row."""
     metrics: Metrics
     """The quality of the final model on the holdout rows that are not immature."""
+
+
+def tabulate_labels(labels: Mapping[str, LabelResult] | None) -> list[list[str]]:
+    """Return a header and one row of text per label, or nothing unless there are several."""
+    if labels is None or len(labels) == 1:
+        return []
+    header = ["label", "positives", "immature rows", "unmatched events"]
+    table = [header + [name.replace("_", " ") for name in _BINARY_METRIC_NAMES]]
+    for name, label in labels.items():
+        counts = (label.positive_count, label.immature_row_count, label.unmatched_event_count)
+        values = (getattr(label.metrics, name) for name in _BINARY_METRIC_NAMES)
+        cells = ["-" if value is None else f"{value:.5f}" for value in values]
+        table.append([name, *(f"{count:,}" for count in counts), *cells])
+    return table

@@ -73,11 +73,6 @@ def count_labels(flags: Flags) -> tuple[LabelCounts, ...]:
     return tuple(LabelCounts(count_bit(c, OPEN), count_bit(c, POSITIVE)) for c in flags.T.copy())
 
 
-def stack_labels(labels: Sequence[NDArray[np.float32]]) -> Flags | None:
-    """Return the `label_flags` for the values of each label."""
-    return np.stack([v > 0 for v in labels], axis=1).view(np.uint8) if len(labels) > 1 else None
-
-
 def _drop_unused_rows(batch: RowBatch, flags: Flags) -> RowBatch:
     lowest_flags = flags.T.copy().min(axis=0)  # A reduction along the short axis is far slower.
     if (is_kept := lowest_flags < OPEN).all():
