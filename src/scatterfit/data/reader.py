@@ -18,8 +18,9 @@ from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
 from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_split_cursor
-from scatterfit.data.join.joined_source import JoinedSource, find_labelling_source
+from scatterfit.data.join.joined_source import JoinedSource
 from scatterfit.data.labels.cursors import OpenCursor, open_label_cursor
+from scatterfit.data.labels.labelling_source import find_labelling_source
 from scatterfit.data.order.alignment import list_file_ends, locate_task
 from scatterfit.data.order.plan import ReadPlan, Window, split_window
 from scatterfit.data.sources.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content

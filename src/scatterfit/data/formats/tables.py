@@ -194,7 +194,7 @@ class TableConverter:
         return select_rows(batch, slice(None) if is_valid.all() else is_valid, 0), hasher.failures
 
     def _hash_keys(self, arrays: Arrays, name: str) -> NDArray[np.uint64]:
-        from scatterfit.data.join.keys import hash_keys
+        from scatterfit.data.arrow.row_keys import hash_keys
 
         try:
             return hash_keys(arrays[name])

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from itertools import accumulate
 
 from scatterfit.config.data import DataConfig
+from scatterfit.core.join_counts import EventCounts, JoinCounts
 from scatterfit.data.join import checks
 from scatterfit.data.join.cutoffs import locate_cutoff
 from scatterfit.data.join.messages import (
@@ -15,7 +16,7 @@ from scatterfit.data.join.messages import (
 )
 from scatterfit.data.join.missing_hours import check_missing_hours
 from scatterfit.data.join.owner_kernels import MINUTE
-from scatterfit.data.join.spec import EventCounts, JoinCounts, LabelJoin
+from scatterfit.data.join.spec import LabelJoin
 
 
 def count_results(

@@ -11,13 +11,13 @@ from scatterfit.config.data import DataConfig, EventsConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.expressions.typed_calls import call_with_types
 from scatterfit.data.formats.interface import Layout
 from scatterfit.data.join.reading import create_key_reader
 from scatterfit.data.join.record_kernels import PADDING_SIZE
 from scatterfit.data.join.source import RecordWriter, convert_times
 from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.sources.reading import map_ahead
-from scatterfit.data.times.values import call_with_types
 from scatterfit.errors import InvalidInputError
 
 SAMPLE_COUNT = 8

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
+from scatterfit.core.join_counts import JoinCounts
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.join.counting import count_results
@@ -19,7 +20,7 @@ from scatterfit.data.join.owner import Owner
 from scatterfit.data.join.record_kernels import encode_entries
 from scatterfit.data.join.revision import create_join_revision
 from scatterfit.data.join.source import Source
-from scatterfit.data.join.spec import JoinCounts, LabelJoin
+from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.keyed_exchange import Answer
 from scatterfit.data.order.revision import InputRevision
 

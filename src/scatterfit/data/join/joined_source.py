@@ -2,7 +2,6 @@
 
 import dataclasses
 import threading
-from abc import ABC, abstractmethod
 from collections.abc import Callable
 from functools import lru_cache
 from itertools import accumulate, pairwise
@@ -13,34 +12,20 @@ import msgspec
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.join_counts import JoinCounts
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.formats.interface import Cursor, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
 from scatterfit.data.join.entries import DUPLICATE_FLAG, get_label_flag
-from scatterfit.data.join.spec import JoinCounts, LabelJoin
+from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.labels.cursors import OpenCursor
+from scatterfit.data.labels.labelling_source import LabellingSource
 
 if TYPE_CHECKING:
     from scatterfit.data.join.record_kernels import Integers
     from scatterfit.kernels.arrays import Bytes
 
 CACHED_ANSWER_COUNT = 16
-
-
-class LabellingSource(ABC):
-    """A `FileSource` through which a `RangeReader` yields distinct, labelled rows."""
-
-    def __init__(self, source: FileSource) -> None:
-        self.inner_source = source
-
-    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
-        return self.inner_source.read_file(file, start, end)
-
-    @abstractmethod
-    def open_cursor(
-        self, file: InputFile, start: int, request: RowRequest, open_cursor: OpenCursor
-    ) -> Cursor:
-        """Return `open_cursor(request)`, which reads from offset `start`, with the join applied."""
 
 
 class JoinedSource(LabellingSource):
@@ -149,10 +134,3 @@ class JoinedSource(LabellingSource):
         if len(kept_rows) == batch.row_count:
             return batch
         return count_dropped_rows(select_rows(batch, kept_rows), batch)
-
-
-def find_labelling_source(source: FileSource | None) -> LabellingSource | None:
-    """A source that wraps another one has that as `inner_source`."""
-    while source is not None and not isinstance(source, LabellingSource):
-        source = getattr(source, "inner_source", None)
-    return source

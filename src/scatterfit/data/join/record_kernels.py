@@ -144,8 +144,8 @@ def decode_entries(data: Bytes, flag_count: int) -> Integers:
     entries = np.empty(1 + (data < 0x80).sum(), int64)
     count = position = value = shift = 0
     for index in range(len(data)):
-        is_last = int64(data[index] < 0x80)
-        value |= (int64(data[index]) & 0x7F) << shift
+        is_last = int(int64(data[index] < 0x80))
+        value |= int(int64(data[index]) & 0x7F) << shift
         flags = value & (1 << flag_count) - 1
         entries[uint64(count)] = (position + (value >> flag_count)) << FLAG_BIT_COUNT | flags
         count += is_last

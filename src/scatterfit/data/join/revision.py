@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
+from scatterfit.core.join_counts import JoinCounts
 from scatterfit.core.rows import HeadSummary
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.join.spec import JoinCounts
 from scatterfit.data.order.revision import InputRevision
 
 

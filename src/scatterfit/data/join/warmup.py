@@ -3,8 +3,8 @@
 import numpy as np
 import pyarrow as pa
 
+from scatterfit.data.arrow.row_keys import hash_keys
 from scatterfit.data.join import owner_kernels, record_kernels
-from scatterfit.data.join.keys import hash_keys
 
 
 def compile_join_kernels() -> None:

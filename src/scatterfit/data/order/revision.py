@@ -3,9 +3,9 @@
 import msgspec
 from msgspec.structs import replace
 
+from scatterfit.core.join_counts import JoinCounts
 from scatterfit.core.rows import InputSummary
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.join.spec import JoinCounts
 from scatterfit.data.row_order import RowOrder
 
 

@@ -15,11 +15,11 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.fingerprints import select_lowest
 from scatterfit.data.formats.interface import Cursor, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
-from scatterfit.data.join.joined_source import LabellingSource
 from scatterfit.data.join.reading import iterate_keys
 from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.labels.cursors import OpenCursor
 from scatterfit.data.labels.flags import add_label_flags
+from scatterfit.data.labels.labelling_source import LabellingSource
 from scatterfit.data.order.times import MAX_TIME
 
 MAX_COMPLETE_SIZE = 128 << 20

@@ -1,7 +1,6 @@
 """Computes `data.time` from partitions or rows, before inspection has chosen any type."""
 
-from collections.abc import Callable, Sequence
-from typing import TypeVar
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -13,14 +12,13 @@ from scatterfit.config.sql.program import list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
 from scatterfit.data.arrow.row_times import Times, convert_times
 from scatterfit.data.date_notations import parse_partition_time
+from scatterfit.data.expressions.typed_calls import call_with_types
 from scatterfit.data.features.columns import ExpressionError, get_columns, get_features
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.time_bounds import TimeBounds
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.schema import find_partition_values, list_source_names
 from scatterfit.errors import InvalidInputError
-
-Result = TypeVar("Result")
 
 _LABEL_NAME = "the constant label"
 _KINDS: tuple[TimeKind, ...] = ("instant", "number")
@@ -129,19 +127,3 @@ def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
         max_skipped_row_count=config.max_skipped_row_count,
         table_schemas=config.table_schemas,
     )
-
-
-def call_with_types(function: Callable[[DataConfig], Result], config: DataConfig) -> Result:
-    """Call `function` again whenever its rows suggest other types for the expressions."""
-    failures: list[ExpressionError] = []
-    while True:
-        try:
-            return function(config)
-        except ExpressionError as error:
-            from scatterfit.data.expressions.inference import infer_types
-
-            failures.append(error)
-            features = infer_types(get_features(config), config, None, failures)
-            if features == config.features:
-                raise
-            config = replace(config, features=features)

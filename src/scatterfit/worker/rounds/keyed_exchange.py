@@ -72,7 +72,9 @@ class KeyedExchangeRound(Round):
         _, records = await self._read_parts(task)
 
         def create_replies() -> list[bytes]:
-            return self._pack_parts(task, self._exchange.reply_to_sources(task.shard_index, records))
+            return self._pack_parts(
+                task, self._exchange.reply_to_sources(task.shard_index, records)
+            )
 
         sections = await self._operations.compute_in_thread(task, create_replies)
         records.clear()

@@ -212,7 +212,8 @@ class ParquetCursor:
     @cached_property
     def _stored_shifts(self) -> NDArray[np.int64]:
         """For each selected row group, the stored index of a row minus its index in this cursor."""
-        return np.cumsum([0, *self._row_counts])[self._group_indices] - self._offsets[:-1]
+        starts = np.cumsum([0, *self._row_counts])[self._group_indices]
+        return starts - np.array(self._offsets[:-1], np.int64)
 
     def _locate_rows(self, batch: RowBatch, first: int) -> RowBatch:
         """Replace positions that count from this cursor's row `first` by stored indices."""

@@ -12,7 +12,7 @@ from scatterfit.data.arrow.columns import (
     get_strings,
     view_numbers,
 )
-from scatterfit.data.join.key_kernels import hash_integer_keys, hash_text_keys
+from scatterfit.data.features.key_kernels import hash_integer_keys, hash_text_keys
 
 Keys = NDArray[np.uint64]
 
