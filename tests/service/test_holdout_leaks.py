@@ -86,7 +86,7 @@ def test_unequally_many_copies_of_rows_with_a_row_id_are_on_one_side(is_large, m
     write_tables(train=shuffle_rows(table))
     result = scatterfit.train_reference(create_job("train", row_id="id"))
     assert 0.74 < result.metrics.auc < 0.81
-    assert result.row_count + result.metrics.row_count == 25_000
+    assert result.row_count + sum(part.row_count for part in result.metrics.reliability) == 25_000
 
 
 @pytest.mark.parametrize("user_count", [5000, 10**9])

@@ -36,7 +36,7 @@ def test_row_id_drops_copies_that_differ_in_several_fields(tmp_path, monkeypatch
     )
     result = scatterfit.train_reference(job)
     assert (result.row_count, result.duplicate_row_count) == (40_000, 15 * 40_000)
-    assert result.progressive_log_loss == pytest.approx(np.log(2), rel=0.01)
+    assert min(result.progressive_losses) == pytest.approx(np.log(2), rel=0.01)
 
 
 def write_partitions(tmp_path, seed_count, user_count, **data):

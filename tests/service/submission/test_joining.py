@@ -25,12 +25,18 @@ def train_streams(train=IMPRESSIONS, events=EVENTS, **keys):
     return scatterfit.train_reference(job)
 
 
+def count_rows(metrics):
+    bins = metrics.reliability
+    return sum(part.row_count for part in bins), sum(part.positive_count for part in bins)
+
+
 @pytest.fixture(params=["joined", "real labels", "random labels"])
 def labelling(request, monkeypatch):
     if request.param != "joined":
         monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
     if request.param == "random labels":
         monkeypatch.setattr("scatterfit.data.sampling.sampled_labels.MAX_COMPLETE_SIZE", 0)
+        monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     return request.param
 
 
@@ -39,7 +45,7 @@ def test_streams_give_the_model_of_their_joined_logs(labelling, holdout):
     result = train_streams(**RANGES | holdout)
     expected = train_streams(ROWS, {}, row_id="id" if holdout else None, **RANGES | holdout)
     assert result.row_count == expected.row_count
-    assert result.metrics.row_count == expected.metrics.row_count
+    assert count_rows(result.metrics) == count_rows(expected.metrics)
     assert result.labels["clicked"].positive_count == expected.labels["clicked"].positive_count
     assert result.metrics.log_loss == pytest.approx(expected.metrics.log_loss, rel=0.005)
     assert result.round_count == expected.round_count  # A restart would double it.
@@ -53,7 +59,7 @@ def test_holdout_with_label_columns_is_used_as_it_is(tmp_path, suffix, dropped):
     holdout.to_csv(tmp_path / "csv", index=False)
     holdout.to_json(tmp_path / "jsonl", orient="records", lines=True, date_format="iso")
     metrics = train_streams(holdout=holdout if suffix == "frame" else tmp_path / suffix).metrics
-    assert (metrics.row_count, metrics.positive_count) == (len(HOLDOUT), HOLDOUT.clicked.sum())
+    assert count_rows(metrics) == (len(HOLDOUT), HOLDOUT.clicked.sum())
 
 
 @pytest.mark.parametrize("suffix", ["frame", "jsonl"])
@@ -62,7 +68,7 @@ def test_holdout_without_label_columns_is_joined_and_lacks_the_training_ids(tmp_
     holdout.to_json(tmp_path / "jsonl", orient="records", lines=True, date_format="iso")
     holdout = holdout if suffix == "frame" else tmp_path / suffix
     metrics = train_streams(IMPRESSIONS[IMPRESSIONS.id < 20_000], holdout=holdout).metrics
-    assert (metrics.row_count, metrics.positive_count) == (5000, ROWS.clicked[20_000:25_000].sum())
+    assert count_rows(metrics) == (5000, ROWS.clicked[20_000:25_000].sum())
 
 
 def test_holdout_that_repeats_ids_with_other_features_is_refused():

@@ -208,16 +208,19 @@ async def _compute_reference(
             inputs.holdout,
             storage,
             base=base,
+            join=inputs.join,
         )
+    is_restarted = False
     if revision := reference.revision:
-        _logger.warning(revision.describe())
         summary = revision.summary
+        if is_restarted := revision.is_restart:
+            _logger.warning(revision.describe())
     if output_directory is not None:
         async with open_output(connection, output_directory) as directory:
             description = describe_export(job, summary, reference.metrics, reference.profile, None)
             export_model(directory, reference.replica, description)
     result = summarize_history(
-        tuple(reference.history), job.training, "succeeded", is_restarted=bool(reference.revision)
+        tuple(reference.history), job.training, "succeeded", is_restarted=is_restarted
     )
     result = replace(
         result,
