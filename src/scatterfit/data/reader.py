@@ -18,7 +18,6 @@ from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
 from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_split_cursor
-from scatterfit.data.join.joined_source import JoinedSource
 from scatterfit.data.labels.cursors import OpenCursor, open_label_cursor
 from scatterfit.data.labels.labelling_source import find_labelling_source
 from scatterfit.data.order.alignment import list_file_ends, locate_task
@@ -155,7 +154,7 @@ class _CountingReader(RangeReader):
         from scatterfit.data.profile.row_counts import create_row_observer
 
         source = find_labelling_source(self._source)
-        cutoffs = source.counts.get_cutoffs() if isinstance(source, JoinedSource) else {}
+        cutoffs = source.get_exact_cutoffs() if source else {}
         observe_rows = create_row_observer(self._dataset, file_index, cutoffs)
         return lambda request: MappedCursor(open_cursor(request), observe_rows)
 

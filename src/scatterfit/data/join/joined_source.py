@@ -49,6 +49,9 @@ class JoinedSource(LabellingSource):
         self._read_cached_answer = lru_cache(CACHED_ANSWER_COUNT)(read_answer)
         self._locks = [threading.Lock() for _ in counts.source_ends]
 
+    def get_exact_cutoffs(self) -> dict[str, int]:
+        return self.counts.get_cutoffs()
+
     def open_cursor(
         self, file: InputFile, start: int, request: RowRequest, open_cursor: OpenCursor
     ) -> Cursor:

@@ -17,6 +17,10 @@ class LabellingSource(ABC):
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         return self.inner_source.read_file(file, start, end)
 
+    def get_exact_cutoffs(self) -> dict[str, int]:
+        """Return the cutoff of each stream, if all its events were read."""
+        return {}
+
     @abstractmethod
     def open_cursor(
         self, file: InputFile, start: int, request: RowRequest, open_cursor: OpenCursor

@@ -212,7 +212,7 @@ class ParquetCursor:
     @cached_property
     def _stored_shifts(self) -> NDArray[np.int64]:
         """For each selected row group, the stored index of a row minus its index in this cursor."""
-        starts = np.cumsum([0, *self._row_counts])[self._group_indices]
+        starts: NDArray[np.int64] = np.cumsum([0, *self._row_counts])[self._group_indices]
         return starts - np.array(self._offsets[:-1], np.int64)
 
     def _locate_rows(self, batch: RowBatch, first: int) -> RowBatch:
