@@ -1,6 +1,6 @@
 """The label join as a `KeyedExchange`."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 
 import msgspec
@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
+from scatterfit.core.join_counts import JoinCounts
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.join.counting import count_results
@@ -19,7 +20,7 @@ from scatterfit.data.join.owner import Owner
 from scatterfit.data.join.record_kernels import encode_entries
 from scatterfit.data.join.revision import create_join_revision
 from scatterfit.data.join.source import Source
-from scatterfit.data.join.spec import JoinCounts, LabelJoin
+from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.keyed_exchange import Answer
 from scatterfit.data.order.revision import InputRevision
 
@@ -42,7 +43,7 @@ class JoinTasks:
         self._train_files = train_files
         self._shard_count = shard_count
 
-    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> list[bytes]:
+    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> Iterator[bytes]:
         source = Source(self._join, self._config, self._train_files, self._shard_count)
         return source.split_rows(source_index, batches)
 
