@@ -20,6 +20,7 @@ from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.input_files import FileSource
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.label_counts import check_trained_labels
+from scatterfit.core.labels import HeadEvaluation
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Contribution, Model, Replica, SliceState
 from scatterfit.core.profile import InputProfile
@@ -73,6 +74,7 @@ class ReferenceResult:
     segment_metrics: tuple[SegmentMetrics, ...]
     intercept: InterceptFit | None
     profile: InputProfile
+    further_heads: tuple[HeadEvaluation, ...]
     revision: InputRevision | None = None
     """Set if the job has a join, or the training has restarted."""
 
@@ -168,6 +170,7 @@ def run_rounds(
         evaluation.segments,
         evaluation.intercept,
         evaluation.profile,
+        evaluation.further_heads,
     )
 
 

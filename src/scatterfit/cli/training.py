@@ -145,6 +145,9 @@ def train_reference(
 def predict_rows(
     model_directory: Annotated[Path, typer.Argument(metavar="DIR", help="An exported model.")],
     paths: Annotated[list[Path], typer.Argument(metavar="FILE...", help="The rows to score.")],
+    label: Annotated[
+        str | None, typer.Option(help="Print only this label, instead of one column per label.")
+    ] = None,
     trust_code: Annotated[
         bool,
         typer.Option("--trust-code", help="Import and call the builder of a `torch` model."),
@@ -156,7 +159,7 @@ def predict_rows(
     """Print one prediction per row, in input order. For clicks, it is the probability."""
     model = scatterfit.load_model(model_directory, trust_code=trust_code)
     with allow_closed_output():
-        for predictions in model.iterate_predictions(paths, quoting=quoting):
+        for predictions in model.iterate_predictions(paths, label=label, quoting=quoting):
             column_count = predictions.shape[1] if predictions.ndim == 2 else 1
             line = "\t".join(["%.9g"] * column_count) + "\n"
             sys.stdout.write(line * len(predictions) % tuple(predictions.ravel().tolist()))

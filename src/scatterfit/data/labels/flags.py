@@ -1,6 +1,6 @@
 """Sets and applies `RowBatch.label_flags`, which decide the rows of each head."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 

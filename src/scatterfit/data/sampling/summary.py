@@ -6,7 +6,6 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.core.labels import POSITIVE
 from scatterfit.core.rows import Columns, HeadSummary, InputSummary, RowBatch
 from scatterfit.data.features.profiles import list_field_hashes
 from scatterfit.data.labels.flags import select_head

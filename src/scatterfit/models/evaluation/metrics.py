@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.statistics import LOSS_SCALE
-from scatterfit.data.labels.flags import mark_head_rows, select_head
 from scatterfit.kernels.arithmetic import compute_log, compute_probability
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel

@@ -16,8 +16,6 @@ from scatterfit.data.batches import concatenate_batches
 from scatterfit.models.evaluation.logit_sums import select_head_sums
 from scatterfit.models.interface.composite import (
     CompositeReplica,
-    compute_head_logits,
-    get_intercept_learner,
 )
 
 

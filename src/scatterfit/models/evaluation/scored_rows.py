@@ -13,7 +13,7 @@ from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.profile.period_labels import PeriodLabels, compute_periods
 from scatterfit.models.evaluation.cells import CELL_COUNT
-from scatterfit.models.interface.composite import compute_head_logits, get_intercept_learner
+from scatterfit.models.interface.composite import get_intercept_learner
 
 SCORED_ROW = np.dtype(
     [(name, "<f4") for name in ("logit", "weight", "stratum_weight", "stratum_positive_weight")]
@@ -22,9 +22,7 @@ SCORED_ROW = np.dtype(
 """A sampled training row. Its stratum is all training rows since the previous sampled one."""
 
 
-def score_samples(
-    replica: Replica, round_samples: dict[int, HeadSample]
-) -> dict[int, bytes]:
+def score_samples(replica: Replica, round_samples: dict[int, HeadSample]) -> dict[int, bytes]:
     """A stratum continues into the shard's next round, so the round count does not affect it."""
     samples = {index: sample.rows for index, sample in round_samples.items() if sample.rows}
     running_weights = [sample.running_weights for sample in round_samples.values()]

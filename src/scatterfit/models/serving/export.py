@@ -38,6 +38,7 @@ from scatterfit.models.serving.export_files import (
     ExportHeader,
     get_description,
 )
+from scatterfit.models.serving.heads import HeadsPredictor, select_head_tensors
 from scatterfit.models.serving.replacement import ExportWriter, open_export_writer
 from scatterfit.models.serving.serving_input import PathLike, PredictionInput, iterate_input_batches
 from scatterfit.models.serving.table_shards import (
@@ -99,15 +100,10 @@ class TrainedModel:
         """Per hash bucket, the linear weight and then the factors. Copies a `mapped_table`."""
         return self.mapped_table.read_all_rows() if self.mapped_table else self.tensors[TABLE_NAME]
 
-    @cached_property
+    @property
     def predictor(self) -> Predictor:
-        """The model in its family's form. For type `torch`, this calls `model.builder`."""
-        description, table = self.description, self.mapped_table
-        tensors = self.tensors | ({TABLE_NAME: np.empty((0, 0), np.float32)} if table else {})
-        predictor = load_family(description.model).load_predictor(
-            description.model, description.summary, description.training.seed, tensors
-        )
-        return ShardedPredictor(table, cast(TablePredictor, predictor)) if table else predictor
+        """The first head in its family's form. For type `torch`, this calls `model.builder`."""
+        return self._heads[0]
 
     @property
     def network(self) -> "Network":
@@ -115,34 +111,60 @@ class TrainedModel:
         return cast("Network", self.predictor)
 
     def iterate_predictions(
-        self, source: PredictionInput, *, quoting: Quoting | None = None
+        self, source: PredictionInput, *, label: str | None = None, quoting: Quoting | None = None
     ) -> Iterator[NDArray[np.float64]]:
         """Yield the predictions for the rows of `source`, in batches, in input order.
 
         After the last batch, logs one note if fields have mostly unseen or missing values.
         """
+        indices = self._list_label_indices(label)
         options = get_row_options(self.description.model)
         batches = iterate_input_batches(source, self.description.data, options, quoting)
-        return self._predict_batches(self._shift_detector.observe_batches(batches))
+        return self._predict_batches(self._shift_detector.observe_batches(batches), indices)
 
     def predict(
-        self, source: PredictionInput, *, quoting: Quoting | None = None
+        self, source: PredictionInput, *, label: str | None = None, quoting: Quoting | None = None
     ) -> NDArray[np.float64]:
         """Return one prediction per row of local files, an Arrow table or a data frame, in order.
 
         It is a probability, for task `regression` a value, and for task `multiclass` a row of
-        probabilities. `quoting` declares for CSV and TSV files what `data.quoting` does in a job.
+        probabilities. Several labels give one column each, unless `label` selects one. `quoting`
+        declares for CSV and TSV files what `data.quoting` does in a job.
         """
-        return np.concatenate(
-            list(self.iterate_predictions(source, quoting=quoting)) or [np.empty(0)]
+        parts = list(self.iterate_predictions(source, label=label, quoting=quoting))
+        count = len(self._list_label_indices(label))
+        return np.concatenate(parts or [np.empty((0, count) if count > 1 else 0)])
+
+    @cached_property
+    def _heads(self) -> list[Predictor]:
+        return list(map(self._load_head, self._list_label_indices(None)))
+
+    def _load_head(self, label_index: int) -> Predictor:
+        description, table = self.description, self.mapped_table
+        tensors = self.tensors | ({TABLE_NAME: np.empty((0, 0), np.float32)} if table else {})
+        if len(description.data.label_names) > 1:
+            tensors = select_head_tensors(tensors, label_index)
+        predictor = load_family(description.model).load_predictor(
+            description.model, description.summary, description.training.seed, tensors
         )
+        return ShardedPredictor(table, cast(TablePredictor, predictor)) if table else predictor
+
+    def _list_label_indices(self, label: str | None) -> list[int]:
+        names = list(self.description.data.label_names)
+        if label is not None and label not in names:
+            raise InvalidInputError(f"label is {label!r}, but the model's labels are {names}")
+        return list(range(len(names))) if label is None else [names.index(label)]
 
     @cached_property
     def _shift_detector(self) -> ShiftDetector:
         return ShiftDetector(get_features(self.description.data))
 
-    def _predict_batches(self, batches: Iterable[RowBatch]) -> Iterator[NDArray[np.float64]]:
-        yield from self.predictor.iterate_predictions(batches)
+    def _predict_batches(
+        self, batches: Iterable[RowBatch], label_indices: list[int]
+    ) -> Iterator[NDArray[np.float64]]:
+        heads = {index: self._heads[index] for index in label_indices}
+        predictor = self.predictor if label_indices == [0] else HeadsPredictor(heads)
+        yield from predictor.iterate_predictions(batches)
 
 
 def describe_model(

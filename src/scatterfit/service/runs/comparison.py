@@ -1,6 +1,8 @@
 """Scores a candidate and the incumbent on the same rows of the candidate's holdout."""
 
 import asyncio
+from collections.abc import Sequence
+from dataclasses import replace
 
 import msgspec
 
@@ -8,6 +10,7 @@ from scatterfit.config.job import Job
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.metrics import Metrics
 from scatterfit.data.dataset import describe_files
+from scatterfit.data.labels.flags import select_head
 from scatterfit.errors import IncomparableModelsError, ObjectMissingError
 from scatterfit.models.families.pytorch.user_code import check_comparable_sources
 from scatterfit.models.interface.family import get_row_options
@@ -20,7 +23,7 @@ from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.join import open_joined_source
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
-from scatterfit.service.runs.scoring import score_run
+from scatterfit.service.runs.scoring import Scores, score_run
 
 
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
@@ -43,22 +46,49 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
         samples, has_trained_rows = await asyncio.to_thread(
             sample_same_rows, holdout, feature_sets, source, trained
         )
-    new = await score_run(candidate, samples[0])
-    old = await score_run(incumbent, samples[-1])
-    ratio = None
-    if new.refitted_loss and old.refitted_loss:
-        ratio = new.refitted_loss / old.refitted_loss
-    standard_error = estimate_ratio_error(new.group_losses, old.group_losses)
-    exact_metrics = (await read_evaluation(candidate)).metrics
-    old_metrics = _extrapolate_calibration(old.metrics, new.metrics, exact_metrics)
-    comparison = Comparison(new.metrics, old_metrics, ratio, standard_error)
+    indices = _match_labels(job.data.label_names, other_job.data.label_names)
+    new = await score_run(candidate, [select_head(b, i) for i in indices for b in samples[0]])
+    old_rows = [
+        replace(select_head(batch, index), label_index=old_index)
+        for index, old_index in indices.items()
+        for batch in samples[-1]
+    ]
+    old = await score_run(incumbent, old_rows)
+    comparisons = [
+        _compare_scores(new[index], old[indices[index]], head.metrics) if index in indices else None
+        for index, head in enumerate((await read_evaluation(candidate)).heads)
+    ]
+    scored = (item for item in comparisons if item and item.candidate.log_loss is not None)
     # Trained rows favor the incumbent, so a candidate that passes would pass on other rows too.
-    if has_trained_rows and job.registry and exceeds_loss_ratio(job.registry, comparison):
+    if (
+        has_trained_rows
+        and job.registry
+        and any(exceeds_loss_ratio(job.registry, c) for c in scored)
+    ):
         raise IncomparableModelsError(
             f"that model has trained on this run's holdout ({describe_files(holdout.files)}); "
             "select newer rows with data.holdout or data.holdout_range"
         )
-    return comparison
+    first, *others = comparisons
+    assert first is not None
+    return first._replace(further_labels=tuple(others))
+
+
+def _match_labels(names: Sequence[str], incumbent_names: Sequence[str]) -> dict[int, int]:
+    """Return the incumbent's index of each label that it has. The first may have been renamed."""
+    indices = {i: incumbent_names.index(n) for i, n in enumerate(names) if n in incumbent_names}
+    if 0 not in indices and incumbent_names[0] in names:
+        raise IncomparableModelsError(f"that model does not predict the label {names[0]!r}")
+    return {0: 0} | indices
+
+
+def _compare_scores(new: Scores, old: Scores, exact_metrics: Metrics) -> Comparison:
+    ratio = None
+    if new.refitted_loss and old.refitted_loss:
+        ratio = new.refitted_loss / old.refitted_loss
+    standard_error = estimate_ratio_error(new.group_losses, old.group_losses)
+    old_metrics = _extrapolate_calibration(old.metrics, new.metrics, exact_metrics)
+    return Comparison(new.metrics, old_metrics, ratio, standard_error)
 
 
 def _extrapolate_calibration(incumbent: Metrics, sampled: Metrics, exact: Metrics) -> Metrics:

@@ -10,6 +10,7 @@ import numpy as np
 
 from scatterfit.config.model import ModelConfig
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Model, Replica
 from scatterfit.core.rows import RowBatch
@@ -18,7 +19,7 @@ from scatterfit.data.batches import select_rows
 from scatterfit.errors import ModelError
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.intercept import solve_holdout_offset
-from scatterfit.models.evaluation.logit_sums import sum_totals
+from scatterfit.models.evaluation.logit_sums import select_head_sums, sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics
 from scatterfit.models.families.pytorch.family import NetworkFamily
 from scatterfit.models.families.pytorch.user_code import get_search_path, has_imported_builder
@@ -47,15 +48,16 @@ class Scores(NamedTuple):
     group_losses: list[float | None]
 
 
-async def score_run(run: Run, batches: list[RowBatch]) -> Scores:
-    """Return the scores of the final model, which no other model's code can change."""
+async def score_run(run: Run, batches: list[RowBatch]) -> list[Scores]:
+    """Return the scores of each head of the final model, which no other model's code can change."""
     evaluation = await read_evaluation(run)
     create_model = get_model_factory(run)
     if load_family(run.spec.job.model).has_hashed_table:
         sums = await _evaluate_working_sets(
             run, cast(TableModel, create_model()), evaluation, batches
         )
-        return _score_logits(sums, evaluation)
+        heads = enumerate(evaluation.heads)
+        return [_score_logits(sums, index, head.intercept) for index, head in heads]
     if not _needs_own_process(run.spec.job.model):
         return _score_replica(create_model, await load_final_replica(run), evaluation, batches)
     slices = [cast(Buffer, PickleBuffer(data)) for data in await read_final_slices(run)]
@@ -106,7 +108,7 @@ def _score_slices(
     evaluation: Evaluation,
     run_id: str,
     batches: list[RowBatch],
-) -> Scores:
+) -> list[Scores]:
     replica = create_model().create_replica()
     for index, parameters in enumerate(slices):
         replica.load_slice(index, parameters)
@@ -119,18 +121,18 @@ def _score_replica(
     replica: Replica,
     evaluation: Evaluation,
     batches: list[RowBatch],
-) -> Scores:
+) -> list[Scores]:
     sums = [replica.evaluate_shard(_select_group(batches, index)) for index in range(GROUP_COUNT)]
     if get_intercept_learner(replica) is None:
         model = create_model()
         losses = [model.compute_metrics([part]).log_loss for part in sums]
-        return Scores(model.compute_metrics(sums), None, losses)
-    return _score_logits(sums, evaluation)
+        return [Scores(model.compute_metrics(sums), None, losses)]
+    return [_score_logits(sums, 0, evaluation.intercept)]
 
 
-def _score_logits(sums: list[Buffer], evaluation: Evaluation) -> Scores:
+def _score_logits(sums: list[Buffer], label_index: int, intercept: InterceptFit | None) -> Scores:
+    sums = list(select_head_sums(sums, label_index))
     totals = sum_totals(sums)
-    intercept = evaluation.intercept
     metrics = derive_metrics(totals.shift_logits(intercept.offset if intercept else 0))
     offset = solve_holdout_offset(totals)
     refitted_loss, *losses = (

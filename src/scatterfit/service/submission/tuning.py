@@ -14,6 +14,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.inspection.added_crosses import add_crosses
 from scatterfit.data.inspection.files import Inspection
 from scatterfit.data.inspection.training_sample import read_training_sample
+from scatterfit.data.labels.flags import select_head
 from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.sampling.summary import summarize_samples
 from scatterfit.data.schema import fold_name
@@ -52,7 +53,7 @@ MAX_THREAD_COUNT = 4
 
 
 def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
-    """Return `inputs` with `tuned` and with the tuned crosses. Only training rows are used."""
+    """Return `inputs` with `tuned` and the tuned crosses, from the first label's training rows."""
     train = inputs.train
     count_job = add_count_epochs(job, train.summary)
     if job.training.tune and _can_tune_counts(count_job, train):
@@ -61,11 +62,11 @@ def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
     row_count = _choose_sample_size(train.summary)
     if not job.training.tune or _define_space(job, train, row_count) is None:
         return inputs
-    rows = read_training_sample(train, inspection, row_count)
+    rows = select_head(read_training_sample(train, inspection, row_count), 0)
     if (space := _define_space(job, train, rows.row_count)) is None:
         return inputs
     wait_for_compilation(job.model)
-    summary = train.summary
+    summary = train.summary.select_head(0)
     if train.order.interleaves_labels and not train.is_exact:
         # A sample of sorted labels has any rate. A wrong bias would favor high learning rates.
         sampled = summarize_samples([RowSample(0, 0, 1, rows, 0, is_probe=False)], train.columns)
@@ -91,7 +92,7 @@ def _can_tune_counts(job: Job, train: Dataset) -> bool:
 def _tune_counts(job: Job, max_epoch_count: int, inputs: Inputs, inspection: Inspection) -> Inputs:
     train = inputs.train
     training = job.training
-    rows = read_training_sample(train, inspection, train.summary.row_count)
+    rows = select_head(read_training_sample(train, inspection, train.summary.row_count), 0)
     if not rows.row_count:
         return inputs
     counts = [count for count in EPOCH_COUNTS if count < max_epoch_count]
@@ -105,7 +106,7 @@ def _tune_counts(job: Job, max_epoch_count: int, inputs: Inputs, inspection: Ins
         is_sharded=(training.shard_count or 1) > 1,
     )
     wait_for_compilation(job.model)
-    trials = create_count_trials(job.model, training, train.summary, rows)
+    trials = create_count_trials(job.model, training, train.summary.select_head(0), rows)
     return _apply_search(search_count_settings, trials, space, inputs, rows, max_epoch_count)
 
 

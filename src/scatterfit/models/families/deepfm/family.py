@@ -64,15 +64,17 @@ class DeepFmFamily(ModelFamily):
         shapes = pairwise(list_layer_widths(model, summary))
         weight_count = sum((input_width + 1) * width for input_width, width in shapes)
         row_seconds = weight_count * TRAIN_SECONDS_PER_WEIGHT
+        pass_count = sum(head.row_fraction or 1 for head in summary.heads) or 1
         return dataclasses.replace(
             table,
             has_sparse_merge=True,
             # An update also has the convergence fraction of each parameter group.
             update_count=table.update_count + FM_SHAPE.group_count,
             quantized_update_size=table.quantized_update_size + FM_SHAPE.group_count,
-            train_seconds_per_row=table.train_seconds_per_row + row_seconds,
-            evaluation_seconds_per_row=table.evaluation_seconds_per_row + row_seconds / 3,
-            dense_bytes=8 * weight_count,
+            train_seconds_per_row=pass_count * (table.train_seconds_per_row + row_seconds),
+            evaluation_seconds_per_row=pass_count
+            * (table.evaluation_seconds_per_row + row_seconds / 3),
+            dense_bytes=8 * weight_count * (len(summary.heads) or 1),
         )
 
     def create_model(

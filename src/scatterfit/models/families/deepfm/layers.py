@@ -1,8 +1,7 @@
 """The dense layers as one vector: its layout, its version 0 and its exported tensors.
 
 A layer is a matrix with one row per input and a last row of biases. Every width is padded to whole
-cache lines with units whose parameters are 0. They get no gradient, and so stay 0. The last layer
-has one column per head.
+cache lines with units whose parameters are 0. They get no gradient, and so stay 0.
 """
 
 import math

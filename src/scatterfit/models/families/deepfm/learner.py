@@ -1,38 +1,36 @@
 """A replica or a working set of a `deepfm` model."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
 
+import msgspec
 import numpy as np
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.statistics import Statistics
-from scatterfit.exchange.dense import DenseExchange
+from scatterfit.core.statistics import Statistics, select_head_history, sum_statistics
+from scatterfit.data.labels.flags import split_heads
 from scatterfit.kernels.arrays import Floats
+from scatterfit.models.embeddings.head_rows import (
+    get_tensor_prefix,
+    iterate_table_batches,
+    remix_hashes,
+)
 from scatterfit.models.evaluation.divergence import check_progressive_loss
 from scatterfit.models.evaluation.metrics import evaluate_logits
-from scatterfit.models.families.deepfm.dense_step import create_dense_state
-from scatterfit.models.families.deepfm.layers import Network, copy_aligned, export_layers
+from scatterfit.models.families.deepfm.heads import Head, HeadSpec, HeadTask, plan_head_round
+from scatterfit.models.families.deepfm.layers import Network, export_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
-from scatterfit.models.families.deepfm.training import train_batch
 from scatterfit.models.families.fm.shape import FM_WIDTH
-from scatterfit.models.families.fm.step_sizes import StepSettings
-from scatterfit.models.families.fm.working_table import TableSpec, WorkingTable
-import msgspec
-from collections.abc import Iterator
-from scatterfit.core.statistics import select_head_history, sum_statistics
-from scatterfit.data.labels.flags import split_heads
-from scatterfit.models.embeddings.head_rows import get_tensor_prefix, iterate_table_batches, remix_hashes
-from scatterfit.models.families.deepfm.heads import Head, HeadSpec, HeadTask, plan_head_round
 from scatterfit.models.families.fm.undo_log import UndoLog
-from scatterfit.models.row_weights import compute_relative_weights, count_rows
+from scatterfit.models.families.fm.working_table import TableSpec, WorkingTable
 from scatterfit.models.minibatches import iterate_minibatches
 from scatterfit.models.network.rounds import RoundPlan
+from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 ROWS_PER_KERNEL_CALL = 8192
 

@@ -1,22 +1,21 @@
 """Creates the model of a `deepfm` job."""
 
 from collections.abc import Iterable, Sequence
-from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import RowBatch
-from scatterfit.models.embeddings.head_rows import iterate_table_batches
-from scatterfit.models.families.deepfm.heads import HeadSpec
 
 import numpy as np
 
 from scatterfit.config.model import ResolvedTraining
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.grid import Grid
-from scatterfit.core.rows import InputSummary
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import count_rounds
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.exchange.sparse_table import SparseTableExchange
+from scatterfit.models.embeddings.head_rows import iterate_table_batches
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.metrics import combine_evaluations, compute_reliability
+from scatterfit.models.families.deepfm.heads import HeadSpec
 from scatterfit.models.families.deepfm.layers import Network, initialize_layers
 from scatterfit.models.families.deepfm.learner import DeepFmLearner, DeepFmSpec
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule

@@ -13,7 +13,6 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.models.families.fm.shape import FM_WIDTH
 from scatterfit.models.network.defaults import apply_schedule_defaults
 
-HEAD_COUNT = 1
 DEFAULT_BATCH_SIZE = 64
 MAX_DEFAULT_DENSE_RATE = 0.0007
 MIN_DEFAULT_DENSE_RATE = 0.0003
@@ -51,7 +50,7 @@ def read_hidden_widths(model: ModelConfig) -> tuple[int, ...]:
 
 def list_layer_widths(model: ModelConfig, summary: InputSummary) -> tuple[int, ...]:
     """Return the widths of the network's input, its hidden layers and its output."""
-    return FM_WIDTH * summary.total_field_count, *read_hidden_widths(model), HEAD_COUNT
+    return FM_WIDTH * summary.total_field_count, *read_hidden_widths(model), 1
 
 
 def apply_network_defaults(
