@@ -63,19 +63,19 @@ def test_each_row_is_trained_on_or_held_out_in_every_epoch():
     batch = create_batch(np.random.default_rng(0).integers(0, 500, 5000))
     trained, rows = split_rows(batch, 0.2)
     assert sorted([*trained.weights, *rows.holdout.weights]) == list(range(5000))
-    assert np.array_equal(rows.sample.weights, trained.weights)
+    assert np.array_equal(rows.samples[0].rows.weights, trained.weights)
     trained_again, rows = split_rows(batch, 0.2, history=[Statistics(1000)] * 4)
     assert np.array_equal(trained_again.weights, trained.weights)
-    assert rows.sample is rows.holdout is None
+    assert rows.samples[0].rows is rows.holdout is None
 
 
 def test_sample_is_uniform_for_periodic_rows_and_continues_across_rounds():
     batch = create_batch(np.arange(40_000))
-    sample = split_rows(batch, sample_stride=10)[1].sample.weights
+    sample = split_rows(batch, sample_stride=10)[1].samples[0].rows.weights
     assert np.array_equal(sample // 10, np.arange(4000))
     assert np.bincount(np.int64(sample % 10)) == pytest.approx(400, rel=0.2)
     tail = select_rows(batch, slice(1234, None))
-    tail_sample = split_rows(tail, history=[Statistics(1234)], sample_stride=10)[1].sample.weights
+    tail_sample = split_rows(tail, history=[Statistics(1234)], sample_stride=10)[1].samples[0].rows.weights
     assert np.array_equal(tail_sample, sample[sample >= 1234])
 
 
@@ -85,7 +85,7 @@ def test_sample_of_heavy_tailed_weights_has_their_sum(seed):
     batch = RowBatch(
         np.zeros(50_000, np.float32), np.zeros((50_000, 1), np.uint32), weights=weights
     )
-    sample = split_rows(batch, sample_stride=20, mean_weight=float(weights.mean()))[1].sample
+    sample = split_rows(batch, sample_stride=20, mean_weight=float(weights.mean()))[1].samples[0].rows
     assert 20 * sample.weights.sum() == pytest.approx(weights.sum(), rel=0.03)
     assert sample.row_count < 2 * 50_000 / 20
 

@@ -13,7 +13,7 @@ from scatterfit.data.profile.period_labels import MAX_PERIOD_COUNT, PERIOD_LABEL
 
 def count_parts(batch, parts):
     task = SimpleNamespace(plan=SimpleNamespace(unit_weight=1, sample_stride=2))
-    counter = PERIOD_LABELS.create_counter(task)
+    counter = PERIOD_LABELS[0].create_counter(task)
     for rows in parts:
         counter.add_rows(select_rows(batch, rows))
     return counter.get_value()
@@ -33,7 +33,7 @@ def test_sums_equal_those_of_pandas_for_any_division(hour_count, has_weights):
     )
     weights = weights if has_weights else np.ones_like(weights)
     tasks = np.array_split(random.permutation(len(hours)), 5)
-    total = PERIOD_LABELS.merge_values([count_parts(batch, np.array_split(t, 3)) for t in tasks])
+    total = PERIOD_LABELS[0].merge_values([count_parts(batch, np.array_split(t, 3)) for t in tasks])
     assert total == count_parts(batch, [slice(None)])
     assert len(total.sums) <= MAX_PERIOD_COUNT
     rows = pd.DataFrame({"all": weights, "positive": weights * labels}, dtype=float)

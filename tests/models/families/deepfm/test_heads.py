@@ -79,11 +79,13 @@ def test_workers_match_the_reference(exchange, tmp_path):
 
 
 def test_second_head_does_not_change_the_first():
-    """No hash bucket of these few values collides."""
+    """No hash bucket of these few values collides. Quantization would couple them."""
     train, holdout = generate_rows(0), generate_rows(1)
     single = create_job(train, holdout, label="clicked", conditional_labels={})
-    results = map(scatterfit.train_reference, (single, create_job(train, holdout)))
-    assert len({result.metrics for result in results}) == 1
+    jobs = [single, create_job(train, holdout)]
+    for job in jobs:
+        job["training"]["encoding"] = "float32"
+    assert len({scatterfit.train_reference(job).metrics for job in jobs}) == 1
 
 
 def test_conditional_label_may_be_the_first_and_have_small_weights():
