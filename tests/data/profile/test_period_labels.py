@@ -12,7 +12,10 @@ from scatterfit.data.profile.period_labels import MAX_PERIOD_COUNT, PERIOD_LABEL
 
 
 def count_parts(batch, parts):
-    task = SimpleNamespace(plan=SimpleNamespace(unit_weight=1, sample_stride=2))
+    task = SimpleNamespace(
+        data=SimpleNamespace(label_names=["label"]),
+        plan=SimpleNamespace(unit_weight=1, sample_stride=2),
+    )
     counter = PERIOD_LABELS[0].create_counter(task)
     for rows in parts:
         counter.add_rows(select_rows(batch, rows))

@@ -85,6 +85,7 @@ def test_second_head_does_not_change_the_first():
     jobs = [single, create_job(train, holdout)]
     for job in jobs:
         job["training"]["encoding"] = "float32"
+        job["model"]["parameter_count"] = 2**22
     assert len({scatterfit.train_reference(job).metrics for job in jobs}) == 1
 
 
