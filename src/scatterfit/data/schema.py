@@ -53,6 +53,10 @@ class Schema(msgspec.Struct, frozen=True, omit_defaults=True):
     start of these JSON lines has."""
     usual_keys: tuple[str, ...] = ()
     """The keys of the filter, weight and time that are neither optional nor rare at the start."""
+    nullable_keys: tuple[str, ...] = ()
+    """Those that the job tests for null or gives a default. Only a renamed one is refused."""
+    first_keys: frozenset[str] = frozenset()
+    """With `nullable_keys`, all dotted keys at the start."""
 
 
 def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:

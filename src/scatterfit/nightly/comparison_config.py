@@ -22,7 +22,12 @@ def get_feature_keys(config: DataConfig) -> dict[str, Any]:
     """Return the values of `FEATURE_KEYS`, without the profiles and segments of one night."""
     keys = {key: getattr(config, key) for key in FEATURE_KEYS}
     keys["features"] = replace(
-        get_features(config), profiles=(), segments=(), fractions={}, null_words={}
+        get_features(config),
+        profiles=(),
+        segments=(),
+        fractions={},
+        null_words={},
+        watched_notations={},
     )
     return keys
 

@@ -57,6 +57,47 @@ def test_unsampled_version_needs_a_declaration(small_sample, tmp_path, suffix, d
         assert (old == new) == (spellings == "equal")
 
 
+@pytest.mark.parametrize("suffix", FORMATS)
+@pytest.mark.parametrize("data", [{}, {"filter": "label >= 0"}, {"segments": ["value"]}])
+@pytest.mark.parametrize("pair", [("7", "007"), ("007", "7"), (None, "NA"), ("NA", None)])
+def test_unsampled_spelling_needs_a_declaration(small_sample, tmp_path, suffix, data, pair):
+    path = write_columns(tmp_path / f"logs.{suffix}", create_columns([pair[0], "123"], pair[1]))
+    with pytest.raises(InvalidInputError, match=r'outside the sample .* data\.spellings\."value"'):
+        train_model(tmp_path, path, **data)
+    for spellings in ("distinct", "equal"):
+        model = train_model(tmp_path, path, spellings={"value": spellings}, **data)
+        first, second = model.predict({"value": list(pair)})
+        assert (first == second) == (spellings == "equal")
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+@pytest.mark.parametrize("pair", [("7", "008"), ("a", "NA"), (None, "\\N"), ("a b", "0123")])
+def test_unsampled_spelling_of_no_other_value_is_accepted(small_sample, tmp_path, suffix, pair):
+    path = write_columns(tmp_path / f"logs.{suffix}", create_columns([pair[0], "123"], pair[1]))
+    assert scatterfit.train_reference(create_job(path)).row_count == ROW_COUNT
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+def test_spelling_in_a_filtered_row_is_accepted(small_sample, tmp_path, suffix):
+    columns = create_columns(["7", "8"], "007") | {"row": list(range(ROW_COUNT))}
+    path = write_columns(tmp_path / f"logs.{suffix}", columns)
+    job = create_job(path, filter=f'"row" <> {UNSAMPLED_ROW}')
+    assert scatterfit.train_reference(job).row_count == ROW_COUNT - 1
+
+
+def test_worker_fails_the_run_on_an_unsampled_spelling(small_sample, tmp_path):
+    path = write_columns(tmp_path / "logs.csv", create_columns(["7", "8"], "007"))
+    with pytest.raises(scatterfit.ScatterfitError, match=r"data\.spellings"):
+        scatterfit.train(create_job(path) | {"emulator": INSTANT_EMULATOR})
+
+
+def test_prices_of_two_writers_need_no_declaration(tmp_path):
+    for name, values in {"a": ["2.05", "2.1"], "b": ["2.05", "2.10"]}.items():
+        write_columns(tmp_path / f"logs/{name}.csv", create_columns(values, values[0]))
+    first, second = train_model(tmp_path, tmp_path / "logs").predict({"value": ["2.1", "2.10"]})
+    assert first == second
+
+
 def test_free_text_needs_no_declaration(small_sample, tmp_path):
     path = write_columns(tmp_path / "logs.csv", create_columns(["2.1", "red shoes"], "2.10"))
     assert not train_model(tmp_path, path).description.data.features.fractions

@@ -64,6 +64,18 @@ def list_conjuncts(sql: str) -> list[Conjunct]:
 
 
 @lru_cache(maxsize=64)
+def list_nullable_columns(sql: str) -> frozenset[int]:
+    """Return the columns that `sql` itself tests for null, or gives a constant default."""
+    indices: set[int] = set()
+    for node in iterate_nodes(parse_tree(sql)):
+        if node["type"] in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL", "OPERATOR_COALESCE"):
+            operand, *defaults = list_children(node)
+            if operand["class"] == "COLUMN_REF" and not any(map(_find_columns, defaults)):
+                indices |= _find_columns(operand)
+    return frozenset(indices)
+
+
+@lru_cache(maxsize=64)
 def distribute_negations(sql: str) -> str:
     """Apply De Morgan's laws to a condition. Below NOT, the engine evaluates every operand."""
     return _format_condition(parse_tree(sql), is_negated=False) if "NOT" in sql else sql

@@ -15,6 +15,7 @@ from scatterfit.data.arrow.maps import flatten_map, is_map_type
 from scatterfit.data.arrow.row_hashing import Arrays
 from scatterfit.data.features.fractions import list_watched_names, observe_fractions
 from scatterfit.data.features.notations import NULL_MARKERS
+from scatterfit.data.features.spellings import observe_merges
 from scatterfit.data.schema import fold_name
 
 NULL_MEMBER = "JSON.null"
@@ -53,12 +54,20 @@ def list_null_words(strings: pa.Array) -> list[str]:
 def observe_categories(
     arrays: Arrays, features: FeatureSpec, samples: Sequence[ValueSample]
 ) -> Iterator[ObservedValues]:
-    """Yield the `fractions` of the hashed columns. A typed number has only one reading."""
+    """Yield the `fractions` and the `merges` of the hashed columns."""
     for name in filter(arrays.__contains__, list_watched_names(features, samples)):
-        array = arrays[name]
-        values = get_plain_values(array.flatten() if is_list_type(array.type) else array)
-        if values.type in STRING_TYPES:
+        if (values := _list_strings(arrays[name])) is not None:
             yield observe_fractions(name, *get_strings(values))
+    for name in filter(arrays.__contains__, features.watched_notations):
+        if (values := _list_strings(arrays[name])) is not None:
+            yield observe_merges(features, name, *get_strings(values))
+
+
+def _list_strings(array: pa.Array) -> pa.Array | None:
+    """Return None for another type, whose values have only one reading."""
+    array = array.flatten() if is_list_type(array.type) else array
+    kind = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
+    return get_plain_values(array) if kind in STRING_TYPES else None
 
 
 def _iterate_object_paths(array: pa.Array, finds_nan: bool) -> Iterator[str]:

@@ -157,7 +157,7 @@ def _is_utf8(start: int, end: int) -> bool:
 
 
 @kernel
-def _parse_keyword(start: int, end: int) -> tuple[float, int]:
+def parse_keyword(start: int, end: int) -> tuple[float, int]:
     """Return the value and the flags of a boolean or a missing value. Other tokens have no flag."""
     size = end - start
     word = truncate_word(load_word(start), size)
@@ -232,7 +232,7 @@ def write_canonical_text(start: int, end: int, output: int, mask: int) -> tuple[
     `output` is the address of `OUTPUT_SIZE` bytes, to which a changed token is written. Classes
     that are not in `mask` may be left out.
     """
-    value, flags = _parse_keyword(start, end)
+    value, flags = parse_keyword(start, end)
     if flags:
         store_byte(output, _ZERO + int(value == 1))
         return output, output + int(value == value), flags
@@ -329,7 +329,7 @@ def _parse_other_number(start: int, end: int) -> tuple[float, bool]:
     number_end = write_duration(start, end, number)
     if number_end:
         return parse_number(number, number_end)
-    value, flags = _parse_keyword(start, end)
+    value, flags = parse_keyword(start, end)
     return (value if flags else np.nan), flags != 0
 
 

@@ -46,13 +46,15 @@ def check_fractions(features: FeatureSpec) -> None:
     """Raise `InvalidInputError` if two of `FeatureSpec.fractions` may be wrongly merged.
 
     Those are equal numbers, or numbers of equal length. Others differ in their writers' precision.
+    A column with a value such as `2.05` pads its decimals, so its `2.1` is no first version.
     """
     for name, texts in features.fractions.items():
+        has_decimals = any(".0" in text for text in texts)
         mask = get_value_mask(features, name, refuses_lists=False) & ~CLASS_MASK
         first_texts: dict[object, str] = {}
         for text in texts:
             hashes = (hash_text(0, text.encode(), mask), hash_text(1, text.encode(), mask))
-            for key in (text.strip("0"), len(text)):
+            for key in (len(text),) if has_decimals else (text.strip("0"), len(text)):
                 if (other := first_texts.setdefault((hashes, key), text)) != text:
                     raise InvalidInputError(
                         f"column {name!r} has both {other} and {text} in data.train or in the "

@@ -3,6 +3,8 @@
 A value keeps its spelling if its notation is in the mask, and is refused if its class is.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from scatterfit.config.features import FeatureSpec, ValueKind, ValueRules
@@ -35,6 +37,12 @@ NOTATIONS = {name: 1 << index for index, name in enumerate(_NAMES, CLASS_COUNT)}
     ESCAPED_HIVE_NULL, HIVE_NULL, *_,
 ) = NOTATIONS.values()  # fmt: skip
 
+NULL_WORDS = sum(NOTATIONS[marker.decode()] for marker in NULL_MARKERS) - HIVE_NULL
+"""The null markers that can also be values."""
+
+WATCHES_PADDING = 1 << 58
+WATCHES_NULL_WORDS = 1 << 59
+"""In a mask, these two stand for `FeatureSpec.watched_notations`."""
 HEXADECIMAL = 1 << 60
 ONE_DECIMAL = 1 << 61
 """Only samples have these two flags: of a value such as `0x1a`, and of one such as `2.9`."""
@@ -64,6 +72,11 @@ REFUSED_CLASSES: dict[ValueKind, int] = {
 }
 
 
+def name_notations(masks: Iterable[int]) -> set[str]:
+    """Return the names of the notations in any of `masks`."""
+    return {name for mask in set(masks) - {0} for name, flag in NOTATIONS.items() if flag & mask}
+
+
 def get_categorical_rules(features: FeatureSpec, name: str) -> ValueRules:
     """Return the rules of the column `name` in the terms of the current feature version."""
     rules = features.get_value_rules(name)
@@ -81,4 +94,7 @@ def get_value_mask(features: FeatureSpec, name: str, refuses_lists: bool) -> int
     if rules.kept_notations == VERSION_NOTATIONS[1]:
         return VERSION_1 | PADDED_INTEGER
     mask = sum(map(NOTATIONS.__getitem__, rules.kept_notations)) | REFUSED_CLASSES[rules.kind]
+    watched = features.watched_notations.get(name, 0)
+    mask |= WATCHES_PADDING * bool(watched & PADDED_INTEGER)
+    mask |= WATCHES_NULL_WORDS * bool(watched & NULL_WORDS)
     return mask | LIST if refuses_lists and rules.kind != "text" else mask

@@ -100,6 +100,7 @@ def apply_profile(data: DataConfig, profile: InputProfile) -> DataConfig:
         features,
         fractions=FRACTIONS.add_profile(features.fractions, profile),
         json_keys=json_keys,
+        watched_notations={},
         null_words=NULL_WORDS.add_profile(features.null_words, profile),
         object_paths=tuple(sorted(paths.union(features.object_paths))),
     )

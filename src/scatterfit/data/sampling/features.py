@@ -20,7 +20,7 @@ from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.profile.observed_values import apply_profile, profile_sample
 from scatterfit.data.sampling.bin_choice import choose_bins
-from scatterfit.data.sampling.rule_choice import choose_value_rules
+from scatterfit.data.sampling.rule_choice import choose_value_rules, list_watched_notations
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
 from scatterfit.data.sampling.sampler import Sampler
 
@@ -40,6 +40,8 @@ def inspect_features(
     features = choose_bins(
         features, _join_values(exclude_probes(samples), config), 1 + sampler.has_heads
     )
+    if not sampler.is_exact:
+        features = replace(features, watched_notations=list_watched_notations(config, features))
     if config.quoting in ("none", "backslash"):
         features = replace(features, delimiters=sampler.list_delimiters())
     config = replace(config, features=features)

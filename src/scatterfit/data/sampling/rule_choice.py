@@ -14,6 +14,7 @@ from scatterfit.data.features import notations
 from scatterfit.data.features.column_kernels import check_time_units
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.fractions import MAX_FRACTION_COUNT, check_fractions
+from scatterfit.data.features.spellings import find_merged_notations
 from scatterfit.data.features.value_kernels import MAX_RECENT_SECONDS, MIN_RECENT_SECONDS
 from scatterfit.errors import InvalidInputError
 
@@ -84,6 +85,23 @@ def choose_value_rules(
     return features, is_affected
 
 
+def list_watched_notations(config: DataConfig, features: FeatureSpec) -> dict[str, int]:
+    """Return `watched_notations` for the final `features` of the provisional `config`.
+
+    Those are the notations that another sample could have kept. Free text has none.
+    """
+    inherited = get_features(config)
+    watched = {}
+    for name in sorted(features.rewritten_notations.keys() - config.spellings.keys()):
+        rules = features.get_value_rules(name)
+        is_released = name in inherited.value_rules and name not in inherited.rewritten_notations
+        if rules.kind != "text" and not is_released:
+            fixed_names = {*rules.kept_notations, *inherited.rewritten_notations.get(name, ())}
+            fixed_mask = sum(map(notations.NOTATIONS.__getitem__, fixed_names))
+            watched[name] = (notations.PADDED_INTEGER | notations.NULL_WORDS) & ~fixed_mask
+    return watched
+
+
 def _declare_notations(kept_notations: Sequence[str], spellings: Spellings) -> tuple[str, ...]:
     kept = notations.DISTINCT_NOTATIONS.union(kept_notations)
     return tuple(sorted(kept if spellings == "distinct" else kept - notations.DISTINCT_NOTATIONS))
@@ -102,10 +120,10 @@ def _choose_notations(
 
     A notation that the base has rewritten is never kept: its values would lose their weights.
     """
-    merged = _name_notations(
-        [*map(_find_merged_notations, writers), _find_merged_versions(writers)]
+    merged = notations.name_notations(
+        [*(find_merged_notations(w.records) for w in writers), _find_merged_versions(writers)]
     )
-    sampled = _name_notations(
+    sampled = notations.name_notations(
         _combine_flags(writer.flags[writer.records[:, 1] != writer.records[:, 2]])
         for writer in writers
     )
@@ -113,12 +131,6 @@ def _choose_notations(
         rewritten = () if inherited is None else sorted(sampled)
     kept = merged.difference(rewritten).union(inherited.kept_notations if inherited else ())
     return tuple(sorted(kept)), tuple(sorted(sampled.union(rewritten) - kept))
-
-
-def _name_notations(masks: Iterable[int]) -> set[str]:
-    return {
-        name for mask in set(masks) for name, flag in notations.NOTATIONS.items() if flag & mask
-    }
 
 
 def _group_samples(batches: Iterable[RowBatch]) -> Iterator[list[ValueSample]]:
@@ -144,25 +156,6 @@ def _has_mostly(sample: ValueSample, flag: int) -> bool:
     return bool(2 * np.count_nonzero(sample.flags & flag) > present_count)
 
 
-def _find_merged_notations(sample: ValueSample) -> int:
-    """Return the notations that must keep their spelling for the values to stay distinct."""
-    _, canonical, spelled = sample.records.T
-    is_rewritten = canonical != spelled
-    if not is_rewritten.any():
-        return 0
-    is_missing = sample.flags & notations.MISSING != 0
-    rows = np.flatnonzero((sample.flags != 0) & ~is_missing)
-    rows = rows[np.argsort(canonical[rows])]
-    left, right = rows[:-1], rows[1:]
-    is_merged = (canonical[left] == canonical[right]) & (spelled[left] != spelled[right])
-    merged = np.isin(canonical, canonical[left[is_merged]]) & is_rewritten
-    markers = _combine_flags(sample.flags[is_missing]) & ~notations.CLASS_MASK
-    if is_rewritten[is_missing].all():
-        markers &= markers - 1  # Without empty values, the first marker is the writer's null.
-    markers &= ~(notations.HIVE_NULL | notations.ESCAPED_HIVE_NULL)
-    return _combine_flags(sample.flags[merged]) | markers
-
-
 def _find_merged_versions(writers: Sequence[ValueSample]) -> int:
     """Return `FRACTION` if values such as `2.1` and `2.10` of different files are distinct.
 
@@ -180,7 +173,7 @@ def _find_merged_versions(writers: Sequence[ValueSample]) -> int:
     if not has_versions or any(writers[index].storage == "typed" for index in fractions):
         return 0
     pooled = writers[0]._replace(records=np.concatenate(list(fractions.values())))
-    return _find_merged_notations(pooled) & notations.FRACTION
+    return find_merged_notations(pooled.records) & notations.FRACTION
 
 
 def _list_lossy_types(writers: Sequence[ValueSample], kept_notations: Sequence[str]) -> list[str]:

@@ -256,7 +256,7 @@ def test_lost_keys_are_refused_if_their_values_can_change_the_result_of_duckdb(m
         ({"old": False}, {"new": True}, "NOT coalesce(old, false)", 1500),
         ({"old": "7"}, {}, "nullif(old, '') IS NOT NULL", 300),
         ({"old": "7"}, {}, "try_cast(old AS INTEGER) IS NOT NULL", 300),
-        ({"old": False}, {}, "NOT (old IS NULL OR old)", 300),
+        ({"old": False}, {"new": False}, "NOT (old IS NULL OR old)", 300),
         ({"old": "de", "new": "us"}, {"new": "de"}, "coalesce(old, new) = 'de'", 1500),
         ({"old": 9, "new": 1}, {"new": 9}, "old > 5 OR new > 50", 300),
     ],
@@ -268,6 +268,18 @@ def test_key_that_the_filter_handles_may_disappear_only_if_it_is_optional(
     with pytest.raises(InvalidInputError, match=r"key 'old'.*data\.optional_columns"):
         count_rows(*arguments, filter=condition)
     assert count_rows(*arguments, filter=condition, optional_columns=("old",)) == expected_count
+
+
+@pytest.mark.parametrize("range_size", [5000, 1 << 20])
+@pytest.mark.parametrize(
+    ("condition", "expected_count"),
+    [("error IS NULL", 1400), ("coalesce(error, 0) < 9", 1500), ("NOT (error IS NULL)", 100)],
+)
+def test_sparse_key_that_the_filter_expects_to_be_null_may_have_long_gaps(
+    range_size, condition, expected_count
+):
+    first = [{"error": 1}, {}, {}] * 100
+    assert count_rows(first, [{}] * 1200, range_size, filter=condition) == expected_count
 
 
 def test_key_of_a_minority_of_the_rows_must_not_disappear():

@@ -15,6 +15,8 @@ from scatterfit.data.features.canonical_kernels import (
     hash_value,
     parse_value,
 )
+from scatterfit.data.features.notations import WATCHES_NULL_WORDS, WATCHES_PADDING
+from scatterfit.data.features.spellings import get_size_bit, mark_token
 from scatterfit.data.features.value_kernels import (
     convert_label,
     get_cycle_hour,
@@ -81,6 +83,8 @@ class Workspace(NamedTuple):
     """One per field and row of a block: the first word of the token, and then its hash."""
     unquoted: NDArray[np.uint8]
     """Space for two rows of the maximum size, and padding."""
+    marks: NDArray[np.int64]
+    """The `spellings.Marks` of each field whose mask watches a notation."""
     header_hash_sum: int
     """Identifies a row that consists of the column names, in any order and letter case, or -1."""
     is_header_initial: NDArray[np.bool_]
@@ -232,6 +236,16 @@ def _hash_short_tokens(
 
 
 @inline_kernel_without_refcounts
+def _mark_sizes(workspace: Workspace, field_index: int, row_count: int) -> None:
+    token_index = workspace.token_indices[field_index]
+    sizes = 0
+    for row in range(row_count):
+        start, end = get_token(workspace.separators, token_index, row)
+        sizes |= get_size_bit(start, end)
+    workspace.marks[field_index, 0] |= sizes
+
+
+@inline_kernel_without_refcounts
 def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_count: int) -> int:
     """Replace one field's words by hashes. Return the row count before the first invalid value."""
     words = workspace.words[field_index]
@@ -244,6 +258,8 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
         pending_rows = ~uint64(0) >> uint64(BLOCK_ROW_COUNT - row_count)
     else:
         pending_rows = _hash_short_tokens(workspace, field_index, is_numeric, row_count)
+    is_watched = not is_numeric and rules & (WATCHES_PADDING | WATCHES_NULL_WORDS) != 0
+    _mark_sizes(workspace, field_index, row_count if is_watched else 0)
     while pending_rows:
         row: int = count_trailing_zeros(pending_rows)
         pending_rows &= pending_rows - uint64(1)
@@ -262,6 +278,8 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
             words[row] = hash_value(hash_key, rules, start, end)
             if words[row] >= INVALID_TEXT:
                 return row
+            if is_watched:
+                mark_token(workspace.marks[field_index], start, end)
     return row_count
 
 

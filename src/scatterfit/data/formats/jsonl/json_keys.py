@@ -6,10 +6,13 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import islice
 
+from msgspec.structs import replace
+
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.data.json_paths import add_paths, list_paths
 from scatterfit.data.schema import (
+    Schema,
     find_partition_values,
     format_names,
     is_optional,
@@ -57,7 +60,35 @@ def find_absent_keys(
     return tuple(absent_names)
 
 
-def find_usual_keys(head: bytes, name: str, config: DataConfig) -> tuple[str, ...]:
+def add_usual_keys(schema: Schema, head: bytes, name: str, config: DataConfig) -> Schema:
+    """Return `schema` with the keys that must not disappear from the file with `head`."""
+    if not (keys := _find_usual_keys(head, name, config)):
+        return schema
+    from scatterfit.config.sql.analysis import list_nullable_columns
+
+    tested_names = {
+        step.expression.column_names[index]
+        for step in list_steps(config, filter(None, [config.weight]), has_filter=True)
+        for index in list_nullable_columns(step.expression.sql)
+    }
+    nullable_keys = tuple(key for key in keys if key in tested_names)
+    first_keys = frozenset(_count_keys(head) if nullable_keys else ())
+    return replace(schema, usual_keys=keys, nullable_keys=nullable_keys, first_keys=first_keys)
+
+
+def has_new_key(schema: Schema, text: bytes) -> bool:
+    """Return whether a key that the start of the file lacks is usual at the start of `text`."""
+    counts = _count_keys(text)
+    new_keys = counts.keys() - schema.first_keys
+    return any(counts[key] > MAX_RARE_SHARE * FIRST_ROW_COUNT for key in new_keys)
+
+
+def _count_keys(text: bytes) -> Counter[str]:
+    rows = islice(iterate_records(text.decode(errors="replace")), FIRST_ROW_COUNT)
+    return Counter(key for row in rows for key in set(list_paths(row)))
+
+
+def _find_usual_keys(head: bytes, name: str, config: DataConfig) -> tuple[str, ...]:
     """Return `Schema.usual_keys` of the file that starts with `head`."""
     names = list_input_names(list_steps(config, (), has_filter=True))
     names += list_weight_keys(config) + list_time_sources(config)

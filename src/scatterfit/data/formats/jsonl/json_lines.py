@@ -117,6 +117,8 @@ class JsonDecoder:
         hashes = np.empty((count, parser.columns.field_count if parser else 0), np.uint32)
         if parser and not json_kernels.hash_members(window, spans, parser.workspace, hashes):
             raise InvalidValueError(0, "a member is not a valid scalar")
+        if parser and parser.take_marked_names():
+            raise InvalidValueError(0, "a member may have two spellings")
         members = dict(zip(keys, spans[:, :count], strict=True))
         columns = self._decode_columns(window, members)
         parents = self._tree.children if self._lists_keys else ()

@@ -23,7 +23,8 @@ from scatterfit.data.arrow.columns import BINARY_TYPES, STRING_TYPES
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
 from scatterfit.data.features.column_kernels import hash_strings
-from scatterfit.data.features.notations import VERSION_1
+from scatterfit.data.features.notations import VERSION_1, WATCHES_NULL_WORDS, WATCHES_PADDING
+from scatterfit.data.features.spellings import mark_strings, may_have_merges
 from scatterfit.data.formats.parquet import parquet_kernels
 from scatterfit.data.formats.parquet.large_pages import Entries, Page, PageSplitter
 from scatterfit.data.formats.parquet.parquet_kernels import ABSENT, FIELD_COUNT
@@ -207,7 +208,7 @@ class PageDecoder:
             strings = parquet_kernels.split_strings(entries.values, entries.count)
             is_binary = self._type in BINARY_TYPES
             results = hash_strings(field.hash_key, mask, *strings, is_binary)
-            if results.max() < INVALID_TEXT:
+            if results.max() < INVALID_TEXT and not self._may_have_merges(*strings, mask):
                 return results.astype(np.uint32)
             raise InvalidEntryError
         array = self._decode_entries(entries)
@@ -220,6 +221,14 @@ class PageDecoder:
             if is_valid is None or is_valid.all():
                 return hashes
         raise InvalidEntryError
+
+    def _may_have_merges(self, offsets: NDArray[np.int64], data: NDArray[Any], mask: int) -> bool:
+        """The first string stands for null."""
+        if not mask & (WATCHES_PADDING | WATCHES_NULL_WORDS):
+            return False
+        statistics = self._chunk.statistics
+        has_no_nulls = not self._is_optional or (statistics and statistics.null_count == 0)
+        return may_have_merges(mark_strings(offsets[1:] if has_no_nulls else offsets, data), mask)
 
     def _decode_entries(self, entries: Entries) -> pa.Array:
         if size := self._value_size:

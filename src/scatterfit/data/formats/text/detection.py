@@ -14,7 +14,7 @@ from scatterfit.data.formats.delimited.headers import (
     split_first_row,
 )
 from scatterfit.data.formats.delimited.quoting import needs_quotes
-from scatterfit.data.formats.jsonl.json_keys import find_absent_keys, find_usual_keys
+from scatterfit.data.formats.jsonl.json_keys import add_usual_keys, find_absent_keys
 from scatterfit.data.formats.text.other_formats import check_format
 from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
@@ -73,8 +73,7 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
             raise InvalidInputError(f"{name}: JSON lines, but data.format is {config.format!r}")
         absent_keys = find_absent_keys(text[:HEAD_SIZE], name, config, not is_prediction)
         if not is_prediction:
-            usual_keys = find_usual_keys(text[:HEAD_SIZE], name, config)
-            json_schema = replace(json_schema, usual_keys=usual_keys)
+            json_schema = add_usual_keys(json_schema, text[:HEAD_SIZE], name, config)
         is_sequential = len(first_line) > MAX_ROW_SIZE
         return replace(json_schema, is_sequential=is_sequential, absent_keys=absent_keys)
     if _has_cr_line_ends(text[start : start + MAX_ROW_SIZE]):

@@ -23,7 +23,7 @@ from scatterfit.data.formats.delimited.parser import (
     TextParser,
     create_tokenizer,
 )
-from scatterfit.data.formats.jsonl.json_keys import list_weight_keys
+from scatterfit.data.formats.jsonl.json_keys import has_new_key, list_weight_keys
 from scatterfit.data.formats.jsonl.json_lines import JsonDecoder, find_lines_end
 from scatterfit.data.formats.jsonl.key_presence import (
     MAX_GAP_ROW_COUNT,
@@ -61,7 +61,7 @@ class TableParser(Parser):
     """Hashes with `TableConverter`.
 
     Plain columns bypass Arrow, except in a batch where one has an invalid
-    value: only the converter knows whether the filter keeps that row.
+    value or two spellings of one: only the converter knows whether the filter keeps that row.
     """
 
     def __init__(self, name: str, schema: Schema, config: DataConfig, columns: Columns) -> None:
@@ -73,6 +73,7 @@ class TableParser(Parser):
         self.columns = columns
         self._has_json_lines = is_json and not schema.is_sequential
         self._name = name
+        self._schema = schema
         time_keys = list_time_sources(config) if columns.excluded_intervals else []
         self._row_keys = list_weight_keys(config) + time_keys
         """The keys that every row needs which the filter keeps."""
@@ -136,7 +137,8 @@ class TableParser(Parser):
             raise MalformedRowError(int(rows.row_offsets[error.offset]), str(error)) from None
         if rows.error:  # Only now, because the error names the first malformed row.
             raise rows.error
-        self._count_gaps(converter, table, absences)
+        records = bytes(text[: rows.size]) if self._schema.nullable_keys else b""
+        self._count_gaps(converter, table, absences, records, rows.row_offsets)
         if batch.positions is not None:
             batch = dataclasses.replace(batch, positions=rows.row_offsets[batch.positions])
         skipped_count = batch.skipped_row_count + rows.skipped_count
@@ -144,9 +146,18 @@ class TableParser(Parser):
         return dataclasses.replace(batch, skipped_row_count=skipped_count), rows.size
 
     def _count_gaps(
-        self, converter: TableConverter, table: pa.RecordBatch, absences: Absences
+        self,
+        converter: TableConverter,
+        table: pa.RecordBatch,
+        absences: Absences,
+        records: bytes,
+        offsets: NDArray[np.int64],
     ) -> None:
         def is_needed(key: str, rows: slice) -> bool:
+            if key in self._schema.nullable_keys:
+                start, end = np.append(offsets, len(records))[[rows.start, rows.stop]]
+                if not has_new_key(self._schema, records[start:end]):
+                    return False
             masks = {name: mask[rows] for name, mask in absences.items()}
             outcomes = converter.list_filter_outcomes(table[rows], masks)
             return None in outcomes or (True in outcomes and key in self._row_keys)
@@ -225,6 +236,8 @@ def _decode_delimited(
     rows, _, strings = parser.decode_text(text, stop, is_final, max_skipped_count, sources)
     if isinstance(rows.error, InvalidValueError):
         raise rows.error
+    if parser.take_marked_names():
+        raise InvalidValueError(0, "a value may have two spellings")
     arrays = {}
     for name, (offsets, data) in zip(indices, strings.values(), strict=True):
         bitmap = np.packbits(offsets[1:] != offsets[:-1], bitorder="little")
