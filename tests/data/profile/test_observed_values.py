@@ -87,8 +87,9 @@ def test_spelling_in_a_filtered_row_is_accepted(small_sample, tmp_path, suffix):
 
 def test_worker_fails_the_run_on_an_unsampled_spelling(small_sample, tmp_path):
     path = write_columns(tmp_path / "logs.csv", create_columns(["7", "8"], "007"))
-    with pytest.raises(scatterfit.ScatterfitError, match=r"data\.spellings"):
-        scatterfit.train(create_job(path) | {"emulator": INSTANT_EMULATOR})
+    result = scatterfit.train(create_job(path) | {"emulator": INSTANT_EMULATOR})
+    assert (result.state, result.exit_status) == ("failed", 2)
+    assert "data.spellings" in result.reason
 
 
 def test_prices_of_two_writers_need_no_declaration(tmp_path):
