@@ -14,7 +14,8 @@ With claims as the only sign of life, workers whose claims were blocked under a 
 stall came after 1,041 s instead of 150 s (simulated). So did a worker that froze before its first write, which only the client's
 open synchronous invocation reveals. That client stores a second marker, for a later `resume`.
 
-**Remaining:** In a detached run, a successor that was queued for longer than the timeout can record a stall. That stall is
-final, and `resume` continues the run.
+In a detached run, a successor that was queued beyond the timeout recorded a stall 3 s after its start. It now subtracts the
+time since its predecessor's exit report from the age of the round. It writes no marker, because workers that queue behind
+each other would then postpone a real stall for ever.
 
 **Test:** `tests/simulation/test_queued_runs.py`

@@ -81,3 +81,22 @@ def test_workers_that_cannot_store_their_claims_do_not_count_as_other_jobs(kind)
     scenario = replace(SCENARIO, faults=(fault,), concurrency_quota=1, fault_end_seconds=math.inf)
     world = simulate(scenario)
     assert (world.history.final_state, world.history.limit_violations) == ("stalled", [])
+
+
+def test_queued_successor_of_a_detached_run_records_no_stall(monkeypatch):
+    """The events of the watchdog are queued too, so nothing replaces the successor."""
+    start_events = FunctionPlatform._start_queued_events
+
+    def start_outside_the_busy_period(platform):
+        if 200 < platform._loop.now < 900:
+            platform._loop.schedule(901 - platform._loop.now, start_events, platform)
+        else:
+            start_events(platform)
+
+    monkeypatch.setattr(FunctionPlatform, "_start_queued_events", start_outside_the_busy_period)
+    workload = replace(SCENARIO.workload, encode_seconds=10)
+    run = SimulatedRun(replace(SCENARIO, lifetime_seconds=100, round_count=40, workload=workload))
+    run.world.loop.run_until(lambda: False, 800)
+    assert run.get_status().is_overdue
+    run.world.loop.run_until(lambda: False, 2000)
+    assert run.get_status().state == "succeeded"

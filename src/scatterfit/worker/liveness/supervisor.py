@@ -117,7 +117,11 @@ class Supervisor:
         age_seconds = await self._wait_for_inherited_round()
         while True:
             await wait_for_stall(
-                self._run, lambda: self.control, margin_seconds, max_round_age_seconds=age_seconds
+                self._run,
+                lambda: self.control,
+                margin_seconds,
+                max_round_age_seconds=age_seconds,
+                predecessor_id=self._invocation.predecessor_id,
             )
             await self.stall_run(describe_timeout(self.control))
             age_seconds = 0.0
