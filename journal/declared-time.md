@@ -38,7 +38,8 @@ One day of an unpartitioned Delta Lake table of 365 days (36.5 million rows, 694
 | `data.train_range` | 2.8, 3.3 and 2.7 s |
 
 The job touches 1.42 times the day's bytes, including the log and the footer. A day of this size is read once by the
-inspection and once by training, which makes 2.84 times in total.
+inspection and once by training, which makes 2.84 times in total. The client and the workers share no memory, and tuning needs the rows, so
+a small day cannot be read less than twice. The inspection's download is bounded, so its share falls for a large day.
 
 Listing and selecting 4,190 plain Parquet files of 40 columns at S3's latency (`python -m benchmarks.time_selection`):
 

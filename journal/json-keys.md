@@ -23,8 +23,11 @@ takes from 11% less to 14% more than at a154f47, on a loaded machine.
 A range that ends in a gap reads up to 1,000 further rows. So for any row of a long gap, some range sees that row together
 with 1,000 others of the gap, and the refusal does not depend on the division into tasks.
 
-A key counts if over a tenth of a file's first 256 records have it. A rarer one has long gaps by chance. The cost: a
-filter that tests a key for null, or gives it a default, now needs `data.optional_columns` if the key has a long gap.
+A key counts if over a tenth of a file's first 256 records have it. A rarer one has long gaps by chance.
+
+That refused `error IS NULL` on a file that starts with a burst of errors. A key that the job itself tests for null, or gives a
+constant default, is now refused only if the gap has a key that the first records lack, as every rename does. If its writer just
+drops such a key, the rows equal those of a quiet period, and the job's default applies.
 
 ## Rows to score
 

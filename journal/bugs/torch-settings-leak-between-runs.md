@@ -8,7 +8,8 @@ another digest.
 **Cause:** Only the thread count and the deterministic mode were set before a computation.
 
 **Fix:** A builder is imported and called under PyTorch's defaults. The settings that it leaves apply only while its own
-module computes, and the caller's are restored afterwards. Code that replaces PyTorch's own functions is not undone. See
+module computes, and the caller's are restored afterwards. So do its global hooks and its replacements of
+PyTorch's functions. Those of an installed library stay, because its import would not repeat them for the next builder. See
 [pinned modules](../pinned-modules.md).
 
 **Test:** `tests/models/families/pytorch/test_pinned_code.py::test_settings_apply_only_to_the_module_that_selects_them`.
