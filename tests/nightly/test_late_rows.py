@@ -81,6 +81,13 @@ def test_compaction_without_late_rows_needs_no_key(run_night, deleted_count):
     assert get_rows(run_night(2)) == DAYS[1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion alone has these counts")
+def test_late_row_beside_a_larger_deletion_in_its_hour_is_trained(run_night):
+    times = sorted(DAYS[0])
+    replace_day([times[0] + 1, *times[2:]])
+    assert times[0] + 1 in get_rows(run_night(2, late_rows="train"))
+
+
 @pytest.mark.parametrize("late_count", [7, 400])
 def test_late_file_beside_a_compaction_is_trained_exactly(run_night, late_count):
     late_rows = draw_times(0, late_count, seed=1)
