@@ -27,6 +27,7 @@ def compile_other_kernels() -> None:
     from scatterfit.data.features.fractions import observe_fractions
     from scatterfit.data.features.invalid_values import describe_invalid_text
     from scatterfit.data.features.profiles import create_string_column
+    from scatterfit.data.features.spellings import mark_strings
     from scatterfit.data.formats.delimited.boundaries import RowSearch
     from scatterfit.data.formats.jsonl.json_lines import JsonDecoder
     from scatterfit.data.formats.parquet import parquet_kernels
@@ -60,6 +61,7 @@ def compile_other_kernels() -> None:
     parquet_kernels.measure_snappy_elements(page, 0)
     transpose_matrix(*np.zeros((2, 1, 1), np.float32))
     observe_fractions("", *create_string_column(b"2.10"))
+    mark_strings(*create_string_column(b"007"))
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
     column_kernels.hash_bins(

@@ -18,6 +18,7 @@ from scatterfit.data.features.column_kernels import MAX_CLASSIFIED_COUNT, classi
 from scatterfit.data.features.fractions import list_watched_names, observe_fractions
 from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
 from scatterfit.data.features.notations import get_value_mask
+from scatterfit.data.features.spellings import may_have_merges, observe_merges
 from scatterfit.data.formats.delimited import text_kernels
 from scatterfit.data.formats.delimited.field_kernels import Workspace, hash_column_name
 from scatterfit.data.formats.delimited.row_kernels import TAIL_SIZE, Output, join_blocks, parse_rows
@@ -133,6 +134,7 @@ class TextParser(Parser):
         address = self._constant_text.ctypes.data
         separators.T[:, : len(tokens) + 1] = list(accumulate(map(len, tokens), initial=address - 1))
         self._constants = constants
+        self._marked_names: set[str] = set()
         header_hash_sum, is_header_initial = _compute_header_signature(schema)
         features = columns.features
         fields = features.scalar_fields
@@ -164,6 +166,7 @@ class TextParser(Parser):
             row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
             words=_allocate_block(columns.field_count).view(np.uint64),
             unquoted=np.empty(2 * MAX_ROW_SIZE + PADDING_SIZE, np.uint8),
+            marks=np.zeros((columns.field_count, 2), np.int64),
             header_hash_sum=header_hash_sum,
             is_header_initial=is_header_initial,
         )
@@ -175,10 +178,13 @@ class TextParser(Parser):
         pairs = zip(features.fields, self._schema.fields, strict=False)
         columns = {field.name: source for field, source in pairs}
         names = columns if features.is_provisional else features.fractions.keys() & columns.keys()
-        sources = list({columns[name] for name in names})
+        sources = list({columns[name] for name in {*names, *self._marked_names}})
         rows, output, strings = self.decode_text(text, stop, is_final, max_skipped_count, sources)
         if rows.error:
             raise rows.error
+        if not (marked_names := self.take_marked_names()) <= self._marked_names:
+            self._marked_names |= marked_names
+            return self._parse_batch(text, stop, is_final, max_skipped_count)
         count = len(rows.hashes)
         samples = tuple(self._sample_values(strings)) if features.is_provisional else ()
         watched_names = filter(columns.__contains__, list_watched_names(features, samples))
@@ -188,11 +194,22 @@ class TextParser(Parser):
             output.values[:count] if self.columns.options.has_numeric_values else None,
             rows.skipped_count,
             value_samples=samples,
-            observations=tuple(
-                observe_fractions(name, *strings[columns[name]]) for name in watched_names
+            observations=(
+                *(observe_fractions(name, *strings[columns[name]]) for name in watched_names),
+                *(observe_merges(features, n, *strings[columns[n]]) for n in sorted(marked_names)),
             ),
         )
         return batch, rows.size
+
+    def take_marked_names(self) -> set[str]:
+        """Return the fields that may have merged two spellings since the last call."""
+        marks = self.workspace.marks
+        masks = self.workspace.value_rules
+        fields = self.columns.features.fields
+        indices = np.flatnonzero(marks[:, 1])
+        names = {fields[i].name for i in indices if may_have_merges(marks[i], int(masks[i]))}
+        marks.fill(0)
+        return names
 
     def decode_text(
         self,
