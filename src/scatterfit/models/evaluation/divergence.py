@@ -42,14 +42,18 @@ def describe_rate_keys(training: ResolvedTraining) -> str:
 
 
 def check_progressive_loss(
-    history: Sequence[Statistics], training: ResolvedTraining, bias: float, high_weight: float
+    history: Sequence[Statistics],
+    training: ResolvedTraining,
+    bias: float,
+    high_weight: float,
+    subject: str = "",
 ) -> None:
     """Raise `ModelError` if the loss of all rounds so far is far above the constant's.
 
     After a run of one label, the evaluation round decides between a restart and the error.
     """
     if training.divergence_check_fraction and not any(part.run_task_count for part in history):
-        description = f"the progressive log loss up to round {len(history)}"
+        description = f"the progressive log loss{subject} up to round {len(history)}"
         slack = high_weight / training.negative_sampling_rate
         totals = sum_statistics(history)
         rate = float(compute_probabilities(np.array([bias], np.float32))[0])
@@ -114,5 +118,7 @@ def check_loss(
 
 def create_divergence_error(comparison: str, rate_keys: str) -> ModelError:
     return ModelError(
-        f"training diverged: {comparison}; lower {rate_keys}, or raise training.round_count"
+        f"training diverged: {comparison}; lower {rate_keys}, or raise training.round_count. "
+        "If the newest labels are incomplete, set data.label_delay_seconds, and if the logs have "
+        "copies of rows, set data.row_id"
     )

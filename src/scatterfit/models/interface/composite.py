@@ -63,7 +63,8 @@ class Learner(Protocol):
 class InterceptLearner(Learner, Protocol):
     """The learner of a model with an `intercept_name`, whose metrics are those of logits."""
 
-    def compute_logits(self, batch: RowBatch) -> Floats: ...
+    def compute_logits(self, batch: RowBatch) -> Floats:
+        """Return those of the head of `batch.label_index`."""
 
 
 @dataclass(frozen=True)
@@ -73,7 +74,7 @@ class CompositeReplica:
     exchanges: Sequence[Exchange]
     learner: Learner
     intercept_name: str | None = None
-    intercept_offset: float = 0.0
+    intercept_offsets: tuple[float, ...] = ()
     """Part of the export and the digest only. `LogitTotals.shift_logits` adds it to metrics."""
 
     def load_slice(self, slice_index: int, parameters: Buffer) -> None:
@@ -98,8 +99,8 @@ class CompositeReplica:
 
     def export_tensors(self) -> dict[str, NDArray[Any]]:
         tensors = self.learner.export_tensors()
-        if self.intercept_name and self.intercept_offset:
-            intercept = tensors[self.intercept_name] + np.float32(self.intercept_offset)
+        if self.intercept_name and any(self.intercept_offsets):
+            intercept = tensors[self.intercept_name] + np.array(self.intercept_offsets, np.float32)
             return tensors | {self.intercept_name: intercept}
         return tensors
 
@@ -174,7 +175,7 @@ def apply_intercept(replica: Replica, fit: InterceptFit | None) -> Replica:
     if fit is None:
         return replica
     assert isinstance(replica, CompositeReplica)
-    return replace(replica, intercept_offset=fit.offset)
+    return replace(replica, intercept_offsets=fit.offsets)
 
 
 def join_payloads(payloads: Sequence[Buffer]) -> Buffer:
