@@ -114,8 +114,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
 
 def _add_checkpoints(scenario: Scenario, random: Random) -> Scenario:
     """Leave versions between the checkpoints, which are the first and the last at least."""
-    has_user_code = scenario.real_job and scenario.real_job.tables["model"]["type"] == "torch"
-    if has_user_code or random.random() >= CHECKPOINT_PROBABILITY:
+    if random.random() >= CHECKPOINT_PROBABILITY:
         return scenario
     interval = random.choice([2, 3, 8])
     return replace(scenario, round_count=scenario.round_count + 2, checkpoint_interval=interval)
@@ -219,6 +218,8 @@ def _add_real_job(scenario: Scenario, random: Random) -> Scenario:
         **SMALL_INPUT_CONSTANTS,
         **dict.fromkeys(SMALL_INPUT_SIZES, random.choice([0, 64 << 20])),
     }
+    if job.tables["model"]["type"] == "torch":  # As the planner does.
+        scenario = replace(scenario, checkpoint_interval=1)
     return replace(scenario, real_job=job, constants=constants)
 
 

@@ -88,7 +88,8 @@ class RoundOutputs:
         if task.step is Step.NEXT_ROWS:
             return [_add_margin(self._sizes.delta)] * section_count
         if task.step is Step.RELAYED_NEXT_ROWS:
-            return [_add_margin(self._sizes.response)] * section_count
+            digest_size = DIGEST_SIZE * len(self.graph.get_node(task).input_shards)
+            return [_add_margin(self._sizes.response + digest_size)] * section_count
         if task.step in PULL_PATH:
             return [MIN_SLOT_SIZE] * section_count
         if task.step is Step.BUNDLE:
