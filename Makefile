@@ -1,9 +1,10 @@
 PYTHON ?= python3
-BIN := .venv/bin
+VENV := .venv
+BIN := $(VENV)/bin
 UV := $(BIN)/uv
 LOWEST := .venv-lowest
 # Each stamp file records that the package, or the package with the extra in its name, is installed.
-STAMP := .venv/.installed
+STAMP := $(VENV)/.installed
 PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check
 # Unlike "auto" in pytest-xdist, nproc respects the CPU affinity.
 CORE_COUNT ?= $(shell nproc 2>/dev/null || echo auto)
@@ -62,4 +63,4 @@ $(STAMP)-%: pyproject.toml | $(BIN)/pip
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || \
 		{ echo "Python 3.11 or later is required: run make PYTHON=/path/to/python" >&2; exit 1; }
-	$(PYTHON) -m venv .venv
+	$(PYTHON) -m venv $(VENV)
