@@ -124,6 +124,10 @@ class HoldoutKey(msgspec.Struct, frozen=True):
     """If above 1, the input is read whole, and this many occurrences of a row share a hash."""
 
 
+ROW_ID_KEY = HoldoutKey((), has_context=False)
+"""Hashes `data.row_id` instead of fields."""
+
+
 class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Training, evaluation and serving all derive a row's hashes from this and nothing else."""
 
@@ -157,6 +161,9 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     fractions: dict[str, tuple[str, ...]] = {}
     """By categorical column, texts such as `2.10` in this warm-start chain. Tasks report further
     ones only for these columns."""
+    watched_notations: dict[str, int] = {}
+    """By categorical column, the flags of the notations that are rewritten only because a sample
+    has not shown two spellings of a value. A task that finds them fails the run."""
     delimiters: tuple[str, ...] = ()
     """If `data.quoting` is `none` or `backslash`, those of the sampled training files. If there
     are any, that key does not apply to a file to score with another delimiter."""

@@ -13,14 +13,20 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import SliceState
+from scatterfit.exchange.columns import NARROW_ROW_SIZE
+from scatterfit.exchange.narrow_rows import NarrowRows, encode_narrow_rows
 from scatterfit.exchange.partition import split_into_blocks
 from scatterfit.exchange.sparse_rows import PayloadReader
 from scatterfit.exchange.stored_matrix import StoredMatrix
 from scatterfit.kernels.arrays import Floats, Indices
+from scatterfit.kernels.pages import map_pages
 
 BLOCK_VALUE_COUNT = 2**17
 SEED_SIZE = 8
+MAX_PACKED_FRACTION = 0.5
+"""A worker has memory for a copy of this part of its slice."""
 
+SentRows = StoredMatrix | NarrowRows
 Initializer = Callable[[Floats, Indices | range, int], None]
 """`initialize(rows, indices, seed)` writes version 0 of the rows `indices` over zeros."""
 
@@ -36,6 +42,8 @@ class SliceLayout:
     has_bfloat16_state: bool
     initializer: Initializer
     seed: int
+    has_narrow_rows: bool
+    """If so, a version's values are the stored ones as `NarrowRows`, except for their owner."""
 
     def initialize_rows(self, rows: Floats, indices: Indices | range) -> None:
         """Write version 0 of the table rows `indices` into `rows`, which must be 0."""
@@ -75,7 +83,7 @@ class SliceLayout:
         return SliceState(*(matrix.get_bytes() for matrix in self.open_state(rows, state)))
 
     def pack_state(self, rows: range, state: SliceState) -> SliceState:
-        """Return `state` with each matrix packed if that makes it smaller."""
+        """Return `state` with each matrix packed if that halves its size."""
         values, owner_state = self.open_state(rows, state)
         is_changed = np.zeros(len(rows), np.bool_)
         for part in self._split_rows(len(rows)):
@@ -90,15 +98,37 @@ class SliceLayout:
         self, rows: range, values: StoredMatrix, offsets: Indices
     ) -> NDArray[np.bool_]:
         """Return whether each of the slice's rows `offsets` differs from version 0."""
-        is_changed = np.empty(len(offsets), np.bool_)
-        for part in self._split_rows(len(offsets)):
-            initial_rows = self._create_initial_rows(offsets[part] + np.uint32(rows.start))
-            is_changed[part] = values.compare_rows(offsets[part], initial_rows)
+        # An initial linear weight is 0, so few other rows need the comparison.
+        is_changed: NDArray[np.bool_] = values.bits[:, 0][offsets.astype(np.intp)] != 0
+        candidates = np.flatnonzero(~is_changed)
+        for part in self._split_rows(len(candidates)):
+            compared = offsets[candidates[part]]
+            initial_rows = self._create_initial_rows(compared + np.uint32(rows.start))
+            is_changed[candidates[part]] = values.compare_rows(compared, initial_rows)
         return is_changed
 
-    def read_values(self, reader: PayloadReader, row_count: int) -> StoredMatrix:
-        """Return the next `row_count` rows of stored values."""
+    def encode_values(self, values: StoredMatrix, offsets: Indices) -> SentRows:
+        """Return the version's values of the slice's rows `offsets`."""
+        if self.has_narrow_rows:
+            return encode_narrow_rows(values, offsets)
+        return values.take_rows(offsets)
+
+    def read_values(self, reader: PayloadReader, row_count: int) -> SentRows:
+        """Return the next result of `encode_values`."""
+        if self.has_narrow_rows:
+            data = reader.read_bytes(row_count * NARROW_ROW_SIZE)
+            return NarrowRows(data.reshape(row_count, NARROW_ROW_SIZE))
         return _read_matrix(reader, (row_count, self.value_count), self.has_bfloat16_values)
+
+    def load_rows(self, values: StoredMatrix, first_offset: int, table: Floats) -> None:
+        """Write the version's values from `first_offset` on into the first columns of `table`."""
+        if self.has_narrow_rows:
+            indices = np.arange(len(table), dtype=np.uint32)
+            narrow_rows = encode_narrow_rows(values, indices + np.uint32(first_offset))
+            narrow_rows.scatter_rows(table, indices)
+        else:
+            part = slice(first_offset, first_offset + len(table))
+            table[:, : self.value_count] = values.read_block(part)
 
     def _create_initial_rows(self, indices: Indices | range) -> Floats:
         initial_rows = np.zeros((len(indices), self.value_count), np.float32)
@@ -133,11 +163,16 @@ def _read_matrix(reader: PayloadReader, shape: tuple[int, int], is_bfloat16: boo
 
 
 def _pack_rows(matrix: StoredMatrix, is_stored: NDArray[np.bool_], header: bytes = b"") -> Buffer:
-    flags = np.packbits(is_stored)
-    omitted_count = len(is_stored) - np.count_nonzero(is_stored)
-    if matrix.bits[:omitted_count].nbytes <= len(header) + len(flags):
+    header += np.packbits(is_stored).tobytes()
+    size = len(header) + matrix.bits[: np.count_nonzero(is_stored)].nbytes
+    if size >= MAX_PACKED_FRACTION * matrix.bits.nbytes:
         return matrix.get_bytes()
-    return b"".join((header, flags.data, matrix.take_rows(list_flagged(is_stored)).get_bytes()))
+    packed = map_pages(size)
+    packed.write(header)
+    for start in range(0, len(is_stored), BLOCK_VALUE_COUNT):
+        offsets = list_flagged(is_stored[start : start + BLOCK_VALUE_COUNT]) + np.uint32(start)
+        packed.write(matrix.take_rows(offsets).get_bytes())
+    return memoryview(packed)
 
 
 def _unpack_rows(matrix: StoredMatrix, packed: Buffer | None) -> StoredMatrix:

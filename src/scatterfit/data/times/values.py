@@ -1,7 +1,6 @@
 """Computes `data.time` from partitions or rows, before inspection has chosen any type."""
 
-from collections.abc import Callable, Sequence
-from typing import TypeVar
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -13,13 +12,13 @@ from scatterfit.config.sql.program import list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
 from scatterfit.data.arrow.row_times import Times, convert_times
 from scatterfit.data.date_notations import parse_partition_time
+from scatterfit.data.expressions.typed_calls import call_with_types
 from scatterfit.data.features.columns import ExpressionError, get_columns, get_features
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.time_bounds import TimeBounds
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.schema import find_partition_values, list_source_names
-
-Result = TypeVar("Result")
+from scatterfit.errors import InvalidInputError
 
 _LABEL_NAME = "the constant label"
 _KINDS: tuple[TimeKind, ...] = ("instant", "number")
@@ -47,7 +46,22 @@ class TimeReader:
             arrays = (batch.times for batch in cursor.read_rows(0, part.end))
             return np.concatenate([np.empty(0), *(times for times in arrays if times is not None)])
 
-        return _call_with_types(read_part, self._config)
+        return call_with_types(read_part, self._config)
+
+
+def has_column(file: InputFile, name: str, config: DataConfig, source: FileSource) -> bool:
+    """Return whether `file` can be opened with the column `name`, or with those that derive it."""
+    config = _isolate_time(replace(config, time=name, optional_columns=()), None)
+    config = replace(config, time=None)
+    file = replace(file, time_kind=None, time_range=None, excluded_intervals=())
+    reader = RangeReader([file], RowRequest(config, get_columns(config)), source)
+    try:
+        reader.open_cursor(FileRange(0, 0, 0)).describe_layout()
+    except ExpressionError:
+        return True
+    except InvalidInputError:
+        return False
+    return True
 
 
 def compute_partition_times(
@@ -90,7 +104,7 @@ def _evaluate_partitions(
         parts = evaluator.evaluate_rows(arrays, range(len(rows)))
         return pa.concat_arrays([part.arrays[name] for part in parts])
 
-    return _call_with_types(evaluate_rows, config)
+    return call_with_types(evaluate_rows, config)
 
 
 def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
@@ -113,19 +127,3 @@ def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
         max_skipped_row_count=config.max_skipped_row_count,
         table_schemas=config.table_schemas,
     )
-
-
-def _call_with_types(function: Callable[[DataConfig], Result], config: DataConfig) -> Result:
-    """Call `function` again whenever its rows suggest other types for the expressions."""
-    failures: list[ExpressionError] = []
-    while True:
-        try:
-            return function(config)
-        except ExpressionError as error:
-            from scatterfit.data.expressions.inference import infer_types
-
-            failures.append(error)
-            features = infer_types(get_features(config), config, None, failures)
-            if features == config.features:
-                raise
-            config = replace(config, features=features)

@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import Replica
-from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_shard_interval
 from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.profile.period_labels import PeriodLabels, compute_periods
 from scatterfit.models.evaluation.cells import CELL_COUNT
 from scatterfit.models.interface.composite import get_intercept_learner
@@ -22,12 +22,10 @@ SCORED_ROW = np.dtype(
 """A sampled training row. Its stratum is all training rows since the previous sampled one."""
 
 
-def score_samples(
-    replica: Replica,
-    samples: dict[int, RowBatch],
-    running_weights: Sequence[NDArray[np.int64]],
-) -> dict[int, bytes]:
+def score_samples(replica: Replica, round_samples: dict[int, HeadSample]) -> dict[int, bytes]:
     """A stratum continues into the shard's next round, so the round count does not affect it."""
+    samples = {index: sample.rows for index, sample in round_samples.items() if sample.rows}
+    running_weights = [sample.running_weights for sample in round_samples.values()]
     learner = get_intercept_learner(replica)
     if learner is None or not samples:
         return {}

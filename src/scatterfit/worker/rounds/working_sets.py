@@ -58,7 +58,8 @@ class WorkingSetRound(Round):
         first_items: AsyncIterator[Item] | None = None,
     ) -> tuple[Result, DroppedRowCounter]:
         sections = await self._exchange.read_response_sections(task)
-        self._response_sizes[task] = get_max_size(sections)
+        # The manifest has this size, so it omits the slice digests, which a pull lacks.
+        self._response_sizes[task] = get_max_size(list_messages(sections))
 
         async def bind_working_set() -> RowFunction[Item, Result]:
             with self._operations.record_work("create working set"):
@@ -155,7 +156,7 @@ class WorkingSetEvaluationRound(WorkingSetRound, EvaluationRound):
         async def iterate_batches() -> AsyncIterator[RowBatch]:
             arguments = (self._worker, self._stage, task.shard_index, self._history)
             async for rows in iterate_set_aside(*arguments):
-                for batch in filter(None, (rows.sample, rows.holdout)):
+                for batch in filter(None, (*(head.rows for head in rows.samples), rows.holdout)):
                     yield batch
 
         return await self._list_keys(task, first_rows=iterate_batches())

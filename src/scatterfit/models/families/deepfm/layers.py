@@ -1,8 +1,7 @@
 """The dense layers as one vector: its layout, its version 0 and its exported tensors.
 
 A layer is a matrix with one row per input and a last row of biases. Every width is padded to whole
-cache lines with units whose parameters are 0. They get no gradient, and so stay 0. The last layer
-has one column per head.
+cache lines with units whose parameters are 0. They get no gradient, and so stay 0.
 """
 
 import math
@@ -18,6 +17,9 @@ from scatterfit.kernels.arithmetic import hash_key
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import inline_kernel, kernel
 from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT
+
+FIRST_LAYER_GAIN = 0.18
+"""Replaces He's 2, so that training soon outweighs the random mix of the fields."""
 
 
 class Network(NamedTuple):
@@ -51,7 +53,8 @@ def initialize_layers(widths: Sequence[int], seed: int) -> Network:
     """Return uniform weights with He's variance, halved for the output, and biases of 0."""
     network = _allocate_network(widths)
     for index, (weights, _) in enumerate(_iterate_layers(network, widths)):
-        variance = (2 if index < len(widths) - 2 else 1) / len(weights)
+        gain = 2 if index else FIRST_LAYER_GAIN
+        variance = (gain if index < len(widths) - 2 else 1) / len(weights)
         values = _draw_uniform(weights.size, np.uint64(seed), index).reshape(weights.shape)
         weights[:] = values * math.sqrt(3 * variance)
     return network

@@ -12,7 +12,7 @@ from scatterfit.exchange.columns import ColumnGroup, EncodingSettings, Kind
 from scatterfit.exchange.partition import partition_table
 from scatterfit.exchange.table import TableExchange
 from scatterfit.kernels.arrays import Floats, Indices
-from scatterfit.models.embeddings.embedding_rule import EmbeddingRule, EmbeddingSettings
+from scatterfit.models.families.pytorch.merge_rule import INITIAL_ACCUMULATOR, ModuleRule
 
 WHOLE_SLICE_TAG = b"slice..."
 CHANGES_TAG = b"changes."
@@ -28,7 +28,7 @@ class EmbeddingExchange(TableExchange):
     def __init__(
         self,
         initial_weights: Floats,
-        settings: EmbeddingSettings,
+        rule: ModuleRule,
         encoding: EncodingSettings,
         grid: Grid,
         is_reproducible: bool,
@@ -37,8 +37,7 @@ class EmbeddingExchange(TableExchange):
         self.shape = (row_count, width + 1)
         self._initial_weights = initial_weights
         self._is_reproducible = is_reproducible
-        self._initial_accumulator = settings.initial_accumulator
-        self._embedding_rule = rule = EmbeddingRule(width, settings)
+        self._embedding_rule = rule
         encodings = (ColumnGroup(Kind.VECTOR, width, width), ColumnGroup(Kind.NON_NEGATIVE))
         partition = partition_table(row_count, grid)
         super().__init__(partition, grid, rule, encodings, self._copy_initial_rows, encoding)
@@ -46,7 +45,7 @@ class EmbeddingExchange(TableExchange):
     def _copy_initial_rows(self, rows: Floats, indices: Indices | range, _seed: int) -> None:
         assert isinstance(indices, range)  # Only a working set has other rows.
         rows[:, :-1] = self._initial_weights[indices.start : indices.stop]
-        rows[:, -1] = self._initial_accumulator
+        rows[:, -1] = INITIAL_ACCUMULATOR
 
     def encode_changes(
         self, table: Floats, indices: Indices, new_values: Floats, shard_index: int
