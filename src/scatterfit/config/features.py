@@ -167,6 +167,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     delimiters: tuple[str, ...] = ()
     """If `data.quoting` is `none` or `backslash`, those of the sampled training files. If there
     are any, that key does not apply to a file to score with another delimiter."""
+    default_values: dict[str, str] = {}
+    """`data.serving_values` as text. Only prediction sets it, so training needs those columns."""
     is_provisional: bool = False
     """Whether inspection is still sampling, so that batches need `value_samples`, and values
     outside `column_types` are reported."""

@@ -149,6 +149,17 @@ def find_partition_values(file_name: str, names: Iterable[str]) -> dict[str, str
     }
 
 
+def get_serving_values(config: DataConfig) -> dict[str, str]:
+    """Return the text that stands for each column that rows to score may lack."""
+    return config.features.default_values if config.features else {}
+
+
+def find_default_values(file_name: str, names: Sequence[str], config: DataConfig) -> dict[str, str]:
+    """Return the values of `names` for rows that lack them. A directory's takes precedence."""
+    values = {name: value for name, value in get_serving_values(config).items() if name in names}
+    return values | find_partition_values(file_name, names)
+
+
 def parse_partitions(file_name: str) -> dict[str, str]:
     """Return the values of directories such as `site=a.com` by key. A missing value is ""."""
     pairs = [directory.split("=", 1) for directory in file_name.split("/")[:-1] if "=" in directory]
@@ -188,7 +199,7 @@ def resolve_sources(
         elif path is not None and has_structs:
             sources[name] = path
         elif is_optional(name, config):
-            sources[name] = ""
+            sources[name] = get_serving_values(config).get(name, "")
     if missing_names := [name for name in selected_names if name not in sources]:
         raise InvalidInputError(
             f"{file_name}: no column is named {format_names(missing_names)}. The columns are "

@@ -100,6 +100,9 @@ def _check_serving_values(config: DataConfig) -> None:
     names += list_input_names(list_steps(config, names, has_filter=False))
     if unknown := config.serving_values.keys() - {*names}:
         raise ValueError(f"data.serving_values has {min(unknown)!r}, which no feature reads")
+    for name in config.serving_values.keys() & config.derived.keys():
+        if name not in (inputs := list_input_names(list_steps(config, [name], has_filter=False))):
+            raise ValueError(f"data.serving_values has the derived {name!r}, expected {inputs}")
 
 
 def _check_column_names(config: DataConfig) -> None:

@@ -16,6 +16,7 @@ from scatterfit.data.schema import (
     ColumnPath,
     fold_name,
     format_names,
+    get_serving_values,
     is_optional,
     resolve_sources,
 )
@@ -56,6 +57,8 @@ class ColumnSelector:
             if source.field_name is not None:
                 path, is_complete = self._resolve_path(name, array.type, source.field_name)
                 array = self._extract_field(array, path, is_complete)
+                if not is_complete and (value := get_serving_values(self._config).get(name)):
+                    array = pa.repeat(value, batch.num_rows)
             arrays[name] = array
         return arrays
 

@@ -48,6 +48,7 @@ def iterate_input_batches(
     """
     if config.features and config.features.fractions:  # Only training reports them.
         config = replace(config, features=replace(config.features, fractions={}))
+    config = _apply_serving_values(config) if config.serving_values else config
     config, columns = replace(config, max_skipped_row_count=0), get_columns(config, options)
     if isinstance(source, Mapping) or hasattr(source, "__arrow_c_stream__"):
         from scatterfit.data.formats.tables import iterate_table_batches
@@ -67,6 +68,15 @@ def iterate_input_batches(
                 yield batch
     if is_empty:
         raise InvalidInputError(f"{', '.join(map(str, paths))}: the input is empty (no rows)")
+
+
+def _apply_serving_values(config: DataConfig) -> DataConfig:
+    values = {name: str(value) for name, value in config.serving_values.items()}
+    return replace(
+        config,
+        optional_columns=(*config.optional_columns, *values),
+        features=replace(get_features(config), default_values=values),
+    )
 
 
 def _apply_quoting(config: DataConfig, quoting: Quoting | None) -> DataConfig:

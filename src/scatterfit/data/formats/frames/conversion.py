@@ -27,6 +27,7 @@ from scatterfit.data.json_paths import check_renamed_key, split_sibling_keys
 from scatterfit.data.schema import (
     ColumnFinder,
     fold_name,
+    get_serving_values,
     is_optional,
     list_source_names,
 )
@@ -107,6 +108,9 @@ def _convert_members(
             known_keys = features.json_keys.get(name.removesuffix(f".{path.field_name}"), ())
             members = select_members(values, path.field_name, is_list, known_keys)
             is_absent = all(member is None for member in members)
+            if is_absent and (value := get_serving_values(config).get(name)):
+                arrays[name] = pa.repeat(value, len(members))
+                continue
             if is_absent and (name in required_names or any(map(_is_json_text, values))):
                 # The selector raises an error for a renamed key, and for unparsed objects.
                 batch = pa.record_batch({key: _convert_column(values, [])})

@@ -19,7 +19,7 @@ from scatterfit.data.formats.jsonl.json_kernels import PADDING, Bytes, Integers
 from scatterfit.data.formats.jsonl.key_presence import RenameDetector
 from scatterfit.data.formats.jsonl.nested_keys import observe_keys
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError, OverlongRowError
-from scatterfit.data.schema import MAX_JSON_ROW_SIZE, MAX_ROW_SIZE, find_partition_values
+from scatterfit.data.schema import MAX_JSON_ROW_SIZE, MAX_ROW_SIZE
 from scatterfit.errors import InvalidInputError
 
 MAX_SPAN_COUNT = 1 << 20
@@ -68,6 +68,7 @@ class JsonDecoder:
         number_names: Collection[str] = (),
         lists_keys: bool = False,
         rename_detector: RenameDetector | None = None,
+        default_values: Mapping[str, str] | None = None,
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
 
@@ -79,7 +80,7 @@ class JsonDecoder:
         self._parser = parser
         self._file_name = file_name
         self._tree = _KeyTree({name: name for name in names}, hashed_keys)
-        self._defaults = find_partition_values(file_name, names)
+        self._defaults = default_values or {}
         self._input_names = set(input_types)
         self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
         self._absent_names = absent_names

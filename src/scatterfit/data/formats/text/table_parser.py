@@ -37,7 +37,7 @@ from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError
 from scatterfit.data.schema import (
     Schema,
     Source,
-    find_partition_values,
+    find_default_values,
     list_job_steps,
     list_source_names,
     list_time_sources,
@@ -68,7 +68,7 @@ class TableParser(Parser):
         is_json = schema.format == "jsonl"
         plain_names = list_plain_names(config, columns, schema.label is not None)
         if is_json:
-            defaults = find_partition_values(name, plain_names)
+            defaults = find_default_values(name, plain_names, config)
             plain_names = [key for key in plain_names if "." not in key and key not in defaults]
         self.columns = columns
         self._has_json_lines = is_json and not schema.is_sequential
@@ -205,6 +205,7 @@ def _create_stages(
         - {*config.derived},
         lists_keys=has_label,
         rename_detector=None if has_label else RenameDetector(name, config),
+        default_values=find_default_values(name, converter.column_names, config),
     )
     return partial(_decode_json, decoder), converter
 

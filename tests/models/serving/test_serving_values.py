@@ -1,0 +1,91 @@
+import json
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+import scatterfit
+from scatterfit.errors import InvalidInputError, InvalidJobError
+
+VALUES = {"position": 1, "floor": 0.5, "is_top": True, "slot": "banner"}
+ADS = [1, 2, 3]
+
+
+def create_rows():
+    random = np.random.default_rng(3)
+    positions = random.integers(1, 4, 2000)
+    return {
+        "label": random.random(2000) < 0.6 / positions,
+        "ad": random.integers(9, size=2000),
+        "position": positions,
+        "floor": positions / 2,
+        "is_top": positions == 1,
+        "slot": np.where(positions == 1, "banner", "list"),
+        "page": [{"rank": rank, "site": 1} for rank in positions.tolist()],
+    }
+
+
+def train_model(rows=None, **data):
+    pq.write_table(pa.table(rows or create_rows()), "logs.parquet")
+    job = {"data": {"train": "logs.parquet", **data}, "model": {"parameter_count": 8000}}
+    scatterfit.train_reference(job, "model")
+    return scatterfit.load_model("model")
+
+
+def iterate_inputs(columns):
+    table = pa.table(columns)
+    pq.write_table(table, "rows.parquet")
+    Path("rows.jsonl").write_text("".join(json.dumps(row) + "\n" for row in table.to_pylist()))
+    yield from (columns, table, table.to_pandas(), "rows.parquet", "rows.jsonl")
+    if "page" not in columns:
+        pyarrow.csv.write_csv(table, "rows.csv")
+        yield "rows.csv"
+
+
+@pytest.mark.parametrize(
+    "derived", [{}, {"score": "CASE WHEN is_top AND slot = 'banner' THEN position + floor END"}]
+)
+def test_absent_columns_get_their_serving_values_in_every_format(derived):
+    model = train_model(
+        numeric=["floor", *derived],
+        categorical=["ad", "position", "is_top", "slot"],
+        crosses=[["ad", "position"]] * len(derived),
+        derived=derived,
+        serving_values=VALUES,
+    )
+    columns = {"ad": ADS} | {name: [value] * 3 for name, value in VALUES.items()}
+    expected = model.predict(columns)
+    for rows in iterate_inputs({"ad": ADS}):
+        np.testing.assert_array_equal(model.predict(rows), expected)
+    given = {"ad": ADS, "position": [3, None, 2]}
+    for rows in iterate_inputs(given):
+        np.testing.assert_array_equal(model.predict(rows), model.predict(columns | given))
+        assert (model.predict(rows) != expected).all()
+
+
+@pytest.mark.parametrize("page", [{}, {"page": [{"site": 1}] * 3}])
+def test_absent_struct_field_gets_its_serving_value(page):
+    model = train_model(
+        categorical=["ad", "page.rank", "next"],
+        derived={"next": "page.rank + 1"},
+        serving_values={"page.rank": 2},
+    )
+    expected = model.predict({"ad": ADS, "page": [{"rank": 2}] * 3})
+    for rows in iterate_inputs({"ad": ADS} | page):
+        np.testing.assert_array_equal(model.predict(rows), expected)
+
+
+def test_training_needs_the_real_column():
+    rows = {name: create_rows()[name] for name in ("label", "ad")}
+    with pytest.raises(InvalidInputError, match="no column is named 'position'"):
+        train_model(rows, categorical=["ad", "position"], serving_values={"position": 1})
+
+
+def test_derived_column_is_refused_with_its_inputs():
+    with pytest.raises(InvalidJobError, match=r"derived 'next', expected \['position'\]"):
+        train_model(
+            categorical=["next"], derived={"next": "position + 1"}, serving_values={"next": 1}
+        )
