@@ -115,6 +115,16 @@ def count_trailing_zeros(_typing_context, word):
 
 
 @intrinsic
+def count_leading_zeros(_typing_context, word):
+    """Return the number of bits above the highest set bit, or 64 for zero."""
+
+    def generate_code(_context, builder, _signature, arguments):
+        return builder.ctlz(arguments[0], ir.IntType(1)(0))
+
+    return types.int64(types.uint64), generate_code
+
+
+@intrinsic
 def count_set_bits(_typing_context, word):
     """Return the number of set bits."""
 

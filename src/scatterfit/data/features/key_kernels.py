@@ -20,6 +20,7 @@ _NULL_WORDS = np.frombuffer(b"".join(m.ljust(8, b"\0") for m in MISSING_NOTATION
 _ONES = uint64(0x0101010101010101)
 _INTEGER_SIZE = -2
 """Takes the role of a text's size in the hash of an integer. A negative integer adds 1."""
+_BLOCK_SIZE = 256
 _MAX_DIGIT_COUNT = 20
 _MAX_TENTH = uint64(2**64 // 10)
 
@@ -64,21 +65,33 @@ def _load_halves(first: int, second: int) -> uint64:
 
 
 @inline_kernel
-def _parse_uuid(start: int, size: int) -> tuple[uint64, uint64, bool]:
-    """Return the bytes of 32 digits, with or without hyphens, and whether the text is such."""
+def _load_uuid_digits(start: int, size: int) -> tuple[uint64, uint64, uint64, uint64]:
+    """Return the 32 digits of a UUID with or without hyphens, or other bytes for other text."""
+    second = third = uint64(0)
     if size == 32:
         second, third = load_word(start + 8), load_word(start + 16)
-        errors = 0
-    else:
-        second, third = _load_halves(start + 9, start + 14), _load_halves(start + 19, start + 24)
+    elif size == 36:
         errors = (load_byte(start + 8) ^ _MINUS) | (load_byte(start + 13) ^ _MINUS)
         errors |= (load_byte(start + 18) ^ _MINUS) | (load_byte(start + 23) ^ _MINUS)
-    a = _parse_hexadecimal(load_word(start))
-    b = _parse_hexadecimal(second)
-    c = _parse_hexadecimal(third)
-    d = _parse_hexadecimal(load_word(start + size - 8))
-    is_valid = not (uint64(errors) | a[1] | b[1] | c[1] | d[1])
-    return a[0] | b[0] << uint64(32), c[0] | d[0] << uint64(32), is_valid
+        second = uint64(0) if errors else _load_halves(start + 9, start + 14)
+        third = _load_halves(start + 19, start + 24)
+    return load_word(start), second, third, load_word(start + max(size - 8, 0))
+
+
+@kernel
+def _hash_uuids(words: NDArray[uint64]) -> None:
+    """Replace four blocks of digits by two of hashes, and one that is 0 for a valid UUID.
+
+    The constant distances let the loop be vectorized.
+    """
+    for row in range(_BLOCK_SIZE):
+        a = _parse_hexadecimal(words[row])
+        b = _parse_hexadecimal(words[row + _BLOCK_SIZE])
+        c = _parse_hexadecimal(words[row + 2 * _BLOCK_SIZE])
+        d = _parse_hexadecimal(words[row + 3 * _BLOCK_SIZE])
+        halves = a[0] | b[0] << uint64(32), c[0] | d[0] << uint64(32)
+        words[row], words[row + _BLOCK_SIZE] = _absorb_words(_create_state(16), *halves)
+        words[row + 2 * _BLOCK_SIZE] = a[1] | b[1] | c[1] | d[1]
 
 
 @inline_kernel
@@ -109,10 +122,6 @@ def _is_missing(start: int, size: int) -> bool:
 @inline_kernel
 def _hash_text(start: int, end: int) -> Words:
     size = end - start
-    if size == 32 or size == 36:
-        first, second, is_uuid = _parse_uuid(start, size)
-        if is_uuid:
-            return _absorb_words(_create_state(16), first, second)
     is_negative = size > 0 and load_byte(start) == _MINUS
     magnitude, is_integer = _parse_magnitude(start + is_negative, end)
     if is_integer:
@@ -133,15 +142,27 @@ def hash_text_keys(
 ) -> NDArray[uint64]:
     """Hash the strings `indices`, of which -1 is null. `data` has 8 bytes of padding."""
     base = int(np.int64(data.ctypes.data))
-    keys = np.zeros((len(indices), 2), uint64)
-    for row in range(len(indices)):
-        if indices[row] >= 0:
-            index = uint64(indices[row])
-            start = base + offsets[index]
-            end = base + offsets[index + uint64(1)]
+    keys = np.empty((len(indices), 2), uint64)
+    words = np.zeros(4 * _BLOCK_SIZE, uint64)
+    bounds = np.empty((_BLOCK_SIZE, 2), np.int64)
+    for first in range(0, len(indices), _BLOCK_SIZE):
+        block = indices[first : first + _BLOCK_SIZE]
+        output = keys[first : first + _BLOCK_SIZE]
+        for row in range(len(block)):
+            start = base + offsets[uint64(max(block[row], 0))]
+            end = base + offsets[uint64(block[row] + 1)]
             if not is_binary:
                 start, end = trim_spaces(start, end)
-            keys[row, 0], keys[row, 1] = _hash_text(start, end)
+            bounds[row, 0], bounds[row, 1] = start, end
+            digits = _load_uuid_digits(start, end - start)
+            for index in range(4):
+                words[row + index * _BLOCK_SIZE] = digits[index]
+        _hash_uuids(words)
+        for row in range(len(block)):
+            if words[row + 2 * _BLOCK_SIZE]:
+                output[row, 0], output[row, 1] = _hash_text(bounds[row, 0], bounds[row, 1])
+            else:
+                output[row, 0], output[row, 1] = words[row], words[row + _BLOCK_SIZE]
     return keys
 
 

@@ -12,7 +12,13 @@ from scatterfit.data.join.entries import FLAG_BIT_COUNT
 from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.arrays import Bytes
 from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.kernels.intrinsics import load_byte, load_word, store_byte, store_word
+from scatterfit.kernels.intrinsics import (
+    count_leading_zeros,
+    load_byte,
+    load_word,
+    store_byte,
+    store_word,
+)
 
 Integers = NDArray[int64]
 
@@ -28,16 +34,15 @@ _KEY_SIZE = 10
 _HAS_KEY = 0x80
 _IS_MILLISECONDS = 0x40
 """The other bits of a header are two size codes, of which 7 stands for 8 bytes."""
+_INVERSE_OF_125 = pow(125, -1, 2**63)
+"""Multiplying by it divides a multiple of 125."""
 _SIZES = np.array([0, 1, 2, 3, 4, 5, 6, 8])
 _MASKS = np.array([2 ** (8 * size) - 1 for size in _SIZES.tolist()], uint64)
 
 
 @inline_kernel
 def _get_size_code(value: int) -> int:
-    code = 0
-    for index in range(7):
-        code += int(uint64(value) > _MASKS[index])
-    return code
+    return int(min((71 - count_leading_zeros(uint64(value))) >> 3, 7))
 
 
 @kernel
@@ -62,13 +67,14 @@ def encode_records(
     base = int(int64(output.ctypes.data))
     addresses = starts + base
     for row in range(len(times)):
-        owner = owners[row]
+        owner = uint64(owners[row])
         high = keys[row, 0]
         low = keys[row, 1] & LOW_KEY_MASK
         has_key = ((high ^ previous[owner, HIGH_KEY]) | (low ^ previous[owner, LOW_KEY])) != 0
         delay = times[row] - previous[owner, TIME]
-        is_milliseconds = delay % 1000 == 0
-        delay = delay // 1000 if is_milliseconds else delay
+        quotient = (delay >> 3) * _INVERSE_OF_125 << 12 >> 12
+        is_milliseconds = quotient * 1000 == delay
+        delay = quotient if is_milliseconds else delay
         delay = (delay << 1) ^ (delay >> 63)
         distance = entries[row] - previous[owner, ENTRY]
         time_code = _get_size_code(delay)
