@@ -1,18 +1,21 @@
 """Creates the model of a `deepfm` job."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
 from scatterfit.config.model import ResolvedTraining
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.grid import Grid
-from scatterfit.core.rows import InputSummary
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import count_rounds
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.exchange.sparse_table import SparseTableExchange
+from scatterfit.models.embeddings.head_rows import iterate_table_batches
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.metrics import combine_evaluations, compute_reliability
+from scatterfit.models.families.deepfm.heads import HeadSpec
 from scatterfit.models.families.deepfm.layers import Network, initialize_layers
 from scatterfit.models.families.deepfm.learner import DeepFmLearner, DeepFmSpec
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
@@ -22,6 +25,11 @@ from scatterfit.models.families.fm.step_sizes import derive_step_settings
 from scatterfit.models.families.fm.working_table import create_table_spec
 from scatterfit.models.network.layer_exchange import LayerExchange, WeightMatrix
 from scatterfit.models.network.rounds import RoundPlan, list_round_plans
+
+
+class _HeadsModel(TableModel):
+    def list_keys(self, batches: Iterable[RowBatch]) -> Sequence[Buffer]:
+        return super().list_keys(iterate_table_batches(batches))
 
 
 def create_deepfm_model(
@@ -40,21 +48,33 @@ def create_deepfm_model(
     encoding = encoding or derive_encoding_settings(training, summary, hash_bucket_count)
     network = initialize_layers(widths, training.seed)
     moments = np.zeros_like(network.parameters)
+    dense_exchanges = (
+        LayerExchange(network.parameters, _list_matrices(network), plans, grid),
+        DenseExchange("RMSProp's second moments", moments, OuterStep(), grid),
+    )
+    heads = [
+        HeadSpec(
+            derive_step_settings(training, rows, is_pilot=True),
+            rows.row_count == summary.row_count,
+            _list_plans(training, rows),
+            *dense_exchanges,
+        )
+        for rows in map(summary.select_head, range(len(summary.heads) or 1))
+    ]
     spec = DeepFmSpec(
         training=training,
         table=create_table_spec(
             FM_SHAPE, hash_bucket_count, training, grid, rule, encoding, SparseTableExchange
         ),
         rule=rule,
-        step_settings=step_settings,
         plans=plans,
         widths=widths,
         initial_network=network,
-        parameter_exchange=LayerExchange(network.parameters, _list_matrices(network), plans, grid),
-        moment_exchange=DenseExchange("RMSProp's second moments", moments, OuterStep(), grid),
+        heads=heads,
+        unit_weight=summary.unit_weight,
     )
-    return TableModel(
-        exchanges=[spec.table.exchange, spec.parameter_exchange, spec.moment_exchange],
+    return _HeadsModel(
+        exchanges=[spec.table.exchange, *dense_exchanges * len(heads)],
         create_learner=lambda: DeepFmLearner(spec),
         combine_evaluations=combine_evaluations,
         combine_bins=compute_reliability,
