@@ -13,10 +13,12 @@ from typing import Any, NamedTuple, get_args
 from scatterfit.config.data import Format, Quoting
 from scatterfit.synthetic.workload import Workload
 from simulation.logs import LIST_COLUMN, TIME_COLUMN, Compression, LogSettings
+from simulation.streams import KEY_KINDS, StreamSettings, create_data_table
 
 TORCH_TYPES = ("dcn", "torch")
 DEEPFM_PROBABILITY = 0.25
 TIME_PROBABILITY = 0.4
+JOIN_PROBABILITY = 0.25
 ROW_DIGEST = "md5(concat(c0, c1, c2, c3, c4))"
 """A SQL expression that varies in every file, whereas one column can be constant in a small one."""
 Table = dict[str, Any]
@@ -62,7 +64,29 @@ def draw_job(
         training["epoch_count"] = math.gcd(epoch_count, round_count)
     if model["type"] == "fm" and Random(training["seed"]).random() < DEEPFM_PROBABILITY:
         _add_network(model, training)
+    join_random = Random(f"{training['seed']}/join")
+    if model["type"] != "torch" and join_random.random() < JOIN_PROBABILITY:
+        streams = StreamSettings(training["seed"], row_count, join_random.choice(KEY_KINDS))
+        logs = dataclasses.replace(logs, streams=streams)
+        tables["data"] = _draw_join(join_random, model["type"], input_prefix)
+        training["epoch_count"] = math.gcd(epoch_count, round_count)
     return RandomJob(tables, logs)
+
+
+def _draw_join(random: Random, model_type: str, input_prefix: str) -> Table:
+    """Return the `[data]` table of a job with `row_id`. `viewed` is a label column."""
+    label_lists = [["clicked"], ["converted"], ["viewed"]]
+    if model_type == "deepfm":
+        label_lists = [["clicked", "converted"], ["viewed", "converted"]]
+    names = random.choice(label_lists)
+    data = create_data_table(input_prefix, names) | {"holdout": []}
+    if len(names) > 1:
+        data |= draw_optional_keys(random, conditional_labels=[{names[1]: names[0]}])
+    holdouts = [{}, {"holdout_fraction": 0.2}, {"holdout_range": ["2026-03-03", "2026-03-04"]}]
+    data |= random.choice(holdouts)
+    return data | draw_optional_keys(
+        random, shuffle=[True, False], filter=["serial % 7 > 0"], serving_values=[{"site": 1}]
+    )
 
 
 def _add_network(model: Table, training: Table) -> None:

@@ -15,6 +15,7 @@ import zstandard
 from scatterfit.config.data import Format
 from scatterfit.synthetic.rows import generate_text
 from scatterfit.synthetic.workload import Workload
+from simulation.streams import StreamSettings, create_stream_files
 
 Compression = Literal["none", "gzip", "zstd"]
 MALFORMED_ROW = b"malformed\n"
@@ -39,6 +40,8 @@ class LogSettings:
     """Applies to CSV and TSV."""
     has_time: bool = False
     """Whether the last column is `TIME_COLUMN`."""
+    streams: StreamSettings | None = None
+    """If set, raw streams replace the logs."""
 
     def list_column_names(self) -> tuple[list[str], list[str]]:
         """Return the names of the numeric columns and of the categorical ones."""
@@ -48,6 +51,8 @@ class LogSettings:
 
 def create_log_files(settings: LogSettings) -> dict[str, bytes]:
     """Return the contents of `train/part-N` and `holdout/part-0`, by relative path."""
+    if settings.streams is not None:
+        return create_stream_files(settings.streams)
     lines = _generate_lines(settings, settings.row_count, is_holdout=False)
     if settings.is_sorted_by_label:
         lines.sort(key=lambda line: line[0])

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from typing import TYPE_CHECKING
+from unittest.mock import patch
 
 import msgspec
 from msgspec.structs import replace
@@ -23,6 +24,9 @@ if TYPE_CHECKING:
     from simulation.world import World
 
 
+# With tasks of these sizes, a real job's join has about as many shards as workers, or more.
+@patch("scatterfit.planner.join.MIN_TASK_SIZE", 500)
+@patch("scatterfit.data.join.spec.SMALL_TASK_SIZE", 3000)
 def create_spec(world: World, submit_time: float) -> RunSpec:
     scenario = world.scenario
     workers = ResolvedWorkers(

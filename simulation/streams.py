@@ -16,6 +16,7 @@ START_TIME = 1_772_323_200_000_000
 """2026-03-01, in microseconds. The rows have the following `DAY_COUNT` days."""
 DAY_COUNT = 4
 WINDOW_SECONDS = {"clicked": (-300, 3600), "converted": (0, 86_400)}
+KEY_KINDS = ("integer", "text", "uuid")
 FILE_FORMATS = ("parquet", "csv", "csv.gz", "jsonl", "jsonl.gz")
 
 
@@ -24,7 +25,6 @@ class StreamSettings:
     seed: int
     row_count: int
     key_kind: str = "integer"
-    """Or `text` or `uuid`."""
 
 
 def generate_streams(settings: StreamSettings) -> dict[str, pa.Table]:

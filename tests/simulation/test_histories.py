@@ -43,7 +43,7 @@ def check_seed(seed):
 
 
 STAGE_DRAWS = ["RESTART", "EXCHANGE", "CHECKPOINT", "WORKING_SET"]
-JOB_DRAWS = ["TIME", "DEEPFM"]
+JOB_DRAWS = ["TIME", "DEEPFM", "JOIN"]
 
 
 @pytest.fixture(autouse=True)
