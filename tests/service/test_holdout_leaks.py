@@ -84,9 +84,9 @@ def test_unequally_many_copies_of_rows_with_a_row_id_are_on_one_side(is_large, m
     indices = np.arange(25_000).repeat(np.random.default_rng(0).integers(1, 9, 25_000))
     table = generate_table(25_000, 5000).take(indices).append_column("id", [indices])
     write_tables(train=shuffle_rows(table))
-    result = scatterfit.train_reference(create_job("train", row_id="id"))
+    result = scatterfit.train_reference(create_job("train", row_id="id", segments=["site"]))
     assert 0.74 < result.metrics.auc < 0.81
-    assert result.row_count + sum(part.row_count for part in result.metrics.reliability) == 25_000
+    assert result.row_count + sum(part.row_count for part in result.segment_metrics) == 25_000
 
 
 @pytest.mark.parametrize("user_count", [5000, 10**9])

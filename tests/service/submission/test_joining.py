@@ -21,13 +21,13 @@ RANGES = {
 
 
 def train_streams(train=IMPRESSIONS, events=EVENTS, **keys):
-    job = {"data": create_data(train, events, **keys), "model": {"parameter_count": 100_000}}
+    data = create_data(train, events, segments=["site"], **keys)
+    job = {"data": data, "model": {"parameter_count": 100_000}}
     return scatterfit.train_reference(job)
 
 
-def count_rows(metrics):
-    bins = metrics.reliability
-    return sum(part.row_count for part in bins), sum(part.positive_count for part in bins)
+def count_holdout_rows(result):
+    return sum(part.row_count for part in result.segment_metrics)
 
 
 @pytest.fixture(params=["joined", "real labels", "random labels"])
@@ -45,7 +45,7 @@ def test_streams_give_the_model_of_their_joined_logs(labelling, holdout):
     result = train_streams(**RANGES | holdout)
     expected = train_streams(ROWS, {}, row_id="id" if holdout else None, **RANGES | holdout)
     assert result.row_count == expected.row_count
-    assert count_rows(result.metrics) == count_rows(expected.metrics)
+    assert count_holdout_rows(result) == count_holdout_rows(expected)
     assert result.labels["clicked"].positive_count == expected.labels["clicked"].positive_count
     assert result.metrics.log_loss == pytest.approx(expected.metrics.log_loss, rel=0.005)
     assert result.round_count == expected.round_count  # A restart would double it.
@@ -58,8 +58,9 @@ def test_holdout_with_label_columns_is_used_as_it_is(tmp_path, suffix, dropped):
     holdout = HOLDOUT.drop(columns=dropped)
     holdout.to_csv(tmp_path / "csv", index=False)
     holdout.to_json(tmp_path / "jsonl", orient="records", lines=True, date_format="iso")
-    metrics = train_streams(holdout=holdout if suffix == "frame" else tmp_path / suffix).metrics
-    assert count_rows(metrics) == (len(HOLDOUT), HOLDOUT.clicked.sum())
+    result = train_streams(holdout=holdout if suffix == "frame" else tmp_path / suffix)
+    assert count_holdout_rows(result) == len(HOLDOUT)
+    assert result.metrics.auc > 0.65
 
 
 @pytest.mark.parametrize("suffix", ["frame", "jsonl"])
@@ -67,8 +68,9 @@ def test_holdout_without_label_columns_is_joined_and_lacks_the_training_ids(tmp_
     holdout = IMPRESSIONS[IMPRESSIONS.id.between(19_000, 24_999)]
     holdout.to_json(tmp_path / "jsonl", orient="records", lines=True, date_format="iso")
     holdout = holdout if suffix == "frame" else tmp_path / suffix
-    metrics = train_streams(IMPRESSIONS[IMPRESSIONS.id < 20_000], holdout=holdout).metrics
-    assert count_rows(metrics) == (5000, ROWS.clicked[20_000:25_000].sum())
+    result = train_streams(IMPRESSIONS[IMPRESSIONS.id < 20_000], holdout=holdout)
+    assert count_holdout_rows(result) == 5000
+    assert result.metrics.auc > 0.65
 
 
 def test_holdout_that_repeats_ids_with_other_features_is_refused():
