@@ -42,7 +42,7 @@ UNSIMULATED_KEYS = {
 def list_keys(table_type, prefix=""):
     keys = []
     for field in msgspec.structs.fields(table_type):
-        types = [field.type, *get_args(field.type)] if field.name != "rules" else []
+        types = [field.type, *get_args(field.type)] if field.name not in ("rules", "events") else []
         tables = [t for t in types if isinstance(t, type) and issubclass(t, ConfigSection)]
         key = prefix + field.name
         keys += list_keys(tables[0], f"{key}.") if tables else [key]

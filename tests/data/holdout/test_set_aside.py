@@ -75,7 +75,9 @@ def test_sample_is_uniform_for_periodic_rows_and_continues_across_rounds():
     assert np.array_equal(sample // 10, np.arange(4000))
     assert np.bincount(np.int64(sample % 10)) == pytest.approx(400, rel=0.2)
     tail = select_rows(batch, slice(1234, None))
-    tail_sample = split_rows(tail, history=[Statistics(1234)], sample_stride=10)[1].samples[0].rows.weights
+    tail_sample = (
+        split_rows(tail, history=[Statistics(1234)], sample_stride=10)[1].samples[0].rows.weights
+    )
     assert np.array_equal(tail_sample, sample[sample >= 1234])
 
 
@@ -85,7 +87,9 @@ def test_sample_of_heavy_tailed_weights_has_their_sum(seed):
     batch = RowBatch(
         np.zeros(50_000, np.float32), np.zeros((50_000, 1), np.uint32), weights=weights
     )
-    sample = split_rows(batch, sample_stride=20, mean_weight=float(weights.mean()))[1].samples[0].rows
+    sample = (
+        split_rows(batch, sample_stride=20, mean_weight=float(weights.mean()))[1].samples[0].rows
+    )
     assert 20 * sample.weights.sum() == pytest.approx(weights.sum(), rel=0.03)
     assert sample.row_count < 2 * 50_000 / 20
 
