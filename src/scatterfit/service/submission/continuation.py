@@ -243,8 +243,13 @@ class Continuation:
         late_rows = recounter.find_late_rows(rewritten, times)
         if late_rows.mixed_indices and not policy:
             raise LateRowsError(files, late_rows)
-        for index, new_times in recounter.convert_file_hours(late_rows.new_indices).items():
+        late_times = recounter.convert_file_hours(late_rows.new_indices)
+        for index, new_times in late_times.items():
             self._matches[index] = self._matches[index].remove_times(new_times)
+        if self._config.row_id:  # Only `_prefer_trained_records` needs this read.
+            remaining_times = {index: self._get_trained_times(index) for index in late_times}
+            for index in recounter.find_empty_files(remaining_times):
+                del self._matches[index]
         bounds = parse_time_range(self._config.train_range)
         for hour, count in late_rows.trained_counts.items():
             is_skipped = hour in late_rows.mixed_indices and policy == "skip"

@@ -107,6 +107,12 @@ class Recounter:
             rewritten = _select_hours(rewritten, coarse_hours)
         return self._describe_late_rows(new_indices, unexplained)
 
+    def find_empty_files(self, times: FileTimes) -> set[int]:
+        """Return the indices of the files that have no row at their `times`."""
+        counts = self._count_files(times, has_values=False)
+        indices = (i for i in times if not subtract_intervals(times[i], self._counted_times))
+        return {index for index in indices if not counts.get(index)}
+
     def convert_file_hours(self, indices: Mapping[int, Collection[int]]) -> FileTimes:
         """Return the times of each file, given the file `indices` of each hour."""
         file_hours = defaultdict(list)
