@@ -98,7 +98,9 @@ def main():
             f"{1e9 * cpu_seconds / manifest.revision.join.row_count:.0f} ns of CPU per impression, "
             f"{max(record.peak_rss_bytes for record in usage.invocations) >> 20} MB\n"
             f"  measured: {usage.usage.requests}, {compute_cost(usage.usage)}\n"
-            f"  predicted: {getattr(plan, 'join', None)}\n  {format_activities(reports, spec.submit_time)}",
+            f"  predicted: {plan.step_seconds['launch'] + plan.step_seconds['join']:.1f} s, "
+            f"{plan.peak_memory_mb} MB, {plan.join_cost_usd}\n"
+            f"  {format_activities(reports, spec.submit_time)}",
             flush=True,
         )
 

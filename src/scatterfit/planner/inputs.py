@@ -9,6 +9,8 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary
 from scatterfit.data.arrow.usage import list_plain_names, needs_arrow
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.formats.interface import Layout
+from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.order.alignment import list_file_ends
 from scatterfit.data.order.plan import STREAM_COUNT, ReadPlan
 from scatterfit.data.row_order import FILE_ORDER, RowOrder
@@ -91,6 +93,7 @@ class InputProfile:
     holdout: DatasetProfile
     order: RowOrder = FILE_ORDER
     is_restart_certain: bool = False
+    join: LabelJoin | None = field(default=None, compare=False)
 
 
 def profile_inputs(
@@ -110,7 +113,9 @@ def profile_inputs(
     if inputs.holdout:
         size = inputs.holdout.layout.decoded_size
         profile = replace(profile, decoded_size=max(profile.decoded_size, size))
-    return InputProfile(train.summary, skew, profile, holdout, train.order, train.skips_training)
+    return InputProfile(
+        train.summary, skew, profile, holdout, train.order, train.skips_training, inputs.join
+    )
 
 
 def profile_dataset(dataset: Dataset) -> DatasetProfile:
@@ -123,7 +128,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     group_size = (not layout.is_streamed) * layout.unit_size * layout.read_fraction
     stream_count = 1
     opening_seconds = len(dataset.files) * OPENING_SECONDS
-    get_count = sum(_count_gets(dataset, file.size) for file in dataset.files)
+    get_count = sum(count_file_gets(layout, file.size) for file in dataset.files)
     if order.is_mixed and not dataset.is_resident:
         plan = ReadPlan(dataset, shard_count=1)
         stream_count = STREAM_COUNT if order.shuffles_blocks else plan.count_groups()
@@ -152,9 +157,8 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     )
 
 
-def _count_gets(dataset: Dataset, file_size: int) -> int:
+def count_file_gets(layout: Layout, file_size: int) -> int:
     """Parquet's first bytes and its footer take a request each."""
-    layout = dataset.layout
     if file_size <= WHOLE_FILE_SIZE:
         return min(file_size, 1)
     if layout.format != "parquet":

@@ -1,10 +1,21 @@
 """The stage of the label join: its shards, and its predicted time, requests and memory."""
 
 import math
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from scatterfit.config.job import ResolvedWorkers
+from scatterfit.core.grid import Grid, create_grid
 from scatterfit.data.join.spec import MAX_TASK_SIZE, LabelJoin
+from scatterfit.planner.environment import Environment
+from scatterfit.planner.inputs import count_file_gets
+from scatterfit.planner.rows import count_heartbeats
+from scatterfit.planner.sizes import PARQUET_RUNTIME_BYTES
+from scatterfit.planner.steps import REQUEST_SECONDS, FleetModel, Step
+from scatterfit.protocol.control import Fleet
 from scatterfit.protocol.stages import StageKind, StageSpec
+from scatterfit.protocol.topology import MAX_DIRECT_KEY_SHARD_COUNT
 from scatterfit.protocol.topology import Step as TaskStep
 
 TASK_BYTES_PER_MEMORY_MB = 152_000
@@ -16,6 +27,19 @@ SLOT_MARGIN = 1.05
 REPLY_SIZE_PER_EVENT = 8
 REPLY_SIZE_PER_ROW = 0.2
 """Assumes 2.5% duplicates."""
+ANSWER_FRACTION = 0.2
+SUMMARY_SIZE = 20_000
+STEP_NAME = "join"
+
+# Measured on the calibration machine. See journal/label-join.md.
+SOURCE_SECONDS_PER_RECORD = 100e-9
+OWNER_SECONDS_PER_RECORD = 35e-9
+PARQUET_SECONDS_PER_BYTE = 2e-9
+TEXT_SECONDS_PER_BYTE = 7e-9
+FILE_SECONDS = 4e-3
+SCAN_THREAD_COUNT = 2
+TASK_COPY_COUNT = 3
+SCAN_BYTES = 150 << 20
 
 
 def plan_join_stage(join: LabelJoin, workers: ResolvedWorkers) -> StageSpec:
@@ -28,3 +52,95 @@ def plan_join_stage(join: LabelJoin, workers: ResolvedWorkers) -> StageSpec:
     sizes = {TaskStep.KEYS: SLOT_MARGIN * join.exchange_size, TaskStep.REPLIES: reply_size}
     output_sizes = {step: math.ceil(size / count) for step, size in sizes.items()}
     return StageSpec(StageKind.KEYED_EXCHANGE, shard_count=count, output_sizes=output_sizes)
+
+
+class JoinPrediction(NamedTuple):
+    """The default is that of a job without a join."""
+
+    steps: tuple[Step, ...] = ()
+    cpu_seconds: float = 0.0
+    """Of all workers, to read and join the keys."""
+    peak_bytes: float = 0.0
+    """Of a worker, without the model's libraries."""
+    task_seconds: float = 0.0
+
+
+def predict_join(
+    join: LabelJoin, workers: ResolvedWorkers, limits: Fleet, environment: Environment
+) -> JoinPrediction:
+    """Predict round 0. `limits` has the workers that the quota admits."""
+    stage = plan_join_stage(join, workers)
+    count = stage.shard_count or 1
+    grid = create_grid(count)
+    limits = replace(limits, worker_count=min(count, limits.worker_count))
+    fleet = FleetModel(environment, limits, grid)
+    key_size, reply_size = (stage.output_sizes[step] for step in (TaskStep.KEYS, TaskStep.REPLIES))
+    record_count = sum(stream.row_count for stream in join.list_inputs())
+    scan = _estimate_scan(fleet, join)
+    task_seconds = scan.seconds / fleet.worker_shard_count
+    owner_seconds = OWNER_SECONDS_PER_RECORD * record_count / count
+    steps = (
+        scan,
+        fleet.estimate_write(STEP_NAME, count, key_size, task_seconds),
+        *_list_read_steps(fleet, create_grid(count, MAX_DIRECT_KEY_SHARD_COUNT), key_size, True),
+        fleet.estimate_computation(STEP_NAME, owner_seconds),
+        fleet.estimate_write(STEP_NAME, count, reply_size),
+        *_list_read_steps(fleet, grid, reply_size, False),
+        fleet.estimate_write(STEP_NAME, count, ANSWER_FRACTION * reply_size),
+        fleet.estimate_read(STEP_NAME, 1, 2 * count, count * SUMMARY_SIZE),
+        fleet.estimate_write(STEP_NAME, 1, 0),
+        fleet.estimate_read(STEP_NAME, limits.worker_count, 1, 0),
+    )
+    return JoinPrediction(
+        steps,
+        limits.worker_count * scan.cpu_seconds + count * owner_seconds,
+        PARQUET_RUNTIME_BYTES
+        + TASK_COPY_COUNT * key_size
+        + min(SCAN_BYTES, 2 * scan.downloaded_bytes),
+        task_seconds + fleet.estimate_transfer_time(key_size),
+    )
+
+
+def _estimate_scan(fleet: FleetModel, join: LabelJoin) -> Step:
+    """Each source reads its share of every stream, and enters one unit of each in the middle."""
+    count = fleet.shard_count
+    size = cpu_seconds = get_count = 0.0
+    for stream in join.list_inputs():
+        layout = stream.layout
+        stored_size = stream.size + (count - 1) * layout.unit_size / (1 + layout.is_streamed)
+        size += stored_size * layout.read_fraction
+        opened_count = len(stream.files) + count - 1
+        get_count += opened_count * count_file_gets(layout, stream.size // max(1, opened_count))
+        cpu_seconds += opened_count * FILE_SECONDS + stream.row_count * SOURCE_SECONDS_PER_RECORD
+        byte_seconds = TEXT_SECONDS_PER_BYTE if layout.is_streamed else PARQUET_SECONDS_PER_BYTE
+        cpu_seconds += stored_size * layout.read_fraction * layout.expansion * byte_seconds
+    share = fleet.worker_shard_count / count
+    cpu_seconds += (size + join.exchange_size) * fleet.byte_seconds + get_count * REQUEST_SECONDS
+    seconds = max(
+        fleet.estimate_cpu_time(share * cpu_seconds, SCAN_THREAD_COUNT),
+        fleet.estimate_transfer_time(share * size),
+    )
+    seconds += 3 * fleet.worker_shard_count * fleet.environment.estimate_read_seconds()
+    put_count = fleet.fleet.worker_count * count_heartbeats(seconds)
+    return Step(STEP_NAME, seconds, share * cpu_seconds, share * size, get_count, put_count)
+
+
+def _list_read_steps(fleet: FleetModel, grid: Grid, size: float, is_serial: bool) -> list[Step]:
+    """Return the steps in which each shard gets `size` bytes from all shards."""
+
+    def estimate_read(task_count: int, fan_in: int) -> Step:
+        step = fleet.estimate_read(
+            STEP_NAME, task_count, fan_in, size * grid.shard_count / task_count
+        )
+        wait_count = 2 * is_serial * (fleet.worker_shard_count - 1)
+        latency = fleet.environment.estimate_read_seconds(fan_in)
+        return step._replace(seconds=step.seconds + wait_count * latency)
+
+    if not grid.is_two_level:
+        return [estimate_read(grid.shard_count, grid.shard_count)]
+    relay_count = len(grid.shard_groups) * len(grid.slice_groups)
+    return [
+        estimate_read(relay_count, len(grid.shard_groups[0])),
+        fleet.estimate_write(STEP_NAME, relay_count, size * grid.shard_count / relay_count),
+        estimate_read(grid.shard_count, len(grid.shard_groups)),
+    ]

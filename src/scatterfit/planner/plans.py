@@ -6,7 +6,7 @@ import msgspec
 
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import TunedSettings
-from scatterfit.core.billing import Cost, RequestCounts
+from scatterfit.core.billing import Cost, RequestCounts, compute_cost
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.cluster import ClusterQuote, quote_cluster
 from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
@@ -42,6 +42,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The number of store requests of each kind."""
     cost_usd: Cost
     """The bill at list prices, by cause and as `total`."""
+    join_cost_usd: Cost | None = None
+    """With `data.row_id`, the part of that bill for the launch and the join."""
     peak_memory_mb: int
     """The resident size of the busiest worker."""
     step_seconds: dict[str, float]
@@ -65,6 +67,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         notes += list_limit_violations(job, inputs, environment, prediction, 1.0)
     input_bytes = inputs.train.read_bytes + inputs.holdout.read_bytes
     cpu_seconds = prediction.cpu_seconds * LAMBDA_CPU_TIME_FACTOR
+    join_usage = prediction.join_usage
     return Plan(
         shard_count=training.shard_count,
         round_count=training.round_count,
@@ -80,6 +83,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         invocation_count=prediction.usage.invocation_count,
         requests=prediction.usage.requests,
         cost_usd=prediction.cost,
+        join_cost_usd=join_usage and compute_cost(join_usage, prediction.prices),
         peak_memory_mb=round(prediction.peak_memory_mb),
         step_seconds={name: round(value, 3) for name, value in prediction.step_seconds.items()},
         cluster=quote_cluster(cpu_seconds, input_bytes, job.limits.deadline_seconds),

@@ -37,6 +37,7 @@ from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
 from scatterfit.planner.gate import predict_gate_usage
 from scatterfit.planner.inputs import InputProfile
+from scatterfit.planner.join import JoinPrediction, predict_join
 from scatterfit.planner.rows import (
     SKIPPED_UNIT_FRACTION,
     RowPipeline,
@@ -96,6 +97,8 @@ class Prediction:
     cpu_seconds: float
     """The CPU time for the rows alone: to parse, train and evaluate."""
     checkpoint_interval: int
+    join_usage: Usage | None
+    """The part of `usage` up to the commit of the label join, if the job has one."""
 
     @property
     def cost(self) -> Cost:
@@ -193,10 +196,15 @@ class _RunModel:
             float(get_pilot_fraction(job.training)),
             PILOT_TIME_FACTOR * model.train_seconds_per_row,
         )
+        self._join = JoinPrediction()
+        if inputs.join is not None:
+            self._join = predict_join(inputs.join, workers, self._limits, environment)
         self._steps: list[tuple[int, Step]] = []
         """Each step of the critical path, and how often it occurs."""
 
     def create_prediction(self) -> Prediction:
+        self._add_steps([self._launch, *self._join.steps])
+        join_usage = self._sum_usage(0, 0.0) if self._join.steps else None
         self._add_start()
         for _ in range(1 + self._inputs.is_restart_certain):
             self._add_rounds()
@@ -226,24 +234,30 @@ class _RunModel:
         if (base_count := self._inputs.summary.base_shard_count or 0) not in (0, fleet.shard_count):
             merge_count = min(fleet.worker_shard_count, self._budget.merge_count)
             peak_bytes += merge_count * self._max_payloads.state_bytes / base_count
+        join_bytes = self._model.runtime_bytes + self._join.peak_bytes
+        required_mb = (
+            max(self._estimate_required_bytes(peak_bytes), MEMORY_MARGIN * join_bytes) / MB
+        )
+        peak_bytes = max(peak_bytes, join_bytes)
         private_bytes = peak_bytes - self._model.runtime_bytes / 2
-        required_mb = self._estimate_required_bytes(peak_bytes) / MB
+        gate_usage = predict_gate_usage(self._job, fleet.environment.config.bucket_count)
         if not load_family(self._job.model).has_known_size:
             required_mb = max(required_mb, UNKNOWN_MODEL_MEMORY_MB)
         return Prediction(
             wall_seconds=self._sum_seconds(),
-            usage=self._sum_usage(handover_count, overlap_seconds),
+            usage=sum_usage([self._sum_usage(handover_count, overlap_seconds), gate_usage]),
             prices=self._fleet.environment.prices,
             peak_memory_mb=peak_bytes / MB,
             required_memory_mb=required_mb,
             fleet_memory_mb=self._limits.worker_count * private_bytes / MB,
-            task_seconds=self._estimate_task_seconds(),
+            task_seconds=max(self._estimate_task_seconds(), self._join.task_seconds),
             start_seconds=fleet.estimate_cpu_time(self._import_seconds)
             + sum_seconds([self._creation, self._load])
             + self._checkpoints.repeat_seconds,
             step_seconds=dict(step_seconds),
-            cpu_seconds=cpu_seconds + holdout.parse_seconds,
+            cpu_seconds=cpu_seconds + holdout.parse_seconds + self._join.cpu_seconds,
             checkpoint_interval=self._checkpoints.interval,
+            join_usage=join_usage,
         )
 
     def _estimate_payloads(self, fraction: float) -> Payloads:
@@ -297,7 +311,7 @@ class _RunModel:
         datasets = (self._inputs.train, self._inputs.holdout)
         loads = [estimate_resident_load(fleet, d) for d in datasets if d.is_resident]
         creation = [self._creation] + [self._load] * (self._job.warm_start_run is not None)
-        self._add_steps([self._launch, *self._pipeline.prefetch_during(creation), *loads])
+        self._add_steps([*self._pipeline.prefetch_during(creation), *loads])
 
     def _add_rounds(self) -> None:
         model = self._model
@@ -408,10 +422,9 @@ class _RunModel:
             list=3 * bucket_count + 2,  # The final sweep.
             delete=round_count * min(bucket_count, self._grid.shard_count),
         )
-        usage = Usage(
+        return Usage(
             requests,
             stored_bytes=round(sum(count * step.stored_bytes for count, step in self._steps)),
             invocation_count=limits.worker_count * (1 + handover_count),
             gb_seconds=worker_seconds * limits.worker_count * limits.memory_mb / 1024,
         )
-        return sum_usage([usage, predict_gate_usage(self._job, bucket_count)])

@@ -117,7 +117,7 @@ class RowPipeline:
             available_bytes += seconds * fleet.environment.bytes_per_second
         self._buffered_bytes = max(0.0, available_bytes - size)
         cpu_seconds = serial_seconds + read_seconds + poll_seconds
-        put_count = fleet.shard_count * _count_heartbeats(seconds / count)
+        put_count = fleet.shard_count * count_heartbeats(seconds / count)
         return Step(name, seconds, cpu_seconds, size, get_count + poll_count, put_count)
 
     def estimate_single_shard_seconds(
@@ -149,7 +149,7 @@ class RowPipeline:
         return step._replace(seconds=seconds)
 
 
-def _count_heartbeats(task_seconds: float) -> float:
+def count_heartbeats(task_seconds: float) -> float:
     """The interval doubles up to its maximum."""
     doubling_count = math.log2(1 + min(task_seconds, HEARTBEAT_SECONDS) / FIRST_HEARTBEAT_SECONDS)
     return doubling_count + max(0.0, task_seconds / HEARTBEAT_SECONDS - 1)

@@ -11,8 +11,8 @@ from scatterfit.data.formats.interface import Layout
 from scatterfit.data.join.entries import FLAG_BIT_COUNT
 from scatterfit.data.order.plan import Stream
 
-SMALL_TASK_SIZE = 32 << 20
-MAX_SMALL_TASK_COUNT = 64
+SMALL_TASK_SIZE = 64 << 20
+MAX_SMALL_TASK_COUNT = 32
 MAX_TASK_SIZE = 256 << 20
 """The bytes of the records that one task writes or reads."""
 

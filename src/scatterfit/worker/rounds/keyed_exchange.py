@@ -1,5 +1,6 @@
 """The round that exchanges records by key before the training. It has no replica."""
 
+import asyncio
 from abc import abstractmethod
 from collections.abc import Iterable
 from functools import cached_property
@@ -12,15 +13,26 @@ from scatterfit.data.keyed_exchange import KeyedExchange, check_input_size
 from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
 from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task
+from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskRunner
 from scatterfit.worker.rounds.tasks import RowFunction, translate_corruption
+
+LARGE_TASK_COUNT = 2
+"""Of the sources, and then of the owners, of a worker: one transfers its keys while one computes."""
 
 
 class KeyedExchangeRound(Round):
     """Its manifest names each source's answer, which `protocol.versions.read_answer` returns."""
 
-    step_concurrency = 1
+    def __init__(self, worker: WorkerContext) -> None:
+        super().__init__(worker)
+        self._source_slots = asyncio.Semaphore(LARGE_TASK_COUNT)
+        self._owner_slots = asyncio.Semaphore(LARGE_TASK_COUNT)
+        self._owner_read_lock = asyncio.Lock()
+        self._relay_lock = asyncio.Lock()
+        self._running_sources: set[Task] = set()
+        self._sources_changed = asyncio.Event()
 
     @abstractmethod
     def create_exchange(self) -> KeyedExchange: ...
@@ -34,7 +46,7 @@ class KeyedExchangeRound(Round):
 
         async def serve_shard(run_task: TaskRunner) -> None:
             await run_task(Step.KEYS, self._scatter_keys)
-            await run_task(Step.RELAYED_KEYS, self._relay_parts)
+            await run_task(Step.RELAYED_KEYS, self._relay_keys)
             await run_task(Step.REPLIES, self._reply_to_sources)
             await run_task(Step.RELAYED_REPLIES, self._relay_parts)
             await run_task(Step.ANSWER, self._combine_replies)
@@ -52,8 +64,25 @@ class KeyedExchangeRound(Round):
             return split_rows
 
         sections: list[bytes]
-        sections, _ = await self._operations.scan_rows(task, get_function)
-        await self._operations.write_shard_output(task, sections, Statistics())
+        self._running_sources.add(task)
+        try:
+            async with self._source_slots:
+                sections, _ = await self._operations.scan_rows(task, get_function)
+                await self._operations.write_shard_output(task, sections, Statistics())
+        finally:
+            self._running_sources.discard(task)
+            self._sources_changed.set()
+
+    async def _wait_for_own_sources(self) -> None:
+        """No task that reads keys can end before them, so its polls would be wasted."""
+        while self._running_sources:
+            self._sources_changed.clear()
+            await self._sources_changed.wait()
+
+    async def _relay_keys(self, task: Task) -> None:
+        await self._wait_for_own_sources()
+        async with self._relay_lock:
+            await self._relay_parts(task)
 
     async def _relay_parts(self, task: Task) -> None:
         headers, sections = await self._operations.read_inputs(task, check_input_size)
@@ -69,15 +98,17 @@ class KeyedExchangeRound(Round):
         await self._operations.write_output(task, payloads, coverage, PayloadSizes())
 
     async def _reply_to_sources(self, task: Task) -> None:
-        _, records = await self._read_parts(task)
-
         def create_replies() -> list[bytes]:
             return self._pack_parts(
                 task, self._exchange.reply_to_sources(task.shard_index, records)
             )
 
-        sections = await self._operations.compute_in_thread(task, create_replies)
-        records.clear()
+        await self._wait_for_own_sources()
+        async with self._owner_slots:
+            async with self._owner_read_lock:
+                _, records = await self._read_parts(task)
+            sections = await self._operations.compute_in_thread(task, create_replies)
+            records.clear()
         await self._operations.write_shard_output(task, sections, Statistics())
 
     async def _combine_replies(self, task: Task) -> None:
