@@ -83,7 +83,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         invocation_count=prediction.usage.invocation_count,
         requests=prediction.usage.requests,
         cost_usd=prediction.cost,
-        join_cost_usd=join_usage and compute_cost(join_usage, prediction.prices),
+        join_cost_usd=compute_cost(join_usage, prediction.prices) if join_usage else None,
         peak_memory_mb=round(prediction.peak_memory_mb),
         step_seconds={name: round(value, 3) for name, value in prediction.step_seconds.items()},
         cluster=quote_cluster(cpu_seconds, input_bytes, job.limits.deadline_seconds),

@@ -3,7 +3,7 @@
 import asyncio
 from abc import abstractmethod
 from collections.abc import Iterable
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import islice
 
 from scatterfit.core.buffers import Buffer, join_parts, split_parts
@@ -15,11 +15,11 @@ from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.rounds.round import Round
-from scatterfit.worker.rounds.scheduler import TaskRunner
+from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
 from scatterfit.worker.rounds.tasks import RowFunction, translate_corruption
 
 LARGE_TASK_COUNT = 2
-"""Of the sources, and then of the owners, of a worker: one transfers its keys while one computes."""
+"""Of a worker's sources, and then of its owners: one transfers keys while the other computes."""
 
 
 class KeyedExchangeRound(Round):
@@ -31,8 +31,8 @@ class KeyedExchangeRound(Round):
         self._owner_slots = asyncio.Semaphore(LARGE_TASK_COUNT)
         self._owner_read_lock = asyncio.Lock()
         self._relay_lock = asyncio.Lock()
-        self._running_sources: set[Task] = set()
-        self._sources_changed = asyncio.Event()
+        self._running_step_indices: list[int] = []
+        self._has_task_ended = asyncio.Event()
 
     @abstractmethod
     def create_exchange(self) -> KeyedExchange: ...
@@ -44,17 +44,34 @@ class KeyedExchangeRound(Round):
     async def run_steps(self) -> None:
         await self._claim_own_index(needs_replica=False)
 
+        functions: dict[Step, TaskFunction] = {
+            Step.KEYS: self._scatter_keys,
+            Step.RELAYED_KEYS: self._relay_keys,
+            Step.REPLIES: self._reply_to_sources,
+            Step.RELAYED_REPLIES: self._relay_parts,
+            Step.ANSWER: self._combine_replies,
+            Step.MANIFEST: self._commit_answers,
+        }
+
         async def serve_shard(run_task: TaskRunner) -> None:
-            await run_task(Step.KEYS, self._scatter_keys)
-            await run_task(Step.RELAYED_KEYS, self._relay_keys)
-            await run_task(Step.REPLIES, self._reply_to_sources)
-            await run_task(Step.RELAYED_REPLIES, self._relay_parts)
-            await run_task(Step.ANSWER, self._combine_replies)
-            await run_task(Step.MANIFEST, self._commit_answers)
+            for step_index, (step, function) in enumerate(functions.items()):
+                await run_task(step, partial(self._run_in_order, step_index, function))
 
         await self._scheduler.serve_shards(serve_shard)
         with self._worker.timeline.record_span(self._index, "read manifest"):
             await self._wait_for_commit(self._read_manifest())
+
+    async def _run_in_order(self, step_index: int, function: TaskFunction, task: Task) -> None:
+        """A task cannot end before this worker's tasks of earlier steps, so it saves its polls."""
+        self._running_step_indices.append(step_index)
+        try:
+            while min(self._running_step_indices) < step_index:
+                self._has_task_ended.clear()
+                await self._has_task_ended.wait()
+            await function(task)
+        finally:
+            self._running_step_indices.remove(step_index)
+            self._has_task_ended.set()
 
     async def _scatter_keys(self, task: Task) -> None:
         def split_rows(batches: Iterable[RowBatch]) -> list[bytes]:
@@ -64,23 +81,11 @@ class KeyedExchangeRound(Round):
             return split_rows
 
         sections: list[bytes]
-        self._running_sources.add(task)
-        try:
-            async with self._source_slots:
-                sections, _ = await self._operations.scan_rows(task, get_function)
-                await self._operations.write_shard_output(task, sections, Statistics())
-        finally:
-            self._running_sources.discard(task)
-            self._sources_changed.set()
-
-    async def _wait_for_own_sources(self) -> None:
-        """No task that reads keys can end before them, so its polls would be wasted."""
-        while self._running_sources:
-            self._sources_changed.clear()
-            await self._sources_changed.wait()
+        async with self._source_slots:
+            sections, _ = await self._operations.scan_rows(task, get_function)
+            await self._operations.write_shard_output(task, sections, Statistics())
 
     async def _relay_keys(self, task: Task) -> None:
-        await self._wait_for_own_sources()
         async with self._relay_lock:
             await self._relay_parts(task)
 
@@ -103,7 +108,6 @@ class KeyedExchangeRound(Round):
                 task, self._exchange.reply_to_sources(task.shard_index, records)
             )
 
-        await self._wait_for_own_sources()
         async with self._owner_slots:
             async with self._owner_read_lock:
                 _, records = await self._read_parts(task)
