@@ -45,19 +45,34 @@ def place_streams(directory, store_directory, buckets):
 
 
 def run_join_stage(job, platform):
-    """Return the usage at the commit of version 0, its manifest, the spec and the reports."""
+    """Return the usage by time until version 0, its manifest, the spec and the reports."""
     run_id = scatterfit.submit(job, platform=platform).run_id
 
     async def wait_for_commit(_, run):
+        usages = {}
         while (commit := await run.poll_commit(0)) is None:
             time.sleep(POLL_INTERVAL_SECONDS)
-        return get_run_usage(platform, run_id), commit.manifest, run.spec
+            usages[time.time()] = get_run_usage(platform, run_id)
+        return usages, commit.manifest, run.spec
 
     result = operate_on_run(run_id, platform, wait_for_commit)
     scatterfit.cancel(run_id, platform=platform)
     while get_run_usage(platform, run_id).running_count:
         time.sleep(POLL_INTERVAL_SECONDS)
     return *result, operate_on_run(run_id, platform, lambda _, run: read_reports(run))
+
+
+def split_cpu_seconds(usages, reports):
+    """Return the workers' CPU time until the first one had loaded its kernels, and after that."""
+    ready_time = min(
+        report.start_time + span.end_seconds
+        for report in reports
+        for span in report.spans
+        if span.activity == "load kernels"
+    )
+    totals = {t: sum(r.cpu_seconds for r in usage.invocations) for t, usage in usages.items()}
+    launch_seconds = max((totals[t] for t in totals if t <= ready_time), default=0)
+    return launch_seconds, max(totals.values()) - launch_seconds
 
 
 def format_activities(reports, start_time):
@@ -90,12 +105,14 @@ def main():
                 "workers": {"count": count, "memory_mb": options.memory_mb},
             }
             plan = scatterfit.plan(job, platform=platform)
-            usage, manifest, spec, reports = run_join_stage(job, platform)
-        cpu_seconds = sum(record.cpu_seconds for record in usage.invocations)
+            usages, manifest, spec, reports = run_join_stage(job, platform)
+        usage = usages[max(usages)]
+        launch_seconds, cpu_seconds = split_cpu_seconds(usages, reports)
         print(
             f"{count} workers, {spec.stages[0].shard_count} shards: "
             f"{manifest.commit_time - spec.submit_time:.1f} s, "
-            f"{1e9 * cpu_seconds / manifest.revision.join.row_count:.0f} ns of CPU per impression, "
+            f"{1e9 * cpu_seconds / manifest.revision.join.row_count:.0f} ns of CPU per impression "
+            f"after {launch_seconds:.1f} s for the launch, "
             f"{max(record.peak_rss_bytes for record in usage.invocations) >> 20} MB\n"
             f"  measured: {usage.usage.requests}, {compute_cost(usage.usage)}\n"
             f"  predicted: {plan.step_seconds['launch'] + plan.step_seconds['join']:.1f} s, "

@@ -6,7 +6,7 @@ import tomli_w
 
 import scatterfit
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
-from simulation.jobs import draw_job, draw_optional_keys
+from simulation.jobs import TORCH_TYPES, draw_job, draw_optional_keys
 from simulation.logs import create_log_files
 from tests.faults.checked_run import open_fault_free_emulator
 
@@ -44,6 +44,13 @@ def draw_chaos_job(seed, max_shard_count=64):
     job.tables["emulator"]["rules"] += _draw_final_damage(
         random, job.tables["training"]["round_count"]
     )
+    # A generator of its own keeps the other draws of recorded seeds.
+    later_random = Random(f"{seed}/later keys")
+    if job.tables["model"]["type"] not in TORCH_TYPES:
+        updates = ["broadcast", "working-sets", "working-sets"]
+        job.tables["workers"] |= draw_optional_keys(later_random, update=updates)
+    if "registry" in job.tables:
+        job.tables["registry"] |= draw_optional_keys(later_random, late_rows=["train", "skip"])
     return job
 
 

@@ -68,6 +68,7 @@ def draw_simulated_jobs():
                 "count": scenario.worker_count,
                 "memory_mb": scenario.memory_mb,
                 "lifetime_seconds": scenario.lifetime_seconds,
+                "update": "working-sets" if scenario.has_working_sets else None,
             }
             limits = msgspec.structs.asdict(scenario.limits)
             yield scenario.real_job.tables | {"workers": workers, "limits": limits}
