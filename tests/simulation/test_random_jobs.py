@@ -42,7 +42,7 @@ UNSIMULATED_KEYS = {
 def list_keys(table_type, prefix=""):
     keys = []
     for field in msgspec.structs.fields(table_type):
-        types = [field.type, *get_args(field.type)] if field.name != "rules" else []
+        types = [field.type, *get_args(field.type)] if field.name not in ("rules", "events") else []
         tables = [t for t in types if isinstance(t, type) and issubclass(t, ConfigSection)]
         key = prefix + field.name
         keys += list_keys(tables[0], f"{key}.") if tables else [key]
@@ -68,6 +68,7 @@ def draw_simulated_jobs():
                 "count": scenario.worker_count,
                 "memory_mb": scenario.memory_mb,
                 "lifetime_seconds": scenario.lifetime_seconds,
+                "update": "working-sets" if scenario.has_working_sets else None,
             }
             limits = msgspec.structs.asdict(scenario.limits)
             yield scenario.real_job.tables | {"workers": workers, "limits": limits}
