@@ -7,12 +7,14 @@ The logs stay in DIRECTORY for the next call. The exit status is 1 if the digest
 
 import argparse
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow.parquet as pq
 
 from benchmarks.plan_accuracy import format_comparison, format_steps, run_job
 from benchmarks.working_sets.rows import LABEL, generate_table
+from scatterfit.core.concurrency import get_core_count
 
 FILE_ROW_COUNT = 500_000
 HOLDOUT_ROW_COUNT = 200_000
@@ -22,10 +24,16 @@ NUMERIC_NAMES = ["visit_count", "price", "rating"]
 def write_logs(directory, row_count):
     starts = range(0, row_count, FILE_ROW_COUNT)
     parts = [("train", start, min(FILE_ROW_COUNT, row_count - start)) for start in starts]
-    for role, start, count in [*parts, ("holdout", row_count, HOLDOUT_ROW_COUNT)]:
+    parts.append(("holdout", row_count, HOLDOUT_ROW_COUNT))
+
+    def write_file(part):
+        role, start, count = part
         (directory / role).mkdir(parents=True, exist_ok=True)
         path = directory / role / f"{start:012}.parquet"
         pq.write_table(generate_table(start, count), path, row_group_size=50_000)
+
+    with ThreadPoolExecutor(get_core_count()) as executor:
+        list(executor.map(write_file, parts))
 
 
 def create_tables(options, update):

@@ -14,10 +14,16 @@ from scatterfit.worker.budget import MemoryBudget
 ENCODING_SECONDS = 6e-9
 DECODING_SECONDS = 2.8e-9
 MERGE_SECONDS = 19e-9
+INITIAL_VALUE_SECONDS = 12e-9
 RESTORE_SECONDS = 20e-9
 """Per touched hash bucket: to sort it and to undo its change."""
 SECTION_SECONDS = 120e-6
 """To encode, verify or decode one section, whatever its size."""
+
+
+def estimate_slice_pass_seconds(model: ModelProfile, shard_count: int) -> float:
+    """Return the CPU time to generate the initial rows of a slice, or to compare it with them."""
+    return model.hash_bucket_count / shard_count * model.value_count * INITIAL_VALUE_SECONDS
 
 
 def list_exchange_steps(
@@ -94,15 +100,20 @@ def _list_slice_steps(
     merged_count = payloads.changed_count if model.has_sparse_merge else model.hash_bucket_count
     seconds += merged_count / shard_count * model.value_count * MERGE_SECONDS
     merge = fleet.estimate_computation("compute slice", count * seconds, min(count, 2))
-    slice_bytes = (checkpoint_fraction * payloads.state_bytes + payloads.delta_bytes) / shard_count
+    is_packed = model.has_working_sets and checkpoint_fraction < 1
+    state_bytes = payloads.state_bytes * (payloads.trained_fraction if is_packed else 1)
+    pass_seconds = count * estimate_slice_pass_seconds(model, shard_count)
+    pack_seconds = is_packed * checkpoint_fraction * pass_seconds
+    slice_bytes = (checkpoint_fraction * state_bytes + payloads.delta_bytes) / shard_count
     write = fleet.estimate_write("write slice", shard_count, slice_bytes, merge.seconds / count)
     if payloads.has_working_sets:  # Only a checkpoint is written.
-        whole_bytes = payloads.version_bytes / shard_count
+        whole_bytes = (state_bytes + payloads.delta_bytes) / shard_count
         write = fleet.estimate_write(write.name, shard_count, whole_bytes, merge.seconds / count)
         write = Step(write.name, *(checkpoint_fraction * value for value in write[1:-1]))
     steps = [
         fleet.estimate_read("read for slice", shard_count, fan_in, size, not grid.is_two_level),
         merge,
+        fleet.estimate_computation("pack slice", pack_seconds, min(count, 2)),
         write,
     ]
     if count <= min(budget.merge_count, budget.cached_count):

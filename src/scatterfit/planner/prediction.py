@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import lru_cache
 from itertools import groupby, starmap
@@ -34,9 +34,9 @@ from scatterfit.models.interface.family import load_family
 from scatterfit.models.interface.sizes import MB
 from scatterfit.planner.checkpoints import CheckpointPlan, plan_checkpoints
 from scatterfit.planner.environment import Environment
-from scatterfit.planner.exchange import list_exchange_steps
+from scatterfit.planner.exchange import estimate_slice_pass_seconds, list_exchange_steps
 from scatterfit.planner.gate import predict_gate_usage
-from scatterfit.planner.inputs import InputProfile
+from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.join import JoinPrediction, predict_join
 from scatterfit.planner.rows import (
     SKIPPED_UNIT_FRACTION,
@@ -261,8 +261,8 @@ class _RunModel:
         )
 
     def _estimate_payloads(self, fraction: float) -> Payloads:
-        has_working_sets = self._job.workers.has_working_sets
-        return estimate_payloads(self._model, self._inputs, self._grid, fraction, has_working_sets)
+        flags = self._job.workers.has_working_sets, self._job.warm_start_run is not None
+        return estimate_payloads(self._model, self._inputs, self._grid, fraction, *flags)
 
     def _estimate_model_load(self) -> tuple[Step, Step]:
         """Return the steps that allocate and download a worker's part of a version."""
@@ -311,6 +311,10 @@ class _RunModel:
         datasets = (self._inputs.train, self._inputs.holdout)
         loads = [estimate_resident_load(fleet, d) for d in datasets if d.is_resident]
         creation = [self._creation] + [self._load] * (self._job.warm_start_run is not None)
+        if self._model.has_working_sets:
+            count = fleet.worker_shard_count
+            seconds = count * estimate_slice_pass_seconds(self._model, fleet.shard_count)
+            creation.append(fleet.estimate_computation("create slices", seconds, min(count, 2)))
         self._add_steps([*self._pipeline.prefetch_during(creation), *loads])
 
     def _add_rounds(self) -> None:
@@ -328,13 +332,24 @@ class _RunModel:
                 self._fleet, model, payloads, self._grid, self._budget, self._checkpoints.fraction
             )
             self._add_steps([estimate_skip(self._fleet, inputs.train, skipped_fraction)], count)
+            train = self._describe_reads(payloads)
             for repeat_count in (1, count - 1)[: min(count, 2)]:
                 rows = self._pipeline.consume_rows(
-                    "train", inputs.train, fraction, model.train_seconds_per_row, jump_count
+                    "train", train, fraction, model.train_seconds_per_row, jump_count
                 )
                 is_last = count == 1 and index == len(self._rounds) - 1
                 steps = exchange if is_last else self._pipeline.prefetch_during(exchange)
                 self._add_steps([rows, *steps], repeat_count)
+
+    def _describe_reads(self, payloads: Payloads) -> DatasetProfile:
+        """Return the input of a round. Rows that are not retained after listing are read twice."""
+        train = self._inputs.train
+        size = self._fleet.worker_shard_count * payloads.task_row_count * train.record_size
+        if not payloads.has_working_sets or size <= self._budget.retained_bytes:
+            return train
+        return replace(
+            train, parse_seconds=2 * train.parse_seconds, download_count=2 * train.download_count
+        )
 
     def _add_evaluation(self) -> None:
         """The run ends with the write of its result, which no worker has to read."""

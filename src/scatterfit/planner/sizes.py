@@ -51,6 +51,10 @@ class Payloads:
     """All deltas."""
     version_bytes: float
     """All slices, with their deltas."""
+    trained_fraction: float
+    """The share of the hash buckets that a checkpoint stores, on average. Others are initial."""
+    response_size: float
+    """The mean bytes of a key in a response, which also omits initial rows."""
     has_working_sets: bool
     """If so, contributions and partial sums include the next round's keys."""
 
@@ -66,6 +70,7 @@ def estimate_payloads(
     grid: Grid,
     fraction: float,
     has_working_sets: bool = False,
+    is_warm: bool = False,
 ) -> Payloads:
     """Return the sizes of a round that trains on `fraction` of the input."""
     row_count = inputs.train.row_count
@@ -96,7 +101,16 @@ def estimate_payloads(
     united_count = count_hash_buckets(task_row_count * len(grid.shard_groups[0]))
     key_size = KEY_SIZE * has_working_sets
     sum_bytes = summed_count * model.update_size + united_count * key_size + model.dense_bytes
+    trained_fraction = 1.0
+    response_size = model.response_size
+    if model.has_working_sets and not is_warm:
+        trained_fraction = count_hash_buckets(row_count / 2, probability) / hash_bucket_count
+        new_count = count_hash_buckets(row_count / 2 + task_row_count, probability)
+        new_count -= trained_fraction * hash_bucket_count
+        response_size -= (response_size - KEY_SIZE) * min(new_count / reported_count, 1)
     return Payloads(
+        trained_fraction=trained_fraction,
+        response_size=response_size,
         task_row_count=task_row_count,
         task_value_count=task_row_count * inputs.summary.mean_value_count,
         touched_count=touched_count,

@@ -8,10 +8,10 @@ from scatterfit.planner.steps import FleetModel, Step
 # CPU times on the calibration machine. journal/working-sets.md has the measurements.
 MARK_SECONDS_PER_VALUE = 2.5e-9
 INDEX_SECONDS_PER_BYTE = 0.5e-9
-UNITE_SECONDS_PER_KEY = 10e-9
-GATHER_SECONDS_PER_KEY = 30e-9
-SPLIT_SECONDS_PER_KEY = 30e-9
-CREATE_SECONDS_PER_KEY = 25e-9
+UNITE_SECONDS_PER_KEY = 7e-9
+GATHER_SECONDS_PER_KEY = 55e-9
+SPLIT_SECONDS_PER_KEY = 24e-9
+CREATE_SECONDS_PER_KEY = 20e-9
 
 
 def estimate_key_listing(fleet: FleetModel, model: ModelProfile, payloads: Payloads) -> Step:
@@ -45,7 +45,9 @@ def list_response_steps(
     key_count = sent_count = payloads.touched_count
     if grid.is_two_level:
         sent_count = payloads.united_count * len(grid.shard_groups) / shard_count
-    size, sent_size = (n * model.response_size + model.dense_bytes for n in (key_count, sent_count))
+    size, sent_size = (
+        n * payloads.response_size + model.dense_bytes for n in (key_count, sent_count)
+    )
     gather_seconds = count * sent_count * GATHER_SECONDS_PER_KEY
     steps = [
         fleet.estimate_computation("gather rows", gather_seconds, thread_count),
