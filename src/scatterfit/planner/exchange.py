@@ -14,7 +14,7 @@ from scatterfit.worker.budget import MemoryBudget
 ENCODING_SECONDS = 6e-9
 DECODING_SECONDS = 2.8e-9
 MERGE_SECONDS = 19e-9
-INITIAL_VALUE_SECONDS = 12e-9
+INITIAL_VALUE_SECONDS = 4e-9
 RESTORE_SECONDS = 20e-9
 """Per touched hash bucket: to sort it and to undo its change."""
 SECTION_SECONDS = 120e-6
