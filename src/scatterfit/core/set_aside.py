@@ -6,10 +6,11 @@ import msgspec
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.rows import InputSummary
+from scatterfit.core.rows import HeadSummary, InputSummary
 from scatterfit.core.schedule import count_rounds, get_pilot_fraction
 
 SAMPLE_ROW_COUNT = 400_000
+MIN_HEAD_SAMPLE_FRACTION = 0.25
 FINGERPRINT_COUNT = 500_000
 MIN_PART_FINGERPRINT_COUNT = 1024
 MAX_TASK_SIZE = 32 << 20
@@ -42,6 +43,14 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     """False in a stored run that hashed the rows of `data.holdout_fraction` in training order."""
     forecast_ratio: float | None = None
     """`InputSummary.forecast_ratio`."""
+    heads: tuple[HeadSummary, ...] = ()
+    is_warm_start: bool = False
+    """Like `heads`, that of the `InputSummary`."""
+
+    def get_head_stride(self, label_index: int) -> int:
+        """Return a `sample_stride` with which a head of few rows still gets a large sample."""
+        fraction = (self.heads[label_index].row_fraction if self.heads else 0) or 1
+        return math.ceil(self.sample_stride * min(1, fraction / MIN_HEAD_SAMPLE_FRACTION))
 
 
 def get_max_fingerprint_count(part_count: int) -> int:
@@ -65,16 +74,19 @@ def plan_set_aside(
     stride = math.ceil(row_count / SAMPLE_ROW_COUNT)
     sampled_fraction = min(1, (1 if data.weight is None else 2) / stride)
     evaluated_fraction = min(data.holdout_fraction or 0.0, MAX_TASK_SIZE / input_size)
+    may_overlap = has_separate_holdout and not (data.row_id and data.holdout_range)
     return SetAsidePlan(
         round_count=round_count,
         sample_stride=stride,
         unit_weight=summary.unit_weight,
         evaluated_fraction=evaluated_fraction,
-        fingerprint_fraction=min(1.0, FINGERPRINT_COUNT / row_count) * has_separate_holdout,
+        fingerprint_fraction=min(1.0, FINGERPRINT_COUNT / row_count) * may_overlap,
         task_size=math.ceil(input_size * (evaluated_fraction + sampled_fraction)),
         shard_count=training.shard_count,
         mean_weight=summary.mean_weight or 1.0,
         class_weight_ratio=summary.class_weight_ratio,
         is_split_in_file_order=True,
         forecast_ratio=summary.forecast_ratio,
+        heads=summary.heads,
+        is_warm_start=summary.is_warm_start,
     )

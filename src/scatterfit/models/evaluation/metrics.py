@@ -26,8 +26,20 @@ SEGMENT_BIN_STEP = 16
 
 
 def evaluate_logits(batches: OutputBatches) -> Buffer:
-    """Return the encoded sums over pairs of finite logits and their rows."""
-    return sum_outputs(batches, LogitSums(), lambda: LogitSums(SEGMENT_BIN_STEP))
+    """Return the encoded sums over pairs of finite logits and their rows.
+
+    Each batch has the rows of one head. Segments describe the first label.
+    """
+    totals = LogitSums()
+
+    def iterate_first_head() -> OutputBatches:
+        for logits, rows in batches:
+            if rows.label_index:
+                totals.further_heads[rows.label_index].add_rows(logits, rows.labels, rows.weights)
+            else:
+                yield logits, rows
+
+    return sum_outputs(iterate_first_head(), totals, lambda: LogitSums(SEGMENT_BIN_STEP))
 
 
 def combine_evaluations(evaluations: Sequence[Buffer]) -> Metrics:

@@ -11,9 +11,12 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.model import Replica
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import count_rounds
-from scatterfit.core.statistics import Statistics
+from scatterfit.core.statistics import Statistics, select_head_history, sum_statistics
 from scatterfit.data.batches import concatenate_batches
-from scatterfit.models.interface.composite import CompositeReplica
+from scatterfit.models.evaluation.logit_sums import select_head_sums
+from scatterfit.models.interface.composite import (
+    CompositeReplica,
+)
 
 
 class CustomLoss(msgspec.Struct, frozen=True, array_like=True):
@@ -44,6 +47,16 @@ class CustomLossLearner(Protocol):
     def measure_custom_loss(self, rows: RowBatch) -> CustomLoss | None: ...
 
 
+def select_checked_head(
+    history: Sequence[Statistics], training: ResolvedTraining, label_index: int
+) -> tuple[list[Statistics], ResolvedTraining]:
+    """Return one head's history, and a `training` that checks as many of its rows as of all."""
+    head_history = select_head_history(history, label_index)
+    ratio = sum_statistics(history).row_count / (sum_statistics(head_history).row_count or 1)
+    fraction = min(1.0, (training.divergence_check_fraction or 0) * ratio)
+    return head_history, msgspec.structs.replace(training, divergence_check_fraction=fraction)
+
+
 def find_first_checked_round(history: Sequence[Statistics], training: ResolvedTraining) -> int:
     """Return the first of the last rounds of epoch 1 that have `divergence_check_fraction` of it.
 
@@ -57,12 +70,13 @@ def find_first_checked_round(history: Sequence[Statistics], training: ResolvedTr
 
 
 def measure_sample_loss(replica: Replica, batches: Sequence[RowBatch]) -> SampleLoss:
-    """Evaluate one or more batches of training rows."""
+    """Evaluate one or more batches of one head's training rows."""
     rows = concatenate_batches(batches)
     weights = [1.0] * rows.row_count if rows.weights is None else rows.weights.tolist()
     learner = replica.learner if isinstance(replica, CompositeReplica) else None
+    (sums,) = select_head_sums([replica.evaluate_shard([rows])], rows.label_index)
     return SampleLoss(
-        bytes(replica.evaluate_shard([rows])),
+        bytes(sums),
         rows.row_count,
         math.fsum(weights),
         math.fsum(compress(weights, rows.labels.tolist())),

@@ -34,6 +34,7 @@ from scatterfit.models.families.pytorch.type_settings import NetworkSettings
 from scatterfit.models.families.pytorch.user_code import ModuleSource, translate_errors
 from scatterfit.models.families.pytorch.working_copy import WorkingCopy
 from scatterfit.models.minibatches import iterate_minibatches
+from scatterfit.models.network.rounds import RoundPlan
 from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 MAX_SCALED_LOSS_SUM = 2**62
@@ -45,6 +46,7 @@ class TorchSpec:
 
     training: ResolvedTraining
     settings: NetworkSettings
+    plans: Sequence[RoundPlan]
     summary: InputSummary
     source: ModuleSource
     has_sorted_tensors: bool
@@ -150,7 +152,7 @@ class TorchLearner:
         training = self._spec.training
         settings = self._spec.settings
         decay = 1 - finished_round_count / training.round_count
-        learning_rate = settings.dense_learning_rate * decay
+        learning_rate = self._spec.plans[finished_round_count].dense_step_size * decay
         network = self._copy.network
         totals = Statistics()
         label_bits = 0
