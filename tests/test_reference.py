@@ -9,13 +9,14 @@ from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.sources.listing import list_local_files
 from scatterfit.data.sources.local import LocalStorage
+from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface.composite import apply_intercept
 from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.models.serving.export import describe_model, export_model, load_model
 from scatterfit.models.serving.serving_input import iterate_input_batches
 from scatterfit.reference import choose_thread_count, run_reference
-from tests.models.helpers import train_rounds
+from tests.models.helpers import create_base, train_rounds
 
 DATA = DataConfig(train="logs.tsv")
 
@@ -43,6 +44,26 @@ def test_reference_matches_a_plain_loop_for_any_thread_count(tmp_path, shard_cou
         result = run_reference(*arguments, thread_count=thread_count)
         digest = apply_intercept(replica, result.intercept).compute_digest()
         assert (result.model_digest, result.history) == (digest, history)
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+def test_large_table_gives_the_same_model_without_a_replica(tmp_path, monkeypatch, is_warm):
+    _, arguments = prepare_job(tmp_path, 600, 3)
+    grid = create_grid(3)
+    batch = concatenate_batches(list(iterate_input_batches([tmp_path / "logs.tsv"], DATA)))
+    _, states, _ = train_rounds(create_model(*arguments[:3], grid), grid, batch, 2)
+    base = create_base(states) if is_warm else None
+
+    def run_and_predict(name):
+        result = run_reference(*arguments, thread_count=2, base=base)
+        export_model(tmp_path / name, result.replica, describe_model(*arguments[:3], DATA, {}))
+        predictions = load_model(tmp_path / name).predict(tmp_path / "logs.tsv")
+        return result.model_digest, result.history, result.intercept, predictions.tolist()
+
+    expected = run_and_predict("replica")
+    monkeypatch.setattr("scatterfit.models.serving.export.MAX_UNSHARDED_PARAMETER_COUNT", 0)
+    monkeypatch.setattr(TableModel, "create_replica", None)
+    assert run_and_predict("slices") == expected
 
 
 def test_fewer_rows_than_shards_are_counted_once(tmp_path):

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain, islice
@@ -22,7 +23,7 @@ from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.labels import HeadEvaluation
 from scatterfit.core.metrics import Metrics
-from scatterfit.core.model import Contribution, Model, Replica, SliceState
+from scatterfit.core.model import Contribution, Model, Replica, SliceState, WorkingSet
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import (
@@ -40,12 +41,20 @@ from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.order.revision import InputRevision, revise_dataset
 from scatterfit.data.reader import RowReader
+from scatterfit.models.embeddings.sliced_version import SlicedVersion
+from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.final_evaluation import Evaluator
 from scatterfit.models.evaluation.restart import find_revision
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface.composite import apply_intercept
 from scatterfit.models.interface.family import load_family
-from scatterfit.models.interface.warm_start import BaseVersion, apply_warm_start
+from scatterfit.models.interface.warm_start import (
+    BaseVersion,
+    apply_warm_start,
+    get_base_version,
+    remove_warm_start,
+)
+from scatterfit.models.serving.export import has_table_shards
 
 MEMORY_PER_THREAD = 2**28
 MEMORY_PER_THREAD_AND_PARAMETER = 10
@@ -57,7 +66,7 @@ on the GIL than they gain: see journal/client-parallelism.md."""
 PARAMETERS_PER_ROW_OF_WORK = 30
 """Merging this many parameters takes about as long as reading and training one row."""
 
-Result = TypeVar("Result")
+Rows = TypeVar("Rows", bound=RowBatch | SetAsideRows)
 RoundReader = Callable[[int, int], Iterator[RowBatch]]
 """Yields the rows of a round index and a shard index."""
 IntervalReader = Callable[[Interval], Iterator[RowBatch]]
@@ -65,7 +74,7 @@ IntervalReader = Callable[[Interval], Iterator[RowBatch]]
 
 @dataclass(frozen=True)
 class ReferenceResult:
-    replica: Replica
+    replica: Replica | SlicedVersion
     history: list[Statistics]
     """The totals of each round."""
     metrics: Metrics
@@ -92,7 +101,8 @@ def run_reference(
 ) -> ReferenceResult:
     """Train and evaluate with resolved tables. The result does not depend on `thread_count`.
 
-    Memory holds one replica per thread, one version and the encoded payloads of one round.
+    Memory holds one version, the encoded payloads of one round, and for each thread a replica or,
+    if that is large, the rows and the working set of one task.
     """
     grid = create_grid(training.shard_count)
     join_revision = None
@@ -111,7 +121,8 @@ def run_reference(
         read_train = partial(RowReader(dataset, grid.shard_count, source).read_round, training)
         instance = apply_warm_start(create_model(model, training, summary, grid), base)
         arguments = (read_train, read_holdout, thread_count, dataset.config, plan, dataset)
-        return run_rounds(instance, training, grid, *arguments)
+        has_working_sets = _prefers_working_sets(model, training, summary)
+        return run_rounds(instance, training, grid, *arguments, has_working_sets)
 
     result = run_pass(train, summary)
     revision = join_revision
@@ -133,6 +144,7 @@ def run_rounds(
     data: DataConfig,
     plan: SetAsidePlan | None = None,
     train: Dataset | None = None,
+    has_working_sets: bool = False,
 ) -> ReferenceResult | InputRevision:
     """Like `run_reference`, for any model and any thread-safe source of rows.
 
@@ -144,7 +156,7 @@ def run_rounds(
         ThreadPoolExecutor(thread_count) as trainers,
         ThreadPoolExecutor(thread_count) as mergers,
     ):
-        run = _Run(model, grid, trainers, mergers, thread_count)
+        run = _Run(model, grid, trainers, mergers, 0 if has_working_sets else thread_count)
         set_aside = _SetAsideFiles(Path(directory), plan, data)
         try:
             for round_index in range(1, training.round_count + 1):
@@ -159,7 +171,7 @@ def run_rounds(
         return revision
     evaluation = evaluator.combine_shards(model, payloads)
     check_skipped_row_count(skipped_count, data)
-    replica = apply_intercept(run.replicas[0], evaluation.intercept)
+    replica = run.get_final_model(evaluation.intercept)
     digest = replica.compute_digest()
     return ReferenceResult(
         replica,
@@ -172,6 +184,15 @@ def run_rounds(
         evaluation.profile,
         evaluation.further_heads,
     )
+
+
+def _prefers_working_sets(
+    model: ModelConfig, training: ResolvedTraining, summary: InputSummary
+) -> bool:
+    """A task with a working set holds its rows, which must be smaller than a replica."""
+    value_count = summary.row_count * summary.mean_value_count * training.epoch_count
+    task_value_count = value_count / training.shard_count / training.round_count
+    return has_table_shards(model) and task_value_count < (model.parameter_count or 0)
 
 
 def choose_thread_count(model: ModelConfig, training: ResolvedTraining, row_count: int) -> int:
@@ -212,8 +233,12 @@ class _SetAsideFiles:
             yield decode_set_aside((self.directory / f"{index}-{shard_index}").read_bytes())
 
 
+def _list_batches(rows: RowBatch | SetAsideRows) -> list[RowBatch]:
+    return [rows] if isinstance(rows, RowBatch) else list(filter(None, (rows.sample, rows.holdout)))
+
+
 class _Run:
-    """The latest version, as replicas and as slice states.
+    """The latest version, as slice states and as any number of replicas.
 
     `mergers` sums each shard group while `trainers` continues with the next ones.
     """
@@ -228,16 +253,29 @@ class _Run:
         self._states: list[SliceState | None] = [None] * grid.shard_count
         self.history: list[Statistics] = []
         self.replicas = list(trainers.map(lambda _: model.create_replica(), range(replica_count)))
+        self._idle_replicas: SimpleQueue[Replica] = SimpleQueue()
+        for replica in self.replicas:
+            self._idle_replicas.put(replica)
+        if not replica_count and (base := get_base_version(model)):
+            unpack_state = self._get_version().model.unpack_state
+            indices = range(grid.shard_count)
+            self._states = list(mergers.map(lambda i: unpack_state(i, base.read_state(i)), indices))
+
+    def get_final_model(self, intercept: InterceptFit | None) -> Replica | SlicedVersion:
+        if self.replicas:
+            return apply_intercept(self.replicas[0], intercept)
+        return replace(self._get_version(), intercept=intercept)
 
     def run_round(self, read: RoundReader, round_index: int, set_aside: _SetAsideFiles) -> None:
-        def train_shard(replica: Replica, shard_index: int) -> Contribution:
+        def train_shard(shard_index: int) -> Contribution:
             dropped = DroppedRowCounter()
             batches = dropped.observe_batches(read(round_index, shard_index))
             batches = set_aside.split_batches(batches, shard_index, self.history)
-            result = replica.train_shard(batches, shard_index, self.history)
+            with self._open_working_set(batches) as (working_set, rows):
+                result = working_set.train_shard(rows, shard_index, self.history)
             return Contribution(result.sections, dropped.add_counts(result.statistics))
 
-        contributions = self._map_shards(train_shard)
+        contributions = self._trainers.map(train_shard, range(self._grid.shard_count))
         statistics: list[Statistics] = []
         merge_inputs: list[Sequence[Buffer]] = []
         for shards in self._grid.shard_groups:
@@ -254,32 +292,39 @@ class _Run:
         """Return each shard's evaluation, and the number of skipped rows in a separate holdout."""
         shard_count = self._grid.shard_count
 
-        def evaluate_shard(replica: Replica, shard_index: int) -> Buffer:
+        def evaluate_shard(shard_index: int) -> Buffer:
             interval = get_holdout_interval(shard_count, shard_index)
             holdout = read_holdout(interval) if read_holdout else ()
             holdout = dropped[shard_index].observe_batches(holdout)
             rows: Iterable[SetAsideRows | RowBatch]
             rows = chain(set_aside.iterate_rows(shard_index), holdout)
-            return evaluator.evaluate_shard(replica, rows)
+            with self._open_working_set(rows) as (working_set, rows):
+                return evaluator.evaluate_shard(working_set, rows)
 
         dropped = [DroppedRowCounter() for _ in range(shard_count)]
-        payloads = list(self._map_shards(evaluate_shard))
+        payloads = list(self._trainers.map(evaluate_shard, range(shard_count)))
         return payloads, sum(counter.skipped_count for counter in dropped)
 
-    def _map_shards(self, task: Callable[[Replica, int], Result]) -> Iterator[Result]:
-        """Start `task` for each shard, with exclusive use of a replica."""
-        idle_replicas: SimpleQueue[Replica] = SimpleQueue()
-        for replica in self.replicas:
-            idle_replicas.put(replica)
+    @contextmanager
+    def _open_working_set(
+        self, rows: Iterable[Rows]
+    ) -> Iterator[tuple[WorkingSet, Iterable[Rows]]]:
+        """Yield an idle replica or a new working set, and `rows` again."""
+        if not self.replicas:
+            rows = list(rows)
+            batches = chain.from_iterable(map(_list_batches, rows))
+            yield self._get_version().create_working_set(batches), rows
+            return
+        replica = self._idle_replicas.get()
+        try:
+            yield replica, rows
+        finally:
+            self._idle_replicas.put(replica)
 
-        def run_task(shard_index: int) -> Result:
-            replica = idle_replicas.get()
-            try:
-                return task(replica, shard_index)
-            finally:
-                idle_replicas.put(replica)
-
-        return self._trainers.map(run_task, range(self._grid.shard_count))
+    def _get_version(self) -> SlicedVersion:
+        model = remove_warm_start(self._model)
+        assert isinstance(model, TableModel)
+        return SlicedVersion(model, [state.parameters for state in self._states if state])
 
     def _sum_sections(self, contributions: list[Sequence[Buffer]]) -> list[Buffer]:
         """Return the partial sum of one shard group for every slice."""
@@ -293,7 +338,7 @@ class _Run:
             self._states[index], delta = self._model.merge_slice(
                 index, self._states[index], [sections[index] for sections in inputs], self.history
             )
-            return delta
+            return delta if self.replicas else b""
 
         def apply_deltas(replica: Replica) -> None:
             for index, delta in enumerate(deltas):

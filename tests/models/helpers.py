@@ -1,9 +1,12 @@
 """Small models and rows for the tests of this directory."""
 
+from types import SimpleNamespace
+
 import numpy as np
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
+from scatterfit.core.model import SliceState
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import sum_statistics
 from scatterfit.data.batches import select_rows
@@ -44,6 +47,19 @@ def get_parameters(replica):
 def misalign(data):
     """Return `data` as it arrives from a store: read-only, at an odd address."""
     return memoryview(b"\0" + bytes(data))[1:]
+
+
+def store_state(state):
+    return SliceState(misalign(state.parameters), misalign(state.optimizer_state))
+
+
+def create_base(states):
+    states = list(map(store_state, states))
+    return SimpleNamespace(
+        slice_count=len(states),
+        read_state=states.__getitem__,
+        read_parameters=lambda index: states[index].parameters,
+    )
 
 
 def train_rounds(model, grid, batch, round_count):

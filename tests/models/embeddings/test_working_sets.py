@@ -1,5 +1,4 @@
 from dataclasses import replace
-from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -9,7 +8,7 @@ from hypothesis import strategies as st
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
-from scatterfit.core.model import SliceState, WorkingSetModel
+from scatterfit.core.model import WorkingSetModel
 from scatterfit.core.statistics import sum_statistics
 from scatterfit.errors import ModelError
 from scatterfit.exchange.columns import EncodingSettings
@@ -19,10 +18,12 @@ from scatterfit.models.interface.warm_start import apply_warm_start
 from tests.models.helpers import (
     SUMMARY,
     build_model,
+    create_base,
     generate_batch,
     get_parameters,
     misalign,
     split_batch,
+    store_state,
     sum_group,
     train_rounds,
 )
@@ -46,10 +47,6 @@ def generate_rows(row_count, seed, has_lists=False, has_weights=False):
         hashes = random.zipf(1.3, lengths.sum()) % 999 * 2246822519 % 2**32
         batch = replace(batch, list_lengths=lengths, list_hashes=hashes.astype(np.uint32))
     return batch
-
-
-def store_state(state):
-    return SliceState(misalign(state.parameters), misalign(state.optimizer_state))
 
 
 def pull_working_sets(model, grid, states, batches):
@@ -94,15 +91,6 @@ def train_working_sets(model, grid, batch):
             if len(history) == 1:
                 states[index] = store_state(model.pack_state(index, states[index]))
     return states, history
-
-
-def create_base(states):
-    states = list(map(store_state, states))
-    return SimpleNamespace(
-        slice_count=len(states),
-        read_state=states.__getitem__,
-        read_parameters=lambda index: states[index].parameters,
-    )
 
 
 @pytest.mark.parametrize(

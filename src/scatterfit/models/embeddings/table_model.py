@@ -115,7 +115,7 @@ class TableModel(CompositeModel):
     def export_small_tensors(
         self, summaries: Sequence[Buffer], intercept: InterceptFit | None
     ) -> dict[str, NDArray[Any]]:
-        """Return all exported tensors but the table."""
+        """Return all exported tensors but the table. A slice may replace its summary."""
         responses = []
         for index, request in enumerate(self.split_by_slice(self.list_keys([]))):
             (parts,) = self.requests.gather_rows(index, None, [request])

@@ -39,16 +39,20 @@ def remove_warm_start(model: Model) -> Model:
     return model.inner if isinstance(model, _WarmModel) else model
 
 
+def get_base_version(model: Model) -> BaseVersion | None:
+    return model.base if isinstance(model, _WarmModel) else None
+
+
 class _WarmModel:
     def __init__(self, model: Model, base: BaseVersion) -> None:
         self.inner = model
-        self._base = base
+        self.base = base
 
     def create_replica(self) -> Replica:
         replica = self.inner.create_replica()
-        indices = range(self._base.slice_count)
+        indices = range(self.base.slice_count)
         with ThreadPoolExecutor(READ_THREAD_COUNT) as executor:
-            for index, parameters in enumerate(executor.map(self._base.read_parameters, indices)):
+            for index, parameters in enumerate(executor.map(self.base.read_parameters, indices)):
                 replica.load_slice(index, parameters)
         return replica
 
@@ -62,7 +66,7 @@ class _WarmModel:
         sections: Sequence[Buffer],
         history: Sequence[Statistics],
     ) -> tuple[SliceState, Buffer]:
-        parent = parent or self._base.read_state(slice_index)
+        parent = parent or self.base.read_state(slice_index)
         return self.inner.merge_slice(slice_index, parent, sections, history)
 
     def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
@@ -92,5 +96,5 @@ class _WarmWorkingSetModel(_WarmProbabilisticModel):
         self, slice_index: int, parameters: Buffer | None, requests: Sequence[Buffer]
     ) -> Sequence[Buffer]:
         if parameters is None:
-            parameters = self._base.read_parameters(slice_index)
+            parameters = self.base.read_parameters(slice_index)
         return self._gather_rows(slice_index, parameters, requests)

@@ -30,6 +30,7 @@ from scatterfit.data.profile.observed_values import apply_profile
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 from scatterfit.kernels.digests import TABLE_NAME, compute_checksum_digest, sum_row_hashes
+from scatterfit.models.embeddings.sliced_version import SlicedVersion
 from scatterfit.models.interface.composite import CompositeReplica
 from scatterfit.models.interface.family import Predictor, Tensors, get_row_options, load_family
 from scatterfit.models.serving.export_files import (
@@ -200,9 +201,11 @@ def has_table_shards(model: ModelConfig) -> bool:
     return is_large and load_family(model).has_hashed_table
 
 
-def export_model(directory: PathLike, replica: Replica, description: ModelDescription) -> None:
+def export_model(
+    directory: PathLike, replica: Replica | SlicedVersion, description: ModelDescription
+) -> None:
     """Write `replica` to `directory`, replacing an earlier export and keeping all other files."""
-    assert isinstance(replica, CompositeReplica)
+    assert isinstance(replica, CompositeReplica | SlicedVersion)
     model = description.model
     extras: Tensors = {}
     if isinstance(replica, ExportCompleter):
@@ -216,7 +219,10 @@ def export_model(directory: PathLike, replica: Replica, description: ModelDescri
     tensors = replica.export_tensors() | extras
     with open_export_writer(directory) as writer:
         table = TableWriter(writer)
-        if has_table_shards(model):
+        if isinstance(replica, SlicedVersion):
+            for rows in replica.export_rows():
+                table.append_rows(rows)
+        elif has_table_shards(model):
             table.append_rows(tensors.pop(TABLE_NAME))
         commit_model(writer, description, tensors, table.finish_table())
 
