@@ -234,7 +234,7 @@ class _SetAsideFiles:
 
 
 def _list_batches(rows: RowBatch | SetAsideRows) -> list[RowBatch]:
-    return [rows] if isinstance(rows, RowBatch) else list(filter(None, (rows.sample, rows.holdout)))
+    return [rows] if isinstance(rows, RowBatch) else rows.list_batches()
 
 
 class _Run:

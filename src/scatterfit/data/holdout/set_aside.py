@@ -50,6 +50,10 @@ class SetAsideRows:
     """Training rows for the comparison with a separate holdout."""
     profile: InputProfile
 
+    def list_batches(self) -> list[RowBatch]:
+        """Return all rows that the evaluation scores."""
+        return list(filter(None, (*(head.rows for head in self.samples), self.holdout)))
+
 
 class RowSplitter:
     """Divides the rows of one attempt at the task that follows the rounds of `history`."""

@@ -12,7 +12,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit, join_fits
 from scatterfit.core.labels import HeadEvaluation
 from scatterfit.core.metrics import Metrics, ReliabilityBin
-from scatterfit.core.model import Model, Replica
+from scatterfit.core.model import Model, WorkingSet
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
@@ -59,7 +59,7 @@ class Evaluator:
     plan: SetAsidePlan | None
     history: Sequence[Statistics]
 
-    def evaluate_shard(self, replica: Replica, rows: Iterable[SetAsideRows | RowBatch]) -> bytes:
+    def evaluate_shard(self, replica: WorkingSet, rows: Iterable[SetAsideRows | RowBatch]) -> bytes:
         """`rows` are what the shard has set aside, by round, and its part of a separate holdout."""
         features = get_features(self.data)
         samples: dict[int, list[HeadSample]] = {}

@@ -10,7 +10,7 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.labels import HeadEvaluation
-from scatterfit.core.model import Model, ProbabilisticModel, Replica
+from scatterfit.core.model import Model, ProbabilisticModel, WorkingSet
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.set_aside import SetAsidePlan
@@ -65,7 +65,7 @@ class HeadEvaluator:
         self._history, self._training = select_checked_head(history, training, label_index)
         self._totals = sum_first_epoch(self._history, training)
 
-    def score_shard(self, replica: Replica, rounds: dict[int, list[HeadSample]]) -> HeadScores:
+    def score_shard(self, replica: WorkingSet, rounds: dict[int, list[HeadSample]]) -> HeadScores:
         """`rounds` has the samples of all heads by round index."""
         samples = {index: heads[self._index] for index, heads in rounds.items()}
         batches = {index: sample.rows for index, sample in samples.items() if sample.rows}

@@ -8,7 +8,7 @@ from typing import Protocol, runtime_checkable
 import msgspec
 
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.model import Replica
+from scatterfit.core.model import WorkingSet
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import count_rounds
 from scatterfit.core.statistics import Statistics, select_head_history, sum_statistics
@@ -69,7 +69,7 @@ def find_first_checked_round(history: Sequence[Statistics], training: ResolvedTr
     return len(row_counts) + 1
 
 
-def measure_sample_loss(replica: Replica, batches: Sequence[RowBatch]) -> SampleLoss:
+def measure_sample_loss(replica: WorkingSet, batches: Sequence[RowBatch]) -> SampleLoss:
     """Evaluate one or more batches of one head's training rows."""
     rows = concatenate_batches(batches)
     weights = [1.0] * rows.row_count if rows.weights is None else rows.weights.tolist()

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.model import Replica
+from scatterfit.core.model import WorkingSet
 from scatterfit.core.schedule import get_shard_interval
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.holdout.training_sample import HeadSample
@@ -22,7 +22,7 @@ SCORED_ROW = np.dtype(
 """A sampled training row. Its stratum is all training rows since the previous sampled one."""
 
 
-def score_samples(replica: Replica, round_samples: dict[int, HeadSample]) -> dict[int, bytes]:
+def score_samples(replica: WorkingSet, round_samples: dict[int, HeadSample]) -> dict[int, bytes]:
     """A stratum continues into the shard's next round, so the round count does not affect it."""
     samples = {index: sample.rows for index, sample in round_samples.items() if sample.rows}
     running_weights = [sample.running_weights for sample in round_samples.values()]

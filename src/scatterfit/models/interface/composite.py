@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.metrics import Metrics, ReliabilityBin
-from scatterfit.core.model import Contribution, Replica, SliceState
+from scatterfit.core.model import Contribution, Replica, SliceState, WorkingSet
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
@@ -163,7 +163,7 @@ class CompositeModel:
         return self.combine_bins(evaluations)
 
 
-def get_intercept_learner(replica: Replica) -> InterceptLearner | None:
+def get_intercept_learner(replica: WorkingSet) -> InterceptLearner | None:
     """Return the learner of `replica`, or None if its model has no intercept to fit."""
     if isinstance(replica, CompositeReplica) and replica.intercept_name:
         return cast(InterceptLearner, replica.learner)

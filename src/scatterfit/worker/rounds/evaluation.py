@@ -1,11 +1,11 @@
 """The round that fits and evaluates the final model, and commits the run's result."""
 
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit
-from scatterfit.core.model import Replica, WorkingSet
+from scatterfit.core.model import WorkingSet
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.order.revision import InputRevision
@@ -42,7 +42,7 @@ class EvaluationRound(Round):
 
     async def _evaluate_holdout(self, task: Task) -> None:
         def evaluate_shard(replica: WorkingSet, rows: "Iterable[RowBatch | SetAsideRows]") -> bytes:
-            return self._create_evaluator().evaluate_shard(cast(Replica, replica), rows)
+            return self._create_evaluator().evaluate_shard(replica, rows)
 
         set_aside = iterate_set_aside(self._worker, self._stage, task.shard_index, self._history)
         payload, dropped = await self._consume_rows(task, evaluate_shard, set_aside)
