@@ -9,6 +9,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from itertools import count, islice
 
 from simulation import chaos
 from simulation.chaos import create_chaos_scenario
@@ -63,14 +64,17 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=None, help="default: one per core")
     parser.add_argument("--replay", type=int, metavar="SEED", help="print one history's writes")
-    parser.add_argument("--working-sets", action="store_true", help="in every job that has them")
+    parser.add_argument("--working-sets", action="store_true", help="in every history")
     options = parser.parse_args()
     probability = 1 if options.working_sets else chaos.WORKING_SET_PROBABILITY
     set_working_set_probability(probability)
     if options.replay is not None:
         replay_seed(options.replay)
         return
-    seeds = range(options.first_seed, options.first_seed + options.count)
+    candidates = count(options.first_seed)
+    if options.working_sets:
+        candidates = (seed for seed in candidates if create_chaos_scenario(seed).has_working_sets)
+    seeds = list(islice(candidates, options.count))
     totals = Counter()
     fault_counts = Counter()
     failed_count = 0

@@ -31,5 +31,5 @@ if __name__ == "__main__":
         gather_seconds=0.087,
         relay_seconds=0.06,
         apply_seconds=0.051,
-        byte_scale=1024,
+        byte_scale=32,
     )
