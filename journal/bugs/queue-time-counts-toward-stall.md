@@ -14,6 +14,10 @@ With claims as the only sign of life, workers whose claims were blocked under a 
 stall came after 1,041 s instead of 150 s (simulated). So did a worker that froze before its first write, which only the client's
 open synchronous invocation reveals. That client stores a second marker, for a later `resume`.
 
+That marker is missing if the run is cancelled first, or if a restart invoked the worker. Two simulated histories then waited for
+the run's own frozen worker, 82 and 89 s with a timeout of 20 s. A run therefore does not wait while the launch before its last
+resume is less than a lifetime old.
+
 In a detached run, a successor that was queued beyond the timeout recorded a stall 3 s after its start. It now subtracts the
 time since its predecessor's exit report from the age of the round. It writes no marker, because workers that queue behind
 each other would then postpone a real stall for ever.

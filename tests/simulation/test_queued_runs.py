@@ -5,7 +5,9 @@ from dataclasses import replace
 
 import pytest
 
-from simulation.faults import Fault
+from scatterfit.service.runs.follow import follow_run
+from scatterfit.service.runs.lifecycle import cancel_run, resume_run
+from simulation.faults import READS, Fault
 from simulation.functions import FunctionPlatform
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario
@@ -73,6 +75,16 @@ def test_a_run_whose_own_workers_fill_the_quota_stalls_on_time(kind):
     fault = Fault(kind, "contribution-*", seconds=500, max_count=math.inf)
     world = simulate(replace(SCENARIO, faults=(fault,), concurrency_quota=1))
     assert (world.history.final_state, world.history.limit_violations) == ("stalled", [])
+
+
+def test_a_resumed_run_stalls_on_time_behind_its_worker_that_froze_before_any_write():
+    fault = Fault("pause", "spec.json", READS, seconds=500)
+    run = SimulatedRun(replace(SCENARIO, faults=(fault,), concurrency_quota=1))
+    run.world.loop.run_until(lambda: False, 5)
+    run.operate(cancel_run)
+    run.operate(resume_run)
+    assert run.operate(lambda *client: follow_run(*client, lambda _: None)).state == "stalled"
+    assert run.world.loop.now < 5 + SCENARIO.limits.stall_timeout_seconds + 30
 
 
 @pytest.mark.parametrize("kind", ["internal_error", "drop"])

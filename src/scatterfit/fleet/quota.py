@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
-from scatterfit.protocol.control import Control
+from scatterfit.protocol.control import Control, read_control
 from scatterfit.protocol.failures import QUOTA_FAILURE
 from scatterfit.protocol.progress import read_round_start_time
 from scatterfit.protocol.run import Run
@@ -22,7 +22,10 @@ PROBE_TIMEOUT_SECONDS = 3.0
 async def is_waiting_for_quota(launcher: WorkerLauncher, run: Run, control: Control) -> bool:
     """Return whether other invocations than the workers of `run` fill the concurrency quota."""
     now = launcher.get_wall_time()
-    if await _may_have_worker(run, now - control.fleet.lifetime_seconds - MIN_QUEUE_SECONDS):
+    min_start_time = now - control.fleet.lifetime_seconds - MIN_QUEUE_SECONDS
+    if await _has_earlier_fleet(run, control, min_start_time):
+        return False
+    if await _may_have_worker(run, min_start_time):
         return False
     if now > await read_round_start_time(run, control) + MAX_QUEUE_SECONDS:
         return False
@@ -38,6 +41,12 @@ async def is_waiting_for_quota(launcher: WorkerLauncher, run: Run, control: Cont
         async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
             return await launcher.invoke_and_watch(probe) == QUOTA_FAILURE
     return False
+
+
+async def _has_earlier_fleet(run: Run, control: Control, min_launch_time: float) -> bool:
+    """No client watches the invocations before a resume, which may freeze before any write."""
+    previous = await read_control(run, control.start_epoch - 1) if control.start_epoch else None
+    return previous is not None and previous.launch_time > min_launch_time
 
 
 async def _may_have_worker(run: Run, min_start_time: float) -> bool:
