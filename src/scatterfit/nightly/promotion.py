@@ -17,7 +17,7 @@ from scatterfit.errors import (
     CorruptObjectError,
     RunEndedError,
 )
-from scatterfit.nightly.gate_evaluation import CompareRuns, evaluate_gate
+from scatterfit.nightly.gate_evaluation import CompareRuns, DelegateChecks, evaluate_gate
 from scatterfit.nightly.registry import RegistryEntry
 from scatterfit.nightly.verdicts import (
     Promotion,
@@ -37,7 +37,11 @@ CreateVerdict = Callable[[], Awaitable[Promotion]]
 
 
 async def promote_run(
-    run: Run, compare_runs: CompareRuns, now: float, must_decide: bool = False
+    run: Run,
+    compare_runs: CompareRuns,
+    now: float,
+    must_decide: bool = False,
+    delegate_checks: DelegateChecks | None = None,
 ) -> Promotion:
     """Return the outcome for a run that has succeeded, and delete the inputs that it needed.
 
@@ -46,7 +50,7 @@ async def promote_run(
     """
 
     async def create_verdict() -> Promotion:
-        verdict = await evaluate_gate(run, open_registry(run), compare_runs, now)
+        verdict = await evaluate_gate(run, open_registry(run), compare_runs, now, delegate_checks)
         return replace(verdict, is_final=verdict.is_final or must_decide)
 
     return await _decide_outcome(run, create_verdict, now)

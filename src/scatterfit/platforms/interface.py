@@ -89,7 +89,7 @@ class Platform(ABC):
     ) -> None:
         """Start a function that passes `action` to `service.events.handle_action`.
 
-        Only the periodic check of a store calls this. The function is billed to `run_id`.
+        The periodic check of a store and the gate call this. The function is billed to `run_id`.
         """
 
     def describe_environment(self, config: EmulatorConfig) -> Environment:

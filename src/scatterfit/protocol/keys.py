@@ -80,6 +80,7 @@ class KeyLayout:
         self.manual_request = Location(buckets[0], f"backups/manual-requests/{run_id}")
         self.open_verdict = self._get_record("promotion/open-verdict.json")
         self.promotion_attempt_prefix = self._get_record("promotion/attempts/")
+        self.slice_check_prefix = self._get_record("rounds/slice-checks/")
         self.index_marker = Location(buckets[0], RUN_INDEX_PREFIX + run_id)
         self.active_prefix = Location(buckets[0], f"{ACTIVE_RUN_PREFIX}{run_id}/")
 

@@ -47,6 +47,8 @@ Result = TypeVar("Result")
 
 MAX_TRANSFERRED_BYTES = 256 * 2**20
 """The size of the slices that are checked or copied concurrently."""
+MAX_LOCALLY_CHECKED_BYTES = 2**30
+"""One function reads or copies all slices of a version only up to this size."""
 
 _logger = logging.getLogger(__name__)
 
@@ -88,22 +90,8 @@ async def copy_model(run: Run, slice_indices: Sequence[int] | None = None) -> No
         await _complete_spec(run)
     targets = list_model_copies(run)
     runs = targets if run.is_copy else [run, *targets]
-    version_number = run.spec.round_count
-
-    async def copy_record(get_copies: Callable[[Run], RecordCopies]) -> None:
-        stored = await _read_any_copy(run.client, list(map(get_copies, runs)))
-        await _create_records(targets, get_copies, stored.data)
-
-    # The headers of a version's slices name the manifest of the previous version.
-    round_indices = range(version_number - 1, run.topology.result_round_index + 1)
-    await gather(copy_record(methodcaller("get_manifest_copies", i)) for i in round_indices)
-    source = await open_version(targets[0] if run.is_copy else run, version_number)
-    versions = await gather(open_version(target, version_number) for target in targets)
-    indices = run.topology.shards if slice_indices is None else slice_indices
-    await map_concurrently(
-        lambda index: _copy_slice(source, versions, index),
-        indices or await _list_missing_slices(versions),
-        get_slice_concurrency(source),
+    await copy_slices(
+        run, run.list_unconfirmed_slices() if slice_indices is None else slice_indices
     )
     for holder in runs:  # Only some runs have this record.
         if chain := await find_intact_copy(run.client, holder.keys.chain_copies, _AnyRecord):
@@ -112,12 +100,44 @@ async def copy_model(run: Run, slice_indices: Sequence[int] | None = None) -> No
     if run.spec.is_restarted:  # The copy lacks the commit that has revised the stored spec.
         await _create_records(targets, lambda copy: copy.keys.spec_copies, encode_record(run.spec))
     else:
-        await copy_record(lambda holder: holder.keys.spec_copies)
+        await _copy_record(run, lambda holder: holder.keys.spec_copies)
+
+
+async def copy_slices(run: Run, slice_indices: Sequence[int]) -> None:
+    """Like `copy_model`, but only for these slices and the manifests that name their keys."""
+    # The headers of a version's slices name the manifest of the previous version.
+    round_indices = range(run.spec.round_count - 1, run.topology.result_round_index + 1)
+    await gather(_copy_record(run, methodcaller("get_manifest_copies", i)) for i in round_indices)
+    targets = list_model_copies(run)
+    source = await open_version(targets[0] if run.is_copy else run, run.spec.round_count)
+    versions = await gather(open_version(target, run.spec.round_count) for target in targets)
+    await map_concurrently(
+        lambda index: _copy_slice(source, versions, index),
+        slice_indices or await _list_missing_slices(versions),
+        get_slice_concurrency(source),
+    )
+
+
+async def check_slices(run: Run, slice_indices: Sequence[int]) -> None:
+    """Raise `CorruptObjectError` if one of these slices of the final version is damaged."""
+    version = await open_version(run, run.spec.round_count)
+
+    async def check_slice(index: int) -> None:
+        await version.read_slice(index)
+
+    await map_concurrently(check_slice, slice_indices, get_slice_concurrency(version))
 
 
 def get_slice_concurrency(version: Version) -> int:
     """Return how many whole slices of `version` may be in memory at a time."""
-    return min(32, max(2, MAX_TRANSFERRED_BYTES // max(1, version.expected_slice_size)))
+    return min(32, max(1, MAX_TRANSFERRED_BYTES // max(1, version.expected_slice_size)))
+
+
+async def _copy_record(run: Run, get_copies: Callable[[Run], RecordCopies]) -> None:
+    targets = list_model_copies(run)
+    sources = targets if run.is_copy else [run, *targets]
+    stored = await _read_any_copy(run.client, list(map(get_copies, sources)))
+    await _create_records(targets, get_copies, stored.data)
 
 
 async def _read_any_copy(
@@ -160,25 +180,30 @@ async def _list_missing_slices(versions: Sequence[Version]) -> list[int]:
     ]
 
 
+async def _has_slice(version: Version, task: Task) -> bool:
+    """Raises `CorruptObjectError` if the slice is corrupt. Returning frees it for the next read."""
+    if sections := await version.read_whole_slice(version.outputs, task):
+        check_digest(sections[0], version.manifest.slice_digests[task.shard_index])
+    return bool(sections)
+
+
 async def _copy_slice(source: Version, targets: Sequence[Version], slice_index: int) -> None:
     outputs = source.outputs
     client = outputs.run.client
     task = Task(source.manifest.round_index, Step.SLICE, slice_index)
-    sections: list[Section] | None = None
     missing_locations = []
     corrupt_locations = []
     for target in targets:
         try:
-            if stored := await target.outputs.read_object(task, source.expected_slice_size):
-                check_digest(stored[0], source.manifest.slice_digests[slice_index])
-                sections = stored
+            if await _has_slice(target, task):
+                source = target
             else:
                 missing_locations.append(target.outputs.get_location(task))
         except CorruptObjectError:
             corrupt_locations.append(target.outputs.get_location(task))
     if not (missing_locations or corrupt_locations):
         return
-    sections = sections or await source.read_slice(slice_index, source.expected_slice_size)
+    sections = await source.read_slice(slice_index)
     header = sections[0].header
     data = encode_object(
         outputs.get_identity(task),
@@ -257,16 +282,24 @@ async def read_model(
         await _complete_spec(model)
         result, source = await read(model), model
         # All workers of a warm start find the same slices missing, so they leave that to the gate.
-        if not model.has_read_other_copy or slice_indices is not None:
+        if not model.damaged_slice_indices or slice_indices is not None:
             return result
     except (CorruptObjectError, ObjectMissingError) as damage:
         result, source = await _read_other_source(model, read, damage)
     try:
+        if slice_indices is None and await _is_large(source):
+            await copy_model(source, [])
+            slice_indices = sorted(model.damaged_slice_indices)
         await copy_model(source, slice_indices)
     except (CorruptObjectError, StoreError) as error:  # A server may lack write access.
         run_id = model.spec.run_id
         _logger.warning("note: the registry's copy of run %s stays damaged: %s", run_id, error)
     return result
+
+
+async def _is_large(run: Run) -> bool:
+    version = await open_version(run, run.spec.round_count)
+    return version.expected_slice_size * run.spec.shard_count > MAX_LOCALLY_CHECKED_BYTES
 
 
 async def _read_other_source(

@@ -58,7 +58,10 @@ class Run:
         """Whether this is the registry's copy of the final model: see model_copies.py."""
         self.other_copy: Run | None = None
         """For such a copy, the one that has each object in another bucket."""
-        self.has_read_other_copy = False
+        self.damaged_slice_indices: set[int] = set()
+        """For such a copy, the slices that a read has found missing or corrupt."""
+        self.confirmed_slice_indices: set[int] = set()
+        """The slices of the final version that other invocations have handled for this gate."""
         self.topology = _create_topology(spec)
         self._first_result_index = next(
             stage.rounds[0] for stage in self.topology.stages if stage.kind is StageKind.EVALUATION
@@ -185,6 +188,9 @@ class Run:
         last_index = max([*indices, *map(int, filter(str.isdecimal, names))])
         self.include_round(last_index)
         return last_index
+
+    def list_unconfirmed_slices(self) -> list[int]:
+        return sorted(set(self.topology.shards) - self.confirmed_slice_indices)
 
     async def is_pruned(self, version: int) -> bool:
         return await self.client.head(self.keys.get_prune_marker(version)) is not None

@@ -26,6 +26,7 @@ from scatterfit.storage.interface import Location
 
 SliceRead = Callable[[RoundOutputs, Task], Awaitable[list[Section] | None]]
 
+MAX_WHOLE_READ_FACTOR = 4
 SLICE_BYTES_PER_PARAMETER_BYTE = 3
 """The optimizer state is up to about twice as large as the parameters."""
 
@@ -60,18 +61,23 @@ class Version:
 
     async def read_state(self, slice_index: int) -> SliceState:
         """Return buffers that belong to the caller. A small slice takes a single request."""
-        size = self.expected_slice_size
-        if size > MAX_READ_SIZE:
+        if self.expected_slice_size > MAX_READ_SIZE:
             indices = (PARAMETER_SECTION, OPTIMIZER_SECTION)
             return SliceState(*await gather(self.read_section(slice_index, i) for i in indices))
-        _, parameters, optimizer_state = await self.read_slice(slice_index, size)
+        _, parameters, optimizer_state = await self.read_slice(slice_index)
         return SliceState(parameters.payload, optimizer_state.payload)
 
-    async def read_slice(self, slice_index: int, expected_size: int = 0) -> list[Section]:
-        """Return all sections of a slice. `expected_size` only delays the hedge."""
-        return await self._read_committed(
-            slice_index, lambda outputs, task: outputs.read_object(task, expected_size)
-        )
+    async def read_slice(self, slice_index: int) -> list[Section]:
+        """Return all sections of a slice."""
+        return await self._read_committed(slice_index, self.read_whole_slice)
+
+    async def read_whole_slice(self, outputs: RoundOutputs, task: Task) -> list[Section] | None:
+        """Like `outputs.read_object`, but a hedge or a retry repeats one range of a large slice."""
+        if self.expected_slice_size <= MAX_WHOLE_READ_FACTOR * MAX_READ_SIZE:
+            return await outputs.read_object(task, self.expected_slice_size)
+        indices = range(OPTIMIZER_SECTION + 1)
+        sections = await gather(outputs.read_section(task, index) for index in indices)
+        return list(filter(None, sections)) if all(sections) else None
 
     async def read_merge_inputs(self, slice_index: int) -> list[Section]:
         """Return the sections that a slice has merged in this round, which is no checkpoint."""
@@ -118,10 +124,11 @@ class Version:
             for outputs in self._stored_outputs:
                 try:
                     if sections := await read(outputs, task):
-                        self._run.has_read_other_copy |= outputs is not self.outputs
                         return sections
                 except CorruptObjectError as error:
                     corruption = str(error)
+                if self._run.is_copy:
+                    self._run.damaged_slice_indices.add(task.shard_index)
             if await self._run.is_pruned(version):
                 raise VersionPrunedError(f"version {version} of {self.manifest.run_id} was pruned")
             for generation in await list_replayed_generations(self._run, version):

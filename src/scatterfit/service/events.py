@@ -19,14 +19,14 @@ from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.nightly.attempts import claim_attempt
 from scatterfit.nightly.schedules import SubmissionKeys, list_schedule_names, read_schedule
 from scatterfit.nightly.verdicts import read_promotion
-from scatterfit.planner.gate import predict_gate_seconds
+from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
 from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.outcome import has_succeeded, read_success
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection
+from scatterfit.service.runs.slice_checks import CheckSlices, handle_slice_check
 
-MAX_LIFETIME_SECONDS = 900
 SUBMISSION_MEMORY_MB = 3008
 MAX_SUBMISSION_RETRY_SECONDS = 900
 """Logs that arrive late are picked up within this time."""
@@ -49,13 +49,15 @@ class ServiceEvent(msgspec.Struct, frozen=True, kw_only=True):
     """The run that the invocation is billed to."""
     store: StoreConfig
     function: FunctionConfig
-    action: Promote | Submit | None = None
+    action: Promote | Submit | CheckSlices | None = None
 
     def open_connection(self) -> Connection:
         return Connection(PlatformConfig(store=self.store, function=self.function))
 
 
-async def handle_action(connection: Connection, action: Promote | Submit | None) -> str:
+async def handle_action(
+    connection: Connection, action: Promote | Submit | CheckSlices | None
+) -> str:
     """Return a description of the outcome. Any action may be delivered more than once."""
     if isinstance(action, Submit):
         from scatterfit.service.scheduling.submission import submit_scheduled_job
@@ -67,7 +69,12 @@ async def handle_action(connection: Connection, action: Promote | Submit | None)
 
         run = await connection.open_run(action.run_id)
         run.client = connection.create_billed_client(action.run_id)
-        return repr(await repair_and_promote(connection.platform.create_launcher(), run))
+        platform = connection.platform
+        return repr(await repair_and_promote(platform.create_launcher(), run, platform=platform))
+    if isinstance(action, CheckSlices):
+        run = await connection.open_run(action.run_id)
+        run.client = connection.create_billed_client(action.run_id)
+        return f"{action}: {'intact' if await handle_slice_check(run, action) else 'damaged'}"
     await check_store(connection, time.time())
     if await has_running_run(connection):
         return UNFINISHED_RUNS_RESPONSE

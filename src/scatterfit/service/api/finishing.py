@@ -73,7 +73,8 @@ async def finish_run(
         if result.state == "succeeded" and run.spec.job.registry is not None:
             await exits
             with _add_run_note(run, "its gate"):
-                result = replace(result, promotion=await repair_and_promote(launcher, run))
+                outcome = await repair_and_promote(launcher, run, platform=connection.platform)
+                result = replace(result, promotion=outcome)
             # The gate may have started a replay, whose invocations belong to the bill.
             exits = scope.start(wait_for_workers(connection.platform, run))
         if result.state == "succeeded" and output_directory is not None:

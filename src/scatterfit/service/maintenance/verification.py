@@ -30,7 +30,7 @@ from scatterfit.protocol.control import Control, find_last_control_record
 from scatterfit.protocol.coverage import check_complete
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
-from scatterfit.protocol.model_copies import list_model_copies
+from scatterfit.protocol.model_copies import get_slice_concurrency, list_model_copies
 from scatterfit.protocol.records import Record
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Header, Payloads, Section
@@ -39,7 +39,6 @@ from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.versions import Version, open_version
 from scatterfit.storage.interface import Location
 
-SLICE_CONCURRENCY = 16
 RESUME_REMEDY = "; `resume` restores it from its other copy"
 
 _logger = logging.getLogger(__name__)
@@ -251,8 +250,9 @@ async def verify_version(run: Run, version: Version) -> list[str]:
         raise VersionPrunedError
     tasks = stage.list_retained_inputs(number)
     if stage.is_checkpoint(number) or graph.merge_step is Step.SLICE:
-        tasks += (Task(number, Step.SLICE, index) for index in graph.shards)
-    problems = list(filter(None, await map_concurrently(verify_object, tasks, SLICE_CONCURRENCY)))
+        tasks += (Task(number, Step.SLICE, index) for index in run.list_unconfirmed_slices())
+    results = await map_concurrently(verify_object, tasks, get_slice_concurrency(version))
+    problems = list(filter(None, results))
     if input_headers and not problems:
         for slices in graph.grid.slice_groups:
             inputs = graph.list_inputs(Task(number, graph.merge_step, slices.start))
