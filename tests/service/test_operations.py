@@ -85,6 +85,7 @@ def test_reader_verify_and_prune_agree_on_the_versions(tmp_path, platform):
     run_id = scatterfit.submit(job, platform=platform).run_id
     versions = list(scatterfit.iterate_versions(run_id, platform=platform))
     assert [version.number for version in versions] == [1, 2, 3, 4]
+    assert list(scatterfit.iterate_versions(run_id, 5, platform=platform)) == []
     result = scatterfit.resume(run_id, platform=platform)
     assert versions[-1].compute_digest() == result.model_digest != versions[-2].compute_digest()
     assert run_json_command(tmp_path, "verify", run_id)["verified_versions"] == [1, 2, 3, 4]

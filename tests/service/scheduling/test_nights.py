@@ -164,8 +164,14 @@ def test_warm_start_adopts_the_layout_of_its_base_and_refuses_another(
     warm = scatterfit.train(warm_job, platform=platform)
     assert warm.model_digest == scatterfit.train_reference(warm_job, platform=platform).model_digest
     assert warm.progressive_losses[0] < base.progressive_losses[0]
-    conflicting_job = {**warm_job, "training": {"shard_count": 3}}
-    with pytest.raises(InvalidJobError, match=r"training\.shard_count is 3, and that run has 2"):
+    resliced_job = {**warm_job, "training": {"shard_count": 3}}
+    expected = scatterfit.train_reference(resliced_job, platform=platform).model_digest
+    workers = {"update": "working-sets"} if model_type == "deepfm" else {}
+    resliced = scatterfit.train(resliced_job | {"workers": workers}, platform=platform)
+    assert resliced.model_digest == expected
+    assert resliced.progressive_losses[0] < base.progressive_losses[0]
+    conflicting_job = {**warm_job, "training": {"encoding": "float32"}}
+    with pytest.raises(InvalidJobError, match=r"training\.encoding is 'float32', and that run"):
         scatterfit.train(conflicting_job, platform=platform)
 
 
