@@ -1,8 +1,8 @@
 """What checkpoints cost and save on real processes, with the slices and rows of the fortnight job.
 
-    python -m benchmarks.checkpoints recovery   # An owner dies just before a checkpoint.
-    python -m benchmarks.checkpoints interval   # The planned interval against 1, alternately.
-    python -m benchmarks.checkpoints chaos --shard-row-count 5000 --slice-parameter-count 2000000
+python -m benchmarks.checkpoints recovery   # An owner dies just before a checkpoint.
+python -m benchmarks.checkpoints interval   # The planned interval against 1, alternately.
+python -m benchmarks.checkpoints chaos --shard-row-count 5000 --slice-parameter-count 2000000
 """
 
 import argparse

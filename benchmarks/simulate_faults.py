@@ -9,6 +9,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from itertools import repeat
 
 from simulation import chaos
 from simulation.chaos import create_chaos_scenario
@@ -20,15 +21,21 @@ def set_working_set_probability(probability):
     chaos.WORKING_SET_PROBABILITY = probability
 
 
-def check_seed(seed):
+def create_scenario(seed, has_version_damage):
+    scenario = create_chaos_scenario(seed)
+    return add_version_damage(scenario) if has_version_damage else scenario
+
+
+def check_seed(seed, has_version_damage=False):
     logging.disable(logging.WARNING)  # Inspection writes notes about each real job.
-    world = simulate(create_chaos_scenario(seed))
+    world = simulate(create_scenario(seed, has_version_damage))
     history = world.history
     totals = Counter(
         requests=len(history.requests),
         invocations=len(world.functions.started),
         version_reads=len(history.version_reads),
         status_reads=len(history.status_reads),
+        histories_with_replays=int(any("/replays/" in r.key and r.body for r in history.requests)),
         resumed_stalls=len(history.stall_reasons),
         real_jobs=int(world.real_job is not None),
         working_set_jobs=int(world.scenario.has_working_sets),
@@ -38,8 +45,8 @@ def check_seed(seed):
     return check_history(history), totals, world.faults.counts
 
 
-def replay_seed(seed):
-    scenario = create_chaos_scenario(seed)
+def replay_seed(seed, has_version_damage):
+    scenario = create_scenario(seed, has_version_damage)
     world = simulate(scenario)
     print(scenario)
     for request in world.history.requests:
@@ -64,11 +71,12 @@ def main():
     parser.add_argument("--processes", type=int, default=None, help="default: one per core")
     parser.add_argument("--replay", type=int, metavar="SEED", help="print one history's writes")
     parser.add_argument("--working-sets", action="store_true", help="in every job that has them")
+    parser.add_argument("--version-damage", action="store_true", help="damage versions in each one")
     options = parser.parse_args()
     probability = 1 if options.working_sets else chaos.WORKING_SET_PROBABILITY
     set_working_set_probability(probability)
     if options.replay is not None:
-        replay_seed(options.replay)
+        replay_seed(options.replay, options.version_damage)
         return
     seeds = range(options.first_seed, options.first_seed + options.count)
     totals = Counter()
@@ -78,7 +86,11 @@ def main():
     with ProcessPoolExecutor(
         options.processes, initializer=set_working_set_probability, initargs=[probability]
     ) as executor:
-        for seed, outcome in zip(seeds, executor.map(check_seed, seeds, chunksize=5), strict=True):
+        for seed, outcome in zip(
+            seeds,
+            executor.map(check_seed, seeds, repeat(options.version_damage), chunksize=5),
+            strict=True,
+        ):
             violations, counts, faults = outcome
             totals.update(counts)
             fault_counts.update(faults)

@@ -13,6 +13,10 @@ from scatterfit.service.maintenance import pruning
 from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.maintenance.verification import verify_run
 from scatterfit.service.runs.lifecycle import resume_run
+from simulation.chaos import create_chaos_scenario
+from simulation.checker import check_history
+from simulation.version_damage import add_version_damage
+from simulation.world import simulate
 from simulation.models import SumModel
 from simulation.scenario import Scenario
 from tests.simulation.test_repair import ONE_LEVEL, TWO_LEVELS, SimulatedRun, with_each_damage
@@ -129,3 +133,12 @@ def test_checker_forbids_pruning_the_last_checkpoint(expect_violation):
 
     patch = (pruning, "prune_versions", prune_without_checkpoints)
     expect_violation(scenario, [patch], 2, "version 1 was pruned before")
+
+
+def test_random_damage_of_versions_violates_no_promise(monkeypatch):
+    monkeypatch.setattr("simulation.chaos.CHECKPOINT_PROBABILITY", 1)
+    monkeypatch.setattr("simulation.chaos.REAL_JOB_PROBABILITY", 0)
+    scenarios = (add_version_damage(create_chaos_scenario(seed)) for seed in range(16))
+    histories = [simulate(scenario).history for scenario in scenarios]
+    assert [violation for history in histories for violation in check_history(history)] == []
+    assert any("/replays/" in r.key and r.body for history in histories for r in history.requests)
