@@ -14,6 +14,7 @@ from itertools import repeat
 from simulation import chaos
 from simulation.chaos import create_chaos_scenario
 from simulation.checker import check_history
+from simulation.version_damage import add_version_damage
 from simulation.world import simulate
 
 
