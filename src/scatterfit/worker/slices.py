@@ -63,6 +63,7 @@ async def load_state(worker: WorkerContext, slice_index: int, version: int) -> S
     if start is not None and start.version == version:
         state = start.state
     else:
+        await worker.wait_for_confirmation()  # Only a committed version can be repaired.
         progress = worker.progress
         is_checkpoint = run.topology.get_checkpoint(version) == version
         with progress.mark_busy_on_slow_transfer() if is_checkpoint else progress.mark_busy():
