@@ -16,6 +16,7 @@ from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeEl
 from scatterfit.cli import START_TIME
 from scatterfit.cli.escaping import escape_message, escape_stream, print_error
 from scatterfit.core.billing import Cost, RequestCounts
+from scatterfit.core.labels import tabulate_labels
 from scatterfit.core.segments import tabulate_segments
 from scatterfit.errors import FAILED_CHECK_EXIT_STATUS, INTERRUPTED_EXIT_STATUS
 from scatterfit.platforms.selection import LOCAL_DIRECTORY
@@ -143,7 +144,8 @@ def format_bill(cost: Cost) -> str:
 
 def format_result(result: RunResult) -> str:
     rows = [("run", result.run_id), ("state", result.describe_state()), ("reason", result.reason)]
-    immature_count = sum(label.immature_row_count for label in (result.labels or {}).values())
+    immature_count = next((label.immature_row_count for label in (result.labels or {}).values()), 0)
+    duplicate_count = result.duplicate_row_count
     qualifier = "at least " if result.is_version_lower_bound else ""
     rows += [
         ("version", f"{qualifier}{result.version} of {result.round_count}"),
@@ -151,6 +153,7 @@ def format_result(result: RunResult) -> str:
         ("rows", _describe_rows(result)),
         ("skipped rows", _describe_skipped_rows(result)),
         ("immature rows", f"{immature_count:,}" if immature_count else None),
+        ("duplicate rows", f"{duplicate_count:,}" if duplicate_count else None),
         ("filtered rows", f"{result.filtered_row_count:,}" if result.filtered_row_count else None),
     ]
     if result.metrics is not None:
@@ -183,7 +186,8 @@ def format_result(result: RunResult) -> str:
 def print_result(result: RunResult, is_json: bool) -> None:
     print(result.encode_json().decode() if is_json else format_result(result))
     if not is_json:
-        for table in tabulate_segments(result.segment_metrics):
+        tables = [tabulate_labels(result.labels), *tabulate_segments(result.segment_metrics)]
+        for table in filter(None, tables):
             print()
             print_table(table)
 

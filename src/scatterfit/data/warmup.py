@@ -27,11 +27,13 @@ def compile_other_kernels() -> None:
     from scatterfit.data.features.fractions import observe_fractions
     from scatterfit.data.features.invalid_values import describe_invalid_text
     from scatterfit.data.features.profiles import create_string_column
+    from scatterfit.data.features.spellings import mark_strings
     from scatterfit.data.formats.delimited.boundaries import RowSearch
     from scatterfit.data.formats.jsonl.json_lines import JsonDecoder
     from scatterfit.data.formats.parquet import parquet_kernels
     from scatterfit.data.formats.tables import TableConverter
     from scatterfit.data.holdout.split import SplitHasher
+    from scatterfit.data.join.warmup import compile_join_kernels
     from scatterfit.kernels.transposition import transpose_matrix
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
@@ -60,6 +62,7 @@ def compile_other_kernels() -> None:
     parquet_kernels.measure_snappy_elements(page, 0)
     transpose_matrix(*np.zeros((2, 1, 1), np.float32))
     observe_fractions("", *create_string_column(b"2.10"))
+    mark_strings(*create_string_column(b"007"))
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
     column_kernels.hash_bins(
@@ -68,3 +71,4 @@ def compile_other_kernels() -> None:
     members = [lists.wrap_in_lists(np.zeros(1, np.uint32))]
     lists.cross_hashes(0, [members[0].hashes])
     lists.interleave_lists([lists.cross_lists(0, members, 1)])
+    compile_join_kernels()
