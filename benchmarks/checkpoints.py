@@ -43,7 +43,7 @@ def write_logs(arguments, directory):
     }
 
 
-async def describe_versions(run):
+async def describe_versions(_, run):
     sizes = Counter()
     for prefix in run.keys.list_striped_prefixes("versions"):
         for info in await run.client.list_objects(prefix):

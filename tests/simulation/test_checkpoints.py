@@ -15,10 +15,10 @@ from scatterfit.service.maintenance.verification import verify_run
 from scatterfit.service.runs.lifecycle import resume_run
 from simulation.chaos import create_chaos_scenario
 from simulation.checker import check_history
-from simulation.version_damage import add_version_damage
-from simulation.world import simulate
 from simulation.models import SumModel
 from simulation.scenario import Scenario
+from simulation.version_damage import add_version_damage
+from simulation.world import simulate
 from tests.simulation.test_repair import ONE_LEVEL, TWO_LEVELS, SimulatedRun, with_each_damage
 
 SCENARIOS = {

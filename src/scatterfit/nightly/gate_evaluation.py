@@ -6,7 +6,6 @@ from functools import partial
 
 import msgspec
 
-from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import (
     CorruptObjectError,
     IncomparableModelsError,
@@ -31,17 +30,18 @@ from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.model_copies import (
+    check_slices,
     copy_model,
-    get_slice_concurrency,
     open_model,
     open_promoted_model,
     read_model,
 )
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run, read_run
-from scatterfit.protocol.versions import open_version
 
 CompareRuns = Callable[[Run, Run], Awaitable[Comparison]]
+DelegateChecks = Callable[[Run, bool], Awaitable[None]]
+"""Sets `Run.confirmed_slice_indices`. The flag says whether the slices are copied too."""
 
 RECENT_MODEL_COUNT = 7
 """The promoted models that define the usual input."""
@@ -59,7 +59,11 @@ COMPARISON_ERRORS = (
 
 
 async def evaluate_gate(
-    run: Run, registry: Registry, compare_runs: CompareRuns, now: float
+    run: Run,
+    registry: Registry,
+    compare_runs: CompareRuns,
+    now: float,
+    delegate_checks: DelegateChecks | None = None,
 ) -> Promotion:
     """Judge `run` against the registry's last number, whether or not that model is readable."""
     config = run.spec.job.registry
@@ -98,9 +102,11 @@ async def evaluate_gate(
     recent_inputs = await _adopt_recent_models(run, registry, last_number)
     failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
     is_promoted = not failures and config.promote and not config.require_approval
+    if delegate_checks is not None:
+        await delegate_checks(run, config.promote and not failures)
     # Both branches read every slice, because any outcome deletes the inputs that a repair needs.
     if failures or not config.promote:
-        await _check_slices(run)
+        await check_slices(run, run.list_unconfirmed_slices())
     else:
         await copy_model(run)  # No entry may name an absent model.
     return Promotion(
@@ -128,16 +134,6 @@ async def _can_score(run: Run, compare_runs: CompareRuns) -> bool:
     except COMPARISON_ERRORS:
         return False
     return True
-
-
-async def _check_slices(run: Run) -> None:
-    """Raise `CorruptObjectError` if the final version is damaged."""
-    version = await open_version(run, run.spec.round_count)
-
-    async def check_slice(index: int) -> None:
-        await version.read_slice(index, version.expected_slice_size)
-
-    await map_concurrently(check_slice, run.topology.shards, get_slice_concurrency(version))
 
 
 async def _list_date_failures(run: Run, registry: Registry, last_number: int) -> list[str]:

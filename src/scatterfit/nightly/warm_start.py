@@ -26,8 +26,8 @@ from scatterfit.storage.client import StoreClient
 
 Settings = TypeVar("Settings", bound=msgspec.Struct)
 
-LAYOUT_KEYS = ("shard_count", "encoding")
-"""The keys of `[training]` that decide the bytes of a slice, besides `[model]`."""
+LAYOUT_KEYS = ("encoding",)
+"""The keys of `[training]` that decide the bytes of a row, besides `[model]`."""
 HEAD_KEYS = ("label", "conditional_labels")
 
 _logger = logging.getLogger(__name__)
@@ -150,6 +150,7 @@ def adopt_base(
             for head, base_head in zip(inputs.train.summary.heads, base_summary.heads, strict=True)
         ),
         is_warm_start=True,
+        base_shard_count=base.spec.shard_count,
     )
     return job, replace(inputs, train=replace(inputs.train, summary=summary))
 

@@ -35,7 +35,7 @@ from scatterfit.protocol.outputs import check_digest
 from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.relocation import relocate_spec
 from scatterfit.protocol.run import Run, open_run, read_run
-from scatterfit.protocol.sections import Payloads, Section, encode_object
+from scatterfit.protocol.sections import Payloads, encode_object
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.versions import Version, open_version

@@ -184,6 +184,7 @@ def train_reference(
 async def _compute_reference(
     job: Job, connection: Connection | None, output_directory: OutputPath | None
 ) -> RunResult:
+    from scatterfit.models.reslicing import reslice_base
     from scatterfit.models.serving.export import export_model
     from scatterfit.reference import run_reference
     from scatterfit.service.runs.export import describe_export
@@ -197,7 +198,8 @@ async def _compute_reference(
     wait_for_compilation(job.model)
     with ThreadBridge() as bridge:
         if connection is not None:
-            base = open_base_version(connection.client, connection.buckets, job, bridge)
+            stored = open_base_version(connection.client, connection.buckets, job, bridge)
+            base = reslice_base(stored, job.model, job.training, summary)
         storage = ClientStorage(client, bridge)
         reference = await asyncio.to_thread(
             run_reference,

@@ -13,12 +13,12 @@ from scatterfit.nightly.verdicts import (
     read_stored_promotion,
     write_open_cause,
 )
+from scatterfit.platforms.interface import Platform
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.comparison import compare_runs
 from scatterfit.service.runs.follow import follow_replay
 from scatterfit.service.runs.lifecycle import resume_run
-from scatterfit.platforms.interface import Platform
 from scatterfit.service.runs.slice_checks import delegate_slice_checks
 
 
