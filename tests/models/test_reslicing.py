@@ -61,9 +61,9 @@ def test_every_row_keeps_its_values_and_its_optimizer_state(model_type, counts, 
         assert join_arrays(new.model, [getattr(state, name) for state in resliced]) == expected
 
 
-@pytest.mark.parametrize("model_type", ["fm", "linear", "deepfm", "dcn"])
-@pytest.mark.parametrize("counts", [(1, 3), (3, 1)])
-def test_a_single_shard_takes_over_and_passes_on_the_parameters(model_type, counts):
+@pytest.mark.parametrize("model_type", ["fm", "deepfm", "dcn"])
+@pytest.mark.parametrize("counts", [(1, 3), (3, 1), (3, 7)])
+def test_warm_start_begins_with_the_exported_tensors_of_its_base(model_type, counts):
     if model_type == "dcn":
         pytest.importorskip("torch")
     old, new = (create_job(model_type, count, 2_000_000) for count in counts)

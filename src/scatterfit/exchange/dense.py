@@ -36,7 +36,7 @@ class DenseExchange:
         self.initial_values = initial_values
         self._step = step
         self._grid = grid
-        self._partition = partition_table(len(initial_values), grid)
+        self.partition = partition_table(len(initial_values), grid)
         self._dtype = initial_values.dtype
         self._sum_dtype = np.dtype(np.float32 if self._dtype == np.float32 else np.float64)
 
@@ -60,11 +60,11 @@ class DenseExchange:
             )
             changes *= row_count
         check_finite(changes, f"the change of {self._name}")
-        return _encode_ranges(changes, self._partition.slice_groups, 0)
+        return _encode_ranges(changes, self.partition.slice_groups, 0)
 
     def sum_sections(self, slice_group_index: int, sections: Sequence[Buffer]) -> Sequence[Buffer]:
-        group = self._partition.slice_groups[slice_group_index]
-        slices = [self._partition.slices[i] for i in self._grid.slice_groups[slice_group_index]]
+        group = self.partition.slice_groups[slice_group_index]
+        slices = [self.partition.slices[i] for i in self._grid.slice_groups[slice_group_index]]
         return _encode_ranges(self._sum_changes(sections, len(group)), slices, group.start)
 
     @np.errstate(all="ignore")
@@ -86,7 +86,7 @@ class DenseExchange:
         if momentum:
             velocity = momentum * velocity + update
             update += momentum * velocity
-        self.precondition_update(update, self._partition.slices[slice_index], len(history))
+        self.precondition_update(update, self.partition.slices[slice_index], len(history))
         check_finite(update, f"the update of {self._name}")
         is_changed = update != 0
         if self._dtype.kind != "f":
@@ -109,7 +109,7 @@ class DenseExchange:
             self.load_slice(values, slice_index, delta)
 
     def _get_slice(self, values: NDArray[Any], slice_index: int) -> NDArray[Any]:
-        indices = self._partition.slices[slice_index]
+        indices = self.partition.slices[slice_index]
         return values[indices.start : indices.stop]
 
     def _sum_changes(self, sections: Sequence[Buffer], value_count: int) -> NDArray[Any]:

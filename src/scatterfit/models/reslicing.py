@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.grid import create_grid, split_evenly
+from scatterfit.core.grid import create_grid
 from scatterfit.core.model import SliceState
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import ModelError
@@ -76,8 +76,7 @@ class ReslicedBase:
         assert summary.base_shard_count is not None
         self.slice_count = training.shard_count
         self._base = base
-        self._base_count = summary.base_shard_count
-        self._base_model = _create_model(model, training, summary, self._base_count)
+        self._base_model = _create_model(model, training, summary, summary.base_shard_count)
         self._model = _create_model(model, training, summary, self.slice_count)
         self._reads: WeakValueDictionary[int, _SharedRead] = WeakValueDictionary()
         self._lock = threading.Lock()
@@ -85,7 +84,7 @@ class ReslicedBase:
     def read_parameters(self, slice_index: int) -> Buffer:
         header = b""
 
-        def iterate_sections(indices: range) -> Iterator[Buffer]:
+        def iterate_sections(indices: list[int]) -> Iterator[Buffer]:
             nonlocal header
             for index in indices:
                 with self._lock:
@@ -106,7 +105,7 @@ class ReslicedBase:
     def _join_rows(
         self,
         slice_index: int,
-        iterate_sections: Callable[[range], Iterator[Buffer]],
+        iterate_sections: Callable[[list[int]], Iterator[Buffer]],
         select_rows: RowSelector,
     ) -> Buffer:
         exchanges = list(zip(self._base_model.exchanges, self._model.exchanges, strict=True))
@@ -115,16 +114,19 @@ class ReslicedBase:
             parts = []
             payloads = split_payloads(section, len(exchanges))
             for (base_exchange, exchange), payload in zip(exchanges, payloads, strict=True):
-                row_count = _count_rows(exchange)
-                base_rows = split_evenly(row_count, self._base_count)[base_index]
-                rows = split_evenly(row_count, self.slice_count)[slice_index]
+                base_rows = _get_slices(base_exchange)[base_index]
+                rows = _get_slices(exchange)[slice_index]
                 part = slice(*(max(row - base_rows.start, 0) for row in (rows.start, rows.stop)))
                 parts.append(select_rows(base_exchange, exchange, base_rows, part, payload))
             return parts
 
-        # Every array is split evenly, so these slices cover the rows of each.
-        start = slice_index * self._base_count // self.slice_count
-        indices = range(start, -(-(slice_index + 1) * self._base_count // self.slice_count))
+        overlaps = {
+            index
+            for base_exchange, exchange in exchanges
+            for index, base_rows in enumerate(_get_slices(base_exchange))
+            if _has_overlap(base_rows, _get_slices(exchange)[slice_index])
+        }
+        indices = sorted(overlaps) or [0]  # A slice without rows still has its header.
         return join_parts(
             list(zip(*map(select_parts, indices, iterate_sections(indices)), strict=True))
         )
@@ -148,11 +150,13 @@ def _create_model(
     return instance
 
 
-def _count_rows(exchange: Exchange) -> int:
-    if isinstance(exchange, TableExchange):
-        return exchange.partition.row_count
-    if isinstance(exchange, DenseExchange):
-        return len(exchange.initial_values)
+def _has_overlap(first: range, second: range) -> bool:
+    return max(first.start, second.start) < min(first.stop, second.stop)
+
+
+def _get_slices(exchange: Exchange) -> tuple[range, ...]:
+    if isinstance(exchange, TableExchange | DenseExchange):
+        return exchange.partition.slices
     raise ModelError(
         f"a model with a {type(exchange).__name__} must keep the training.shard_count of its base"
     )

@@ -46,8 +46,8 @@ class LayerExchange(DenseExchange):
         super().__init__("the dense parameters", initial_values, OuterStep(), grid)
         self._plans = plans
         self._blocks = [block for matrix in matrices for block in _split_matrix(matrix)]
-        stops = (self._align_bound(indices.stop) for indices in self._partition.slices)
-        self._partition = group_slices([range(*bounds) for bounds in pairwise((0, *stops))], grid)
+        stops = (self._align_bound(indices.stop) for indices in self.partition.slices)
+        self.partition = group_slices([range(*bounds) for bounds in pairwise((0, *stops))], grid)
 
     def get_outer_step(self, round_index: int) -> OuterStep:
         return OuterStep(momentum=self._plans[round_index - 1].momentum)

@@ -106,6 +106,19 @@ def test_refusals():
         scatterfit.train_reference(create_job(train.assign(converted=~train.clicked), holdout))
 
 
+def test_each_head_continues_on_another_shard_count():
+    platform = ToyPlatform()
+    job = create_job(generate_rows(0), generate_rows(1))
+    job["training"]["shard_count"] = 2
+    base = scatterfit.train(job, platform=platform)
+    job = create_job(generate_rows(2)[:1000], generate_rows(1)) | {"warm_start_run": base.run_id}
+    job["training"]["shard_count"] = 5
+    warm = scatterfit.train(job, platform=platform)
+    assert warm.model_digest == scatterfit.train_reference(job, platform=platform).model_digest
+    for name in LABELS:
+        assert warm.labels[name].metrics.auc > base.labels[name].metrics.auc - 0.02
+
+
 def test_warm_start_and_gate_of_each_head():
     platform = ToyPlatform()
     first = train_night(1, generate_rows(0), generate_rows(1), platform)
