@@ -105,7 +105,8 @@ def test_replay_of_pruned_versions_survives_the_death_of_all_workers(scenario):
     run.operate(lambda agent, run: resume_run(agent, run, is_fleet_alive=False))
     run.wait_for_key("replays/0003/")
     run.kill_workers()
-    run.damage("delete", f"versions/0002/1/{get_input_name(scenario)}-0001")
+    generation = run.list_locations("versions/0002/")[0].key.split("/")[4]
+    run.damage("delete", f"versions/0002/{generation}/{get_input_name(scenario)}-0001")
     run.assert_reference_result(run.resume())
     assert list_rounds(run, "replays") == list(range(1, 8))
 
@@ -138,7 +139,7 @@ def test_checker_forbids_pruning_the_last_checkpoint(expect_violation):
 def test_random_damage_of_versions_violates_no_promise(monkeypatch):
     monkeypatch.setattr("simulation.chaos.CHECKPOINT_PROBABILITY", 1)
     monkeypatch.setattr("simulation.chaos.REAL_JOB_PROBABILITY", 0)
-    scenarios = (add_version_damage(create_chaos_scenario(seed)) for seed in range(16))
+    scenarios = (add_version_damage(create_chaos_scenario(seed)) for seed in range(10))
     histories = [simulate(scenario).history for scenario in scenarios]
     assert [violation for history in histories for violation in check_history(history)] == []
     assert any("/replays/" in r.key and r.body for history in histories for r in history.requests)

@@ -35,6 +35,7 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     run = SimpleNamespace(
         client=None, get_inputs=MagicMock(), spec=SimpleNamespace(job=job, round_count=1)
     )
+    run.get_inputs().train.summary.base_shard_count = 300
 
     async def exit_during_load(runtime, invocation, _):
         model = await runtime.load_model(run, Mock())

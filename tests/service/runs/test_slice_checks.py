@@ -21,7 +21,6 @@ from scatterfit.service.runs.reader import read_version
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from tests.nightly.test_promotion import compare_stored_metrics
-from tests.service.damage import damage_object
 from tests.service.idle_runs import commit_result, start_idle_run
 
 
@@ -74,7 +73,8 @@ class Gate:
 
     def damage_slice(self, holder, index, action):
         location = holder.keys.get_output(Task(1, Step.SLICE, index), 0)
-        asyncio.run(damage_object(self.run.client, location, action))
+        client = self.run.client
+        asyncio.run(client.delete([location]) if action == "delete" else client.put(location, b"x"))
 
 
 @pytest.mark.parametrize(
