@@ -4,6 +4,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource
 from scatterfit.data.join.joined_source import JoinedSource
+from scatterfit.errors import DamagedVersionError
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import ANSWER_SECTION
 from scatterfit.protocol.versions import open_version
@@ -22,8 +23,15 @@ async def open_joined_source(run: Run, source: FileSource, bridge: ThreadBridge)
     assert inputs.join is not None
     assert revision is not None
     assert revision.join is not None
+    errors: list[DamagedVersionError] = []
 
     def read_answer(source_index: int) -> Buffer:
-        return bridge.run(version.read_slice(source_index))[ANSWER_SECTION].payload
+        if errors:  # Otherwise the cursors that read ahead would each wait for it in turn.
+            raise errors[0]
+        try:
+            return bridge.run(version.read_slice(source_index))[ANSWER_SECTION].payload
+        except DamagedVersionError as error:
+            errors.append(error)
+            raise
 
     return JoinedSource(source, inputs.join, inputs.train.config, revision.join, read_answer)
