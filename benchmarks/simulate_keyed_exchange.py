@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from scatterfit.core.billing import compute_cost
 from scatterfit.data.keyed_exchange import Answer
+from scatterfit.planner.join import SLOT_MARGIN
 from scatterfit.protocol.topology import Step
 from simulation.scenario import Scenario, Workload
 from simulation.spec import create_spec
@@ -18,13 +19,14 @@ from simulation.stages import DuplicateSearchRound
 from simulation.world import World, simulate
 
 BYTE_SCALE = 512
-RECORD_SIZE = 24
-REPLY_BYTES_PER_ROW = 0.5
-INPUT_BYTES_PER_ROW = 12
+# The sizes and the times per record of `benchmarks.join_workers`.
+RECORD_SIZE = 14.1
+REPLY_BYTES_PER_ROW = 0.25
+INPUT_BYTES_PER_ROW = 38
 """The stored key and time."""
-PARSE_SECONDS_PER_ROW = 0.2e-6
-SPLIT_SECONDS_PER_ROW = 0.03e-6
-OWNER_SECONDS_PER_ROW = 0.06e-6
+PARSE_SECONDS_PER_ROW = 0.25e-6
+SPLIT_SECONDS_PER_ROW = 0.05e-6
+OWNER_SECONDS_PER_ROW = 0.05e-6
 
 
 class SizedExchange:
@@ -55,7 +57,7 @@ class SizedExchange:
 
 def simulate_exchange(options):
     task_row_count = options.row_count / options.shard_count
-    sizes = {Step.KEYS: RECORD_SIZE, Step.REPLIES: REPLY_BYTES_PER_ROW}
+    sizes = {Step.KEYS: SLOT_MARGIN * RECORD_SIZE, Step.REPLIES: REPLY_BYTES_PER_ROW}
     sizes = {step: int(size * task_row_count / BYTE_SCALE) for step, size in sizes.items()}
 
     def create_sized_spec(*arguments):
@@ -79,11 +81,11 @@ def simulate_exchange(options):
         workload=workload,
         shard_count=options.worker_count,
         exchange_shard_count=options.shard_count,
-        max_one_level_shard_count=options.max_one_level_shard_count,
         round_count=1,
-        memory_mb=1769,
+        memory_mb=options.memory_mb,
         bucket_count=8,
         input_bucket_count=8,
+        constants={"scatterfit.protocol.outputs.MIN_SLOT_SIZE": 1024 // BYTE_SCALE},
     )
     with (
         patch("simulation.clients.create_spec", create_sized_spec),
@@ -100,10 +102,10 @@ def run_to_first_commit(world):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--row-count", type=float, default=5e9)
-    parser.add_argument("--worker-count", type=int, default=300)
-    parser.add_argument("--shard-count", type=int, default=900)
-    parser.add_argument("--max-one-level-shard-count", type=int, default=32)
+    parser.add_argument("--row-count", type=float, default=5.17e9, help="with the events")
+    parser.add_argument("--worker-count", type=int, default=64)
+    parser.add_argument("--shard-count", type=int, default=320)
+    parser.add_argument("--memory-mb", type=int, default=1769)
     parser.add_argument("--seed", type=int, default=0)
     world = simulate_exchange(parser.parse_args())
     time, usage, request_counts = world.commit_snapshots[0]

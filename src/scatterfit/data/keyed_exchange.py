@@ -11,8 +11,8 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.order.revision import InputRevision
 from scatterfit.errors import InvalidInputError
 
-MAX_TASK_INPUT_SIZE = 512 << 20
-"""No task reads more bytes. That is twice the planned size, which leaves room for hot keys."""
+MAX_TASK_INPUT_SIZE = 768 << 20
+"""No task reads more bytes. That is twice the largest planned size, which leaves room for hot keys."""
 
 
 class Answer(NamedTuple):

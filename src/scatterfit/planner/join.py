@@ -19,7 +19,7 @@ from scatterfit.protocol.topology import MAX_DIRECT_KEY_SHARD_COUNT
 from scatterfit.protocol.topology import Step as TaskStep
 
 TASK_BYTES_PER_MEMORY_MB = 152_000
-"""A worker of 1,769 MB gets tasks of `MAX_TASK_SIZE`."""
+"""A worker of 1,769 MB gets tasks of up to 256 MiB."""
 MIN_TASK_SIZE = 4 << 20
 """Further workers get no shard, because their requests would cost more than they save."""
 SLOT_MARGIN = 1.05

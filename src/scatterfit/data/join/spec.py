@@ -13,7 +13,7 @@ from scatterfit.data.order.plan import Stream
 
 SMALL_TASK_SIZE = 64 << 20
 MAX_SMALL_TASK_COUNT = 32
-MAX_TASK_SIZE = 256 << 20
+MAX_TASK_SIZE = 384 << 20
 """The bytes of the records that one task writes or reads."""
 
 

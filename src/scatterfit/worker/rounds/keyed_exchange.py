@@ -3,6 +3,7 @@
 import asyncio
 from abc import abstractmethod
 from collections.abc import Iterable
+from contextlib import ExitStack
 from functools import cached_property, partial
 from itertools import islice
 
@@ -11,13 +12,14 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.keyed_exchange import KeyedExchange, check_input_size
 from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
-from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
+from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
 from scatterfit.worker.rounds.tasks import RowFunction, translate_corruption
 
+MAX_READ_GAP_SECONDS = 1.0
 LARGE_TASK_COUNT = 2
 """Of a worker's sources, and then of its owners: one transfers keys while the other computes."""
 
@@ -90,7 +92,7 @@ class KeyedExchangeRound(Round):
             await self._relay_parts(task)
 
     async def _relay_parts(self, task: Task) -> None:
-        headers, sections = await self._operations.read_inputs(task, check_input_size)
+        headers, sections = await self._read_sections(task)
         with translate_corruption():
             coverage = sum_coverage(headers)
 
@@ -124,7 +126,7 @@ class KeyedExchangeRound(Round):
 
     async def _commit_answers(self, task: Task) -> None:
         operations = self._operations
-        headers, summaries = await operations.read_inputs(task, check_input_size)
+        headers, summaries = await self._read_sections(task)
         with translate_corruption():
             coverage = get_common_coverage(headers)
         revision = await operations.compute_in_thread(
@@ -138,9 +140,22 @@ class KeyedExchangeRound(Round):
         )
         await operations.write_manifest(manifest)
 
+    async def _read_sections(self, task: Task) -> tuple[list[Header], list[Buffer]]:
+        """While sections keep arriving, the worker is busy, so that it writes heartbeats."""
+
+        def observe_size(size: int) -> None:
+            check_input_size(size)
+            with busy_mark.pop_all():
+                busy_mark.enter_context(self._worker.progress.mark_busy())
+                timer = asyncio.get_running_loop().call_later(MAX_READ_GAP_SECONDS, busy_mark.close)
+                busy_mark.callback(timer.cancel)
+
+        with ExitStack() as busy_mark:
+            return await self._operations.read_inputs(task, observe_size)
+
     async def _read_parts(self, task: Task) -> tuple[Coverage, list[Buffer]]:
         """Return what each shard has sent to the shard of `task`, each exactly once."""
-        headers, sections = await self._operations.read_inputs(task, check_input_size)
+        headers, sections = await self._read_sections(task)
         coverage = self._operations.sum_complete_coverage(headers)
         return coverage, [part for section in sections for part in split_parts(section)]
 
