@@ -57,6 +57,7 @@ def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
         ("invocations", f"{plan.invocation_count:,}"),
         ("requests", format_requests(plan.requests)),
         ("bill", format_bill(plan.cost_usd)),
+        ("  for the join", format_bill(plan.join_cost_usd) if plan.join_cost_usd else None),
         (
             "rented cluster",
             f"${cluster.cost_usd:.4f} for {cluster.vcpu_count} vCPUs and "

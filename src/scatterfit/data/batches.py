@@ -71,8 +71,10 @@ def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0)
 
     Counts of dropped rows and observations are not inherited: exactly one batch must carry them.
     """
-    selected: dict[str, Any] = {
-        name: np.ascontiguousarray(array[rows])
+    if isinstance(rows, np.ndarray) and rows.dtype == np.bool_:
+        rows = np.flatnonzero(rows)
+    selected: dict[str, Any] = {  # `take` copies a short row several times faster than an index.
+        name: np.ascontiguousarray(array[rows]) if isinstance(rows, slice) else array.take(rows, 0)
         for name in _ROW_ARRAY_NAMES
         if (array := getattr(batch, name)) is not None
     }

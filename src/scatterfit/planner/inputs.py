@@ -30,6 +30,8 @@ ARROW_PARQUET_SECONDS_PER_FIELD = 15e-9
 DECOMPRESSION_SECONDS_PER_BYTE = 7e-9
 """Per stored byte."""
 MIXING_SECONDS_PER_ROW = 150e-9
+JOINED_SECONDS_PER_ROW = 50e-9
+"""To apply the answers of the join."""
 MAX_DOWNLOAD_SIZE = 80 << 20
 """A row group with more bytes in the job's columns is streamed in buffers of less than this."""
 EXPRESSION_SECONDS_PER_ROW = 100e-9
@@ -125,6 +127,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     expression_count = bool(dataset.config.filter) + len(dataset.config.derived)
     row_seconds = _estimate_row_seconds(dataset) + expression_count * EXPRESSION_SECONDS_PER_ROW
     row_seconds += order.is_mixed * MIXING_SECONDS_PER_ROW
+    row_seconds += bool(dataset.config.row_id) * JOINED_SECONDS_PER_ROW
     group_size = (not layout.is_streamed) * layout.unit_size * layout.read_fraction
     stream_count = 1
     opening_seconds = len(dataset.files) * OPENING_SECONDS

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from scatterfit.config.job import ResolvedWorkers
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.data.join.spec import MAX_TASK_SIZE, LabelJoin
+from scatterfit.data.schema import list_job_steps
 from scatterfit.planner.environment import Environment
-from scatterfit.planner.inputs import count_file_gets
+from scatterfit.planner.inputs import EXPRESSION_SECONDS_PER_ROW, count_file_gets
 from scatterfit.planner.rows import count_heartbeats
 from scatterfit.planner.sizes import PARQUET_RUNTIME_BYTES
 from scatterfit.planner.steps import REQUEST_SECONDS, FleetModel, Step
@@ -46,7 +47,7 @@ def plan_join_stage(join: LabelJoin, workers: ResolvedWorkers) -> StageSpec:
     """Give each worker equally many shards. No result depends on their number."""
     max_task_size = min(MAX_TASK_SIZE, TASK_BYTES_PER_MEMORY_MB * workers.memory_mb)
     count = workers.count * math.ceil(join.choose_shard_count(max_task_size) / workers.count)
-    count = min(count, 1 + int(join.exchange_size // MIN_TASK_SIZE))
+    count = min(count, 1 + int(join.max_exchange_size // MIN_TASK_SIZE))
     reply_size = REPLY_SIZE_PER_ROW * join.rows.row_count
     reply_size += REPLY_SIZE_PER_EVENT * sum(stream.row_count for stream in join.events.values())
     sizes = {TaskStep.KEYS: SLOT_MARGIN * join.exchange_size, TaskStep.REPLIES: reply_size}
@@ -112,6 +113,9 @@ def _estimate_scan(fleet: FleetModel, join: LabelJoin) -> Step:
         opened_count = len(stream.files) + count - 1
         get_count += opened_count * count_file_gets(layout, stream.size // max(1, opened_count))
         cpu_seconds += opened_count * FILE_SECONDS + stream.row_count * SOURCE_SECONDS_PER_RECORD
+        expression_count = len(list_job_steps(stream.config, has_label=True))
+        row_count = stream.row_count + stream.excluded_row_count
+        cpu_seconds += row_count * expression_count * EXPRESSION_SECONDS_PER_ROW
         byte_seconds = TEXT_SECONDS_PER_BYTE if layout.is_streamed else PARQUET_SECONDS_PER_BYTE
         cpu_seconds += stored_size * layout.read_fraction * layout.expansion * byte_seconds
     share = fleet.worker_shard_count / count

@@ -28,6 +28,11 @@ from tests.data.join.joining import LABEL_NAMES, join_in_duckdb, join_streams, w
 HOUR = 3600 * 10**6
 
 
+@pytest.fixture(autouse=True)
+def shuffle_few_blocks(monkeypatch):
+    monkeypatch.setattr("scatterfit.data.order.plan.MIN_BLOCK_COUNT", 32)
+
+
 def read_rows(config, files, source, random):
     """Return all rows in the order of their serial numbers, read by several shards."""
     dataset, _ = inspect_files(files, config, source, RowOptions(has_numeric_values=True))

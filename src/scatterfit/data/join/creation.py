@@ -33,7 +33,8 @@ class _Sample(NamedTuple):
     layout: Layout
     row_density: float
     record_density: float
-    """The rows, and the bytes of their records, per stored byte."""
+    excluded_density: float
+    """The kept rows, the bytes of their records and the other rows, each per stored byte."""
 
 
 def create_join(
@@ -117,6 +118,7 @@ def _create_input(
             layout=replace(samples[len(samples) // 2].layout, unit_offsets=()),
             row_count=round(float(densities[0]) * stream.size),
             exchange_size=round(float(densities[1]) * stream.size),
+            excluded_row_count=round(float(densities[2]) * stream.size),
         )
 
     return call_with_types(estimate_sizes, config)
@@ -127,12 +129,14 @@ def _sample_file(stream: KeyInput, source: FileSource, file_index: int) -> _Samp
     cursor = create_key_reader(stream, source).open_cursor(FileRange(file_index, 0, 0))
     layout = cursor.describe_layout()
     size = min(file.size, 1 + round(SAMPLE_ROW_COUNT * layout.row_size))
-    if not (batches := [batch for batch in cursor.read_rows(0, size) if batch.row_count]):
-        return _Sample(layout, 0, 0)
+    batches = list(cursor.read_rows(0, size))
+    excluded_density = sum(batch.excluded_row_count for batch in batches) / size
+    if not any(batch.row_count for batch in batches):
+        return _Sample(layout, 0, 0, excluded_density)
     rows = concatenate_batches(batches)
     assert rows.positions is not None
     owner_count = min(SAMPLED_OWNER_COUNT, 1 + rows.row_count // 100)
     writer = RecordWriter(owner_count)
     writer.add_records(rows, convert_times(rows, file), rows.positions << 1)
     record_size = sum(len(writer.take_records(i)) - PADDING_SIZE for i in range(owner_count))
-    return _Sample(layout, rows.row_count / size, record_size / size)
+    return _Sample(layout, rows.row_count / size, record_size / size, excluded_density)

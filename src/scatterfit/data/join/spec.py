@@ -11,6 +11,7 @@ from scatterfit.data.formats.interface import Layout
 from scatterfit.data.join.entries import FLAG_BIT_COUNT
 from scatterfit.data.order.plan import Stream
 
+TYPICAL_RECORD_SIZE = 15
 SMALL_TASK_SIZE = 64 << 20
 MAX_SMALL_TASK_COUNT = 32
 MAX_TASK_SIZE = 384 << 20
@@ -30,6 +31,8 @@ class KeyInput(msgspec.Struct, frozen=True, kw_only=True):
     """Estimated from a sample, like `exchange_size`."""
     exchange_size: int = 0
     """The bytes of all its records."""
+    excluded_row_count: int = 0
+    """The estimated rows that a filter or a range drops. The sample may have missed kept ones."""
 
     @property
     def size(self) -> int:
@@ -61,10 +64,17 @@ class LabelJoin(msgspec.Struct, frozen=True):
         """The estimated bytes of all records."""
         return sum(stream.exchange_size for stream in self.list_inputs())
 
+    @property
+    def max_exchange_size(self) -> float:
+        """Like `exchange_size`, if no row were excluded."""
+        excluded_count = sum(stream.excluded_row_count for stream in self.list_inputs())
+        return self.exchange_size + TYPICAL_RECORD_SIZE * excluded_count
+
     def choose_shard_count(self, max_task_size: float = MAX_TASK_SIZE) -> int:
         """Requests grow with the square of the shards, so a larger input also has larger tasks."""
-        small_count = min(MAX_SMALL_TASK_COUNT, math.ceil(self.exchange_size / SMALL_TASK_SIZE))
-        return max(1, small_count, math.ceil(self.exchange_size / max_task_size))
+        size = self.max_exchange_size
+        small_count = min(MAX_SMALL_TASK_COUNT, math.ceil(size / SMALL_TASK_SIZE))
+        return max(1, small_count, math.ceil(size / max_task_size))
 
     @property
     def file_shift(self) -> int:
