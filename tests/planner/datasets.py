@@ -47,7 +47,7 @@ def describe_parquet(row_count, row_group_size):
     return replace(logs, layout=layout)
 
 
-def plan_logs(dataset, environment=NOMINAL, **tables):
+def plan_logs(dataset, environment=NOMINAL, join=None, **tables):
     job = resolve_computation(load_job({"data": {"train": "logs"}, **tables}), dataset)
-    inputs = profile_inputs(Inputs(dataset, None))
+    inputs = profile_inputs(Inputs(dataset, None, join=join))
     return create_plan(choose_workers(job, inputs, environment), inputs, environment)

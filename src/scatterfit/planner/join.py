@@ -19,7 +19,9 @@ from scatterfit.protocol.stages import StageKind, StageSpec
 from scatterfit.protocol.topology import MAX_DIRECT_KEY_SHARD_COUNT
 from scatterfit.protocol.topology import Step as TaskStep
 
-TASK_BYTES_PER_MEMORY_MB = 152_000
+RESERVED_MEMORY_MB = 560
+MIN_TASK_MEMORY_MB = 150
+TASK_BYTES_PER_MEMORY_MB = 222_000
 """A worker of 1,769 MB gets tasks of up to 256 MiB."""
 MIN_TASK_SIZE = 4 << 20
 """Further workers get no shard, because their requests would cost more than they save."""
@@ -45,7 +47,8 @@ SCAN_BYTES = 150 << 20
 
 def plan_join_stage(join: LabelJoin, workers: ResolvedWorkers) -> StageSpec:
     """Give each worker equally many shards. No result depends on their number."""
-    max_task_size = min(MAX_TASK_SIZE, TASK_BYTES_PER_MEMORY_MB * workers.memory_mb)
+    memory_mb = max(MIN_TASK_MEMORY_MB, workers.memory_mb - RESERVED_MEMORY_MB)
+    max_task_size = min(MAX_TASK_SIZE, TASK_BYTES_PER_MEMORY_MB * memory_mb)
     count = workers.count * math.ceil(join.choose_shard_count(max_task_size) / workers.count)
     count = min(count, 1 + int(join.max_exchange_size // MIN_TASK_SIZE))
     reply_size = REPLY_SIZE_PER_ROW * join.rows.row_count
