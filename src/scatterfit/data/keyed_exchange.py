@@ -12,7 +12,7 @@ from scatterfit.data.order.revision import InputRevision
 from scatterfit.errors import InvalidInputError
 
 MAX_TASK_INPUT_SIZE = 768 << 20
-"""No task reads more bytes. That is twice the largest planned size, which leaves room for hot keys."""
+"""No task reads more bytes. Half of it is reserved for hot keys and for errors of the estimate."""
 
 
 class Answer(NamedTuple):
