@@ -89,8 +89,8 @@ def test_footers_count_against_the_cursor_cache(monkeypatch):
     dataset, _ = inspect_files(storage.files, CONFIG, storage)
     cursors = weakref.WeakSet()
 
-    def open_tracked_cursor(*arguments):
-        cursor = open_split_cursor(*arguments)
+    def open_tracked_cursor(*arguments, **options):
+        cursor = open_split_cursor(*arguments, **options)
         cursors.add(cursor)
         return cursor
 
