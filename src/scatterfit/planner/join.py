@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from scatterfit.config.job import ResolvedWorkers
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.data.join.spec import MAX_TASK_SIZE, LabelJoin
+from scatterfit.data.schema import list_job_steps
 from scatterfit.planner.environment import Environment
-from scatterfit.planner.inputs import count_file_gets
+from scatterfit.planner.inputs import EXPRESSION_SECONDS_PER_ROW, count_file_gets
 from scatterfit.planner.rows import count_heartbeats
 from scatterfit.planner.sizes import PARQUET_RUNTIME_BYTES
 from scatterfit.planner.steps import REQUEST_SECONDS, FleetModel, Step
@@ -18,8 +19,10 @@ from scatterfit.protocol.stages import StageKind, StageSpec
 from scatterfit.protocol.topology import MAX_DIRECT_KEY_SHARD_COUNT
 from scatterfit.protocol.topology import Step as TaskStep
 
-TASK_BYTES_PER_MEMORY_MB = 152_000
-"""A worker of 1,769 MB gets tasks of `MAX_TASK_SIZE`."""
+RESERVED_MEMORY_MB = 560
+MIN_TASK_MEMORY_MB = 150
+TASK_BYTES_PER_MEMORY_MB = 222_000
+"""A worker of 1,769 MB gets tasks of up to 256 MiB."""
 MIN_TASK_SIZE = 4 << 20
 """Further workers get no shard, because their requests would cost more than they save."""
 SLOT_MARGIN = 1.05
@@ -44,9 +47,10 @@ SCAN_BYTES = 150 << 20
 
 def plan_join_stage(join: LabelJoin, workers: ResolvedWorkers) -> StageSpec:
     """Give each worker equally many shards. No result depends on their number."""
-    max_task_size = min(MAX_TASK_SIZE, TASK_BYTES_PER_MEMORY_MB * workers.memory_mb)
+    memory_mb = max(MIN_TASK_MEMORY_MB, workers.memory_mb - RESERVED_MEMORY_MB)
+    max_task_size = min(MAX_TASK_SIZE, TASK_BYTES_PER_MEMORY_MB * memory_mb)
     count = workers.count * math.ceil(join.choose_shard_count(max_task_size) / workers.count)
-    count = min(count, 1 + int(join.exchange_size // MIN_TASK_SIZE))
+    count = min(count, 1 + int(join.max_exchange_size // MIN_TASK_SIZE))
     reply_size = REPLY_SIZE_PER_ROW * join.rows.row_count
     reply_size += REPLY_SIZE_PER_EVENT * sum(stream.row_count for stream in join.events.values())
     sizes = {TaskStep.KEYS: SLOT_MARGIN * join.exchange_size, TaskStep.REPLIES: reply_size}
@@ -112,6 +116,9 @@ def _estimate_scan(fleet: FleetModel, join: LabelJoin) -> Step:
         opened_count = len(stream.files) + count - 1
         get_count += opened_count * count_file_gets(layout, stream.size // max(1, opened_count))
         cpu_seconds += opened_count * FILE_SECONDS + stream.row_count * SOURCE_SECONDS_PER_RECORD
+        expression_count = len(list_job_steps(stream.config, has_label=True))
+        row_count = stream.row_count + stream.excluded_row_count
+        cpu_seconds += row_count * expression_count * EXPRESSION_SECONDS_PER_ROW
         byte_seconds = TEXT_SECONDS_PER_BYTE if layout.is_streamed else PARQUET_SECONDS_PER_BYTE
         cpu_seconds += stored_size * layout.read_fraction * layout.expansion * byte_seconds
     share = fleet.worker_shard_count / count
