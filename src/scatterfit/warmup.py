@@ -1,10 +1,12 @@
 """Compiles the Numba kernels into their disk cache: `python -m scatterfit.warmup`."""
 
+from collections.abc import Callable
+from functools import partial
 from importlib.util import find_spec
 
-from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job
 from scatterfit.config.model import ModelConfig
+from scatterfit.core.concurrency import get_core_count
 from scatterfit.data import warmup
 from scatterfit.models import factory
 from scatterfit.models.tuning import search
@@ -16,10 +18,25 @@ def compile_kernels(job: Job) -> None:
     factory.compile_kernels(job.model)
 
 
+def _compile_all_kernels() -> None:
+    """Numba compiles under a global lock, so each group of kernels gets a process."""
+    from concurrent.futures import ProcessPoolExecutor
+
+    from scatterfit.data.join.warmup import compile_join_kernels
+
+    types = ["deepfm", "fm", "linear", *["dcn"] * bool(find_spec("torch"))]
+    models = [*(ModelConfig(type=name) for name in types), ModelConfig(rank=1)]
+    groups: list[Callable[[], None]] = [
+        warmup.compile_other_kernels,
+        *(partial(factory.compile_kernels, model) for model in models),
+        warmup.compile_kernels,
+        compile_join_kernels,
+        search.compile_kernels,
+    ]
+    with ProcessPoolExecutor(min(get_core_count(), len(groups))) as executor:
+        for future in list(map(executor.submit, groups)):
+            future.result()
+
+
 if __name__ == "__main__":
-    warmup.compile_other_kernels()
-    search.compile_kernels()
-    optional_models = [ModelConfig(type="dcn")] if find_spec("torch") else []
-    models = [ModelConfig(type=name) for name in ("fm", "linear", "deepfm")]
-    for model in (*models, ModelConfig(rank=1), *optional_models):
-        compile_kernels(Job(data=DataConfig(train=()), model=model))
+    _compile_all_kernels()

@@ -33,7 +33,6 @@ def compile_other_kernels() -> None:
     from scatterfit.data.formats.parquet import parquet_kernels
     from scatterfit.data.formats.tables import TableConverter
     from scatterfit.data.holdout.split import SplitHasher
-    from scatterfit.data.join.warmup import compile_join_kernels
     from scatterfit.kernels.transposition import transpose_matrix
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
@@ -71,4 +70,3 @@ def compile_other_kernels() -> None:
     members = [lists.wrap_in_lists(np.zeros(1, np.uint32))]
     lists.cross_hashes(0, [members[0].hashes])
     lists.interleave_lists([lists.cross_lists(0, members, 1)])
-    compile_join_kernels()

@@ -1,10 +1,11 @@
 # mypy: allow-subclassing-any
-"""The disk cache of kernels. It differs from Numba's own in three ways.
+"""The disk cache of kernels. It differs from Numba's own in four ways.
 
 - An entry depends on every module of the package that the kernel's module imports at its top
   level, directly or not, so an edit to an inlined function or to a constant invalidates it.
 - A cache that was built beforehand is usable on a read-only file system.
 - Loading does not import Numba's compiler registries, which it does not need.
+- Saving holds a lock, without which two processes can give two signatures the same file.
 """
 
 import os
@@ -16,6 +17,7 @@ from typing import Any
 from numba.core import caching, config
 from numba.core.runtime import rtsys
 
+from scatterfit.core.directory_locks import lock_directory
 from scatterfit.kernels.sources import collect_sources
 
 _START_TIME = time.time()
@@ -66,7 +68,9 @@ class KernelCache(caching.FunctionCache):
             # After an edit, the imported code may be older than the source in the digest.
             if any(_START_TIME < path.stat().st_mtime <= time.time() for path in locator.sources):
                 return
-            self._save_overload(signature, result)
+            locator.ensure_cache_path()
+            with lock_directory(self.cache_path):
+                self._save_overload(signature, result)
             for path in Path(self.cache_path).glob(f"{locator.prefix}*.nb[ic]"):
                 if locator.get_source_stamp() not in path.name:
                     path.unlink()

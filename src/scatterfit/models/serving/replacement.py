@@ -1,6 +1,5 @@
 """Replaces the files of an export, so that a reader or a crash never sees a mixture of two."""
 
-import fcntl
 import os
 import signal
 import threading
@@ -9,6 +8,7 @@ from collections.abc import Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+from scatterfit.core.directory_locks import lock_directory
 from scatterfit.core.output_paths import OutputPath
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.serving.export_files import (
@@ -72,9 +72,7 @@ class ExportWriter:
     def _lock_directory(self) -> None:
         """Prevent another export from deleting the shards of this one."""
         if not self._is_locked:
-            descriptor = os.open(self._directory, os.O_RDONLY)
-            self._stack.callback(os.close, descriptor)
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            self._stack.enter_context(lock_directory(self._directory))
             self._is_locked = True
 
 
