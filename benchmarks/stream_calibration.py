@@ -9,9 +9,12 @@ impressions of that date, with their complete labels and with their true probabi
 import argparse
 import datetime
 import json
+import os
+import shutil
 import tomllib
 from contextlib import chdir
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 
@@ -22,12 +25,11 @@ from scatterfit.synthetic.streams.timeline import count_earlier_rows
 from scatterfit.synthetic.streams.workload import DAY_MS, FIRST_DAY
 
 
-def deliver_files(date):
-    for path in sorted(Path("generated/train").glob("*/dt=*")):
-        if path.name < f"dt={date}":
-            target = path.relative_to("generated")
-            target.parent.mkdir(parents=True, exist_ok=True)
-            path.rename(target)
+def deliver_files(directory, date):
+    for path in directory.glob("train/*/dt=*"):
+        target = path.relative_to(directory)
+        if path.name < f"dt={date}" and not target.exists():
+            shutil.copytree(path, target, copy_function=os.link)
 
 
 def measure_calibration(workload, day):
@@ -57,26 +59,32 @@ def main():
     parser.add_argument("--day-count", type=int, default=21)
     parser.add_argument("--first-day", type=int, default=15)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--without", nargs="*", default=[], help="Categorical features.")
     arguments = parser.parse_args()
     workload = scatterfit.StreamWorkload(
         row_count=arguments.row_count, day_count=arguments.day_count, seed=arguments.seed
     )
-    directory = arguments.directory
-    path = scatterfit.generate_logs(directory / "generated", workload.row_count, workload=workload)
-    job = tomllib.loads(path.read_text()) | {"registry": {}}
+    directory = arguments.directory.absolute()
+    if not directory.exists():
+        scatterfit.generate_logs(directory, workload.row_count, workload=workload)
+    job = tomllib.loads((directory / "job.toml").read_text()) | {"registry": {}}
+    job["model"]["parameter_count"] = 10_000_000
+    for name in arguments.without:
+        job["data"]["categorical"].remove(name)
     del job["data"]["holdout"]
     job["data"]["train_range"] = ["{date-15}", "{date-1}"]
     job["data"]["holdout_range"] = ["{date-1}", "{date}"]
-    with chdir(directory):
+    with TemporaryDirectory(dir=directory) as run_directory, chdir(run_directory):
         for day in range(arguments.first_day, workload.day_count + 1):
             date = FIRST_DAY.date() + datetime.timedelta(day)
-            deliver_files(date)
+            deliver_files(directory, date)
             result = scatterfit.train(job | {"date": date}, "model")
             night = {
                 "day": day,
                 "is_warm_start": bool(result.warm_start_run),
                 "failures": result.promotion.failures if result.promotion else result.reason,
-                "total_seconds": result.total_seconds,
+                "holdout_calibration": round(result.metrics.calibration, 3),
+                "basis": result.intercept.basis,
             }
             print(json.dumps(night | measure_calibration(workload, day)), flush=True)
 

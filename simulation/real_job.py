@@ -75,7 +75,9 @@ class RealJob:
             storage = ClientStorage(client, bridge)
             arguments = (job.model, job.training, train.summary, train, self.inputs.holdout)
             try:
-                result = await asyncio.to_thread(reference.run_reference, *arguments, storage, 1, join=self.inputs.join)
+                result = await asyncio.to_thread(
+                    reference.run_reference, *arguments, storage, 1, join=self.inputs.join
+                )
             except ModelError:
                 return None
         return result.model_digest

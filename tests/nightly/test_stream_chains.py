@@ -48,17 +48,20 @@ def write_streams(day):
         events[events.ts < START + day * DAY].to_parquet(name)
 
 
-def train_night(platform, day, labels, registry=(), **keys):
-    """Return the result, and the ids that each head has trained on."""
+def create_job(day, labels, registry=(), **keys):
     keys |= {"train_range": ["{date-15}", "{date-1}"], "holdout_range": ["{date-1}", "{date}"]}
     keys["conditional_labels"] = {"converted": "clicked"} if len(labels) > 1 else {}
-    job = {
+    return {
         "date": (START + day * DAY).date(),
         "data": create_data("rows", {name: name for name in labels}, labels, **keys),
         "model": {"type": "deepfm", "parameter_count": 100_000},
         "registry": dict(registry),
     }
-    result = scatterfit.train(job, platform=platform)
+
+
+def train_night(platform, day, labels, registry=(), **keys):
+    """Return the result, and the ids that each head has trained on."""
+    result = scatterfit.train(create_job(day, labels, registry, **keys), platform=platform)
     assert result.promotion.is_promoted, result.promotion.failures
     run = asyncio.run(read_run(Connection(platform).client, platform.buckets, result.run_id))
     inputs = msgspec.json.decode(run.spec.inputs, type=Inputs)
@@ -121,3 +124,19 @@ def test_compaction_repeats_no_row_and_loses_none_silently(has_late_rows):
         ids = [value for night_ids in nights for value in night_ids[name]]
         assert len(set(ids)) == len(ids)
         assert len(nights[2][name]) > 0.7 * len(nights[1][name])
+
+
+def test_conversions_of_seven_days_are_calibrated_from_scratch_and_along_a_chain():
+    impressions, events = split_streams(generate_rows(440_000, day_count=11))
+    later_rows = generate_rows(200_000, seed=1).query("clicked")
+    platform = ToyPlatform()
+    Path("rows").mkdir()
+    for day, rows in impressions.groupby(impressions.ts.dt.day):
+        rows.to_parquet(f"rows/{day}")
+    for day in (9, 10, 11):
+        for name, frame in events.items():
+            frame[frame.ts < START + day * DAY].to_parquet(name)
+        result = scatterfit.train(create_job(day, BOTH_LABELS), "model", platform=platform)
+        assert (result.warm_start_run is None) == (day == 9)
+        predictions = scatterfit.load_model("model").predict(later_rows, label="converted")
+        assert predictions.mean() == pytest.approx(later_rows.converted.mean(), rel=0.05)

@@ -224,6 +224,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         """Return the table that reads `events[name]`: as `train`, with the key as `row_id`."""
         keys = msgspec.structs.asdict(self.events[name])
         del keys["window_seconds"]
+        keys["table_schemas"] = self.table_schemas
         return DataConfig(train=keys.pop("input"), row_id=keys.pop("key"), **keys)
 
     @property

@@ -16,7 +16,13 @@ from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.join.exchange import JoinTasks
 from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import RowOrder
-from simulation.streams import KEY_KINDS, START_TIME, WINDOW_SECONDS, StreamSettings, generate_streams
+from simulation.streams import (
+    KEY_KINDS,
+    START_TIME,
+    WINDOW_SECONDS,
+    StreamSettings,
+    generate_streams,
+)
 from tests.data.join.joining import LABEL_NAMES, join_in_duckdb, join_streams, write_streams
 
 HOUR = 3600 * 10**6
@@ -39,9 +45,7 @@ def read_rows(config, files, source, random):
 @pytest.mark.parametrize("seed", range(30))
 def test_random_streams_get_the_labels_and_counts_of_duckdb(seed):
     random = Random(seed)
-    settings = StreamSettings(
-        seed, random.choice([300, 7000]), KEY_KINDS[seed % 3]
-    )
+    settings = StreamSettings(seed, random.choice([300, 7000]), KEY_KINDS[seed % 3])
     tables = generate_streams(settings)
     if seed % 4 == 0:  # Readers then reorder files and row groups.
         rows = tables["rows"][::-1]

@@ -2,13 +2,15 @@
 
 import asyncio
 
+import pandas as pd
 import pytest
 
 import scatterfit
 from scatterfit.data.sources.local import LocalStorage
-from scatterfit.errors import InvalidInputError
+from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.service.submission.freezing import freeze_inputs
 from tests.jobs import INSTANT_EMULATOR
+from tests.platforms.test_toy_platform import ToyPlatform
 from tests.streams import DAY, START, create_data, generate_rows, split_streams
 
 ROWS = generate_rows(30_000)
@@ -116,3 +118,49 @@ def test_generated_streams_train_on_workers_like_the_reference(tmp_path):
     assert result.row_count == 30_000
     assert result.labels["converted"].metrics.log_loss > 0
     assert result.model_digest == scatterfit.train_reference(job).model_digest
+
+
+@pytest.mark.parametrize("kind", ["frame", "delta", "headerless"])
+def test_stream_has_its_own_format_filter_and_derived_time(tmp_path, kind):
+    events = pd.concat([frame.assign(kind=name) for name, frame in EVENTS.items()])
+    events["millis"] = events.pop("ts").dt.as_unit("ms").astype("int64")
+    events = events.reset_index(drop=True)
+    data = create_data(IMPRESSIONS, {"clicked": events if kind == "frame" else tmp_path / kind})
+    table = data["events"]["clicked"]
+    table |= {"filter": "kind = 'clicked'", "derived": {"ts": "epoch_ms(millis)"}}
+    if kind == "delta":
+        pytest.importorskip("deltalake").write_deltalake(
+            tmp_path / kind, events, partition_by="kind"
+        )
+    elif kind == "headerless":
+        events.to_csv(tmp_path / kind, index=False, header=False, sep=";")
+        table |= {"column_names": list(events), "delimiter": ";"}
+    result = scatterfit.train_reference({"data": data, "training": {"tune": False}})
+    assert result.labels["clicked"].positive_count == ROWS.clicked.sum()
+
+
+def test_label_column_and_stream_have_their_own_default_cutoffs(labelling):
+    train = IMPRESSIONS.assign(clicked=ROWS.clicked)
+    events = EVENTS["converted"][EVENTS["converted"].ts < START + 12 * DAY]
+    data = create_data(train, {"converted": events}, ["clicked", "converted"], holdout=HOLDOUT)
+    data |= {"conditional_labels": {"converted": "clicked"}, "label_delay_seconds": 86_400}
+    job = {"data": data, "model": {"type": "deepfm"}, "training": {"tune": False}}
+    counts = [part.immature_row_count for part in scatterfit.train_reference(job).labels.values()]
+    assert counts == pytest.approx([len(ROWS) / 14, 9 * len(ROWS) / 14], rel=0.05)
+
+
+def test_derived_row_id_splits_and_compares_rows():
+    keys = {"row_id": "key", "derived": {"key": "id + 0"}, "filter": "ad > 1"}
+    expected = (ROWS.ad > 1).sum()
+    assert train_streams(holdout=HOLDOUT, **keys).row_count == expected
+    result = train_streams(holdout_fraction=0.2, **keys)
+    assert result.row_count + count_holdout_rows(result) == expected
+
+
+def test_schedule_needs_its_events_in_the_store():
+    job = {
+        "data": create_data("s3://toy/rows", {"clicked": "clicks"}),
+        "schedule": {"time": "02:00"},
+    }
+    with pytest.raises(InvalidJobError, match=r"needs s3:// input, got .*clicks"):
+        scatterfit.schedule(job, platform=ToyPlatform())
