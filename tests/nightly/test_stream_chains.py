@@ -97,6 +97,20 @@ def test_each_head_trains_on_a_row_once(labels, cutoff):
         assert len(ids) >= (1 if is_exact else 0.98) * len(expected[name])
 
 
+def test_late_original_supersedes_a_listed_retry_that_is_not_trained():
+    platform = ToyPlatform()
+    Path("rows").mkdir()
+    ROWS[ROWS.clicked].to_parquet("clicked")
+    rows = ROWS.drop(columns=BOTH_LABELS)
+    is_late = rows.ts.between(START + 8.1 * DAY, START + 8.2 * DAY)
+    rows.assign(ts=rows.ts + pd.to_timedelta(is_late * 1, "s")).to_parquet("rows/first")
+    train_night(platform, 9, ["clicked"])
+    rows[is_late].to_parquet("rows/late")
+    result = train_night(platform, 10, ["clicked"])[0]
+    expected_count = ROWS.clicked[(ROWS.ts - START).dt.days == 8].sum()
+    assert result.labels["clicked"].positive_count == expected_count
+
+
 def compact_rows(max_arrival_day):
     for path in Path("rows").iterdir():
         path.unlink()

@@ -53,6 +53,7 @@ class Owner:
         self._parts = list(map(_PART_DECODER.decode, parts))
         self._sent_flag_count = count_sent_flags(join)
         self._first_new_entry = join.trained_file_count << (join.file_shift + self._sent_flag_count)
+        self._trained_end_time = join.trained_end_time
         self._stream_indices = {name: index for index, name in enumerate(join.events, 1)}
         self._rules = {name: _create_rule(config, name) for name in join.events}
         hour_counts = zip(*(part.event_hour_counts for part in self._parts), strict=True)
@@ -117,7 +118,7 @@ class Owner:
                 end_position = 1 + (int(records[-1, ENTRY]) >> self._sent_flag_count)
                 self._training_count += int(np.count_nonzero(records[:, ENTRY] & TRAINING_FLAG))
                 count, entries = owner_kernels.insert_rows(
-                    self._candidates, count, records, self._first_new_entry
+                    self._candidates, count, records, self._first_new_entry, self._trained_end_time
                 )
                 duplicates.append(entries)
                 for name, rule in self._rules.items():

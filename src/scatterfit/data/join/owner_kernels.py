@@ -95,7 +95,11 @@ def mark_keys(words: Integers, records: Integers) -> None:
 
 @kernel
 def insert_rows(
-    candidates: Candidates, count: int, records: Integers, first_new_entry: int
+    candidates: Candidates,
+    count: int,
+    records: Integers,
+    first_new_entry: int,
+    trained_end_time: int,
 ) -> tuple[int, Integers]:
     """Add the candidates among `records` to `count` others, and clear their entries in `records`.
 
@@ -120,6 +124,7 @@ def insert_rows(
             slots[slot] = count
         else:
             is_trained = rows[row, ENTRY] < first_new_entry <= records[index, ENTRY]
+            is_trained &= rows[row, TIME] < trained_end_time
             is_earlier = records[index, TIME] < rows[row, TIME] and not is_trained
             selected[duplicate_count] = rows[row, ENTRY] if is_earlier else records[index, ENTRY]
             duplicate_count += 1

@@ -53,7 +53,9 @@ class LabelJoin(msgspec.Struct, frozen=True):
     """In the order of the listing."""
     events: dict[str, KeyInput] = {}
     trained_file_count: int = 0
-    """A chain has read the first files before, so their records supersede those of later files."""
+    trained_end_time: int = 2**62
+    """A chain has trained on the records before this time in that many first files, so those
+    supersede the records of later files."""
 
     def list_inputs(self) -> list[KeyInput]:
         """Return the streams by their index, of which 0 is the rows."""

@@ -1,6 +1,7 @@
 """Applies the record of a chain to the training rows and the holdout of its next run."""
 
 import logging
+import math
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, reduce
@@ -276,8 +277,12 @@ class Continuation:
         """A late record with a trained id must be the duplicate, whatever its time and its name."""
         names = {self._selection.train[index].name for index in self._matches}
         files = sorted(self._selection.listed_rows, key=lambda file: file.name not in names)
-        count = sum(file.name in names for file in files)
-        self._selection = self._selection._replace(listed_rows=files, trained_file_count=count)
+        times = unite_instants(self._chain.files)
+        self._selection = self._selection._replace(
+            listed_rows=files,
+            trained_file_count=sum(file.name in names for file in files),
+            trained_end_time=int(min(times[-1][1] if times else math.inf, 2**62)),
+        )
 
     def _exclude_trained_times(self, repeated_times: FileTimes) -> None:
         files: list[InputFile] = []

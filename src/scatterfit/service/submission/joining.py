@@ -40,7 +40,11 @@ def prepare_labels(
         has_joined_holdout = True
         row_files += selection.holdout
     join = create_join(config, row_files, selection.events, source)
-    join = replace(join, trained_file_count=selection.trained_file_count)
+    join = replace(
+        join,
+        trained_file_count=selection.trained_file_count,
+        trained_end_time=selection.trained_end_time,
+    )
     size = sum(stream.size * stream.layout.read_fraction for stream in join.list_inputs())
     record_count = sum(stream.row_count for stream in join.list_inputs())
     if size <= MAX_LOCAL_SIZE and record_count <= MAX_LOCAL_RECORD_COUNT:

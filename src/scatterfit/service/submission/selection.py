@@ -17,7 +17,8 @@ class Selection(NamedTuple):
     """With `data.row_id`: the files of `data.train` with both ranges, in the join's order."""
     events: Mapping[str, list[InputFile]] = {}
     trained_file_count: int = 0
-    """See `LabelJoin`."""
+    trained_end_time: int = 0
+    """For these two, see `LabelJoin`."""
 
 
 def unite_ranges(listing: Iterable[InputFile], selected: Iterable[InputFile]) -> list[InputFile]:
