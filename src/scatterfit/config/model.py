@@ -99,9 +99,11 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     """The number of passes over the input. They share the `round_count` rounds. The default is 1,
     unless tuning finds that a small input gains from more."""
     l2_regularization: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
-    """For types `fm` and `linear`: each row's loss gains this times half its squared parameters."""
+    """For types `fm`, `linear` and `deepfm`: each row's loss gains this times half the squared
+    parameters of its hash buckets."""
     negative_sampling_rate: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 1.0
-    """For types `fm` and `linear`: the fraction of rows without a click that are trained on."""
+    """For types `fm`, `linear` and `deepfm`: the fraction of rows without a click that are trained
+    on."""
     schedule: Literal["equal", "strided"] | None = None
     """How rounds divide the input: equal segments in order, or growing samples of it."""
     pilot_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] | None = None

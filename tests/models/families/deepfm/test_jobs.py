@@ -69,6 +69,32 @@ def test_workers_match_the_reference_under_chaos_and_the_export_predicts(tmp_pat
     assert actual == pytest.approx(result["metrics"]["log_loss"], abs=1e-5)
 
 
+@pytest.mark.parametrize("shard_count", [1, 4])
+def test_negative_sampling_keeps_the_losses_of_all_rows(shard_count):
+    full, sampled = (
+        scatterfit.train_reference(
+            create_parity_job("deepfm", shard_count=shard_count, negative_sampling_rate=rate)
+        )
+        for rate in (1.0, 0.4)
+    )
+    assert sampled.model_digest != full.model_digest
+    assert sampled.row_count == full.row_count
+    assert sampled.metrics.log_loss == pytest.approx(full.metrics.log_loss, rel=0.03)
+    assert sampled.progressive_losses[-1] == pytest.approx(full.progressive_losses[-1], rel=0.1)
+    assert abs(sampled.intercept.offset) < 0.2
+
+
+def test_l2_regularization_shrinks_the_predictions(tmp_path):
+    deviations = []
+    for penalty in (0.0, 0.01, 1.0):
+        training = {"l2_regularization": penalty, "dense_learning_rate": 1e-9, "tune": False}
+        job = write_job(tmp_path, model={"type": "deepfm"}, training=training)
+        scatterfit.train_reference(job, tmp_path / str(penalty))
+        model = scatterfit.load_model(tmp_path / str(penalty))
+        deviations.append(model.predict(tmp_path / "holdout.tsv").std())
+    assert deviations[0] > deviations[1] > 1.5 * deviations[2]
+
+
 def test_further_epochs_overfit_no_more_than_those_of_fm(tmp_path):
     training = {"shard_count": 1, "round_count": 4, "epoch_count": 4, "tune": False}
     losses = {}
@@ -93,8 +119,6 @@ def test_divergence_names_the_dense_learning_rate(tmp_path, round_count):
         ({"rank": 3}, {}, "model.rank requires"),
         ({"arguments": {"hidden_widths": []}}, {}, "hidden_widths"),
         ({"arguments": {"cross_rank": 4}}, {}, "unknown key `cross_rank`"),
-        ({}, {"l2_regularization": 0.1}, "training.l2_regularization requires"),
-        ({}, {"negative_sampling_rate": 0.1}, "training.negative_sampling_rate requires"),
         ({}, {"embedding_learning_rate": 0.1}, "training.embedding_learning_rate requires"),
         ({}, {"batch_size": 1025}, "training.batch_size is 1025"),
     ],

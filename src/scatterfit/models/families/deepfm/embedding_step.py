@@ -22,7 +22,7 @@ from scatterfit.models.families.fm.flat_rows import Lists
 from scatterfit.models.families.fm.logits import compute_element_value
 from scatterfit.models.families.fm.row_step import Row
 from scatterfit.models.families.fm.shape import FM_VALUE_COUNT, FM_WIDTH
-from scatterfit.models.families.fm.step_sizes import StepSettings
+from scatterfit.models.families.fm.step_sizes import StepSettings, StepSize
 
 FACTOR_SHARE = np.float32(1 / (FM_WIDTH - 1))
 
@@ -97,4 +97,24 @@ def update_embeddings(
         hash_bucket = hash_buckets[index]
         sizes = fill_vector(step_sizes[0, index], step_sizes[1, index])
         values = load_vector(table, hash_bucket, 0) - sizes * load_vector(slopes, index, 0)
+        store_vector(table, hash_bucket, 0, values)
+
+
+@inline_kernel_without_refcounts
+def _compute_shrinkage(
+    table: Floats, hash_bucket: np.uint32, group: int, size: StepSize, penalty: np.float32
+) -> np.float32:
+    accumulator = table[hash_bucket, FM_WIDTH + group] + table[hash_bucket, FM_VALUE_COUNT + group]
+    return np.float32(ONE / (ONE + penalty / np.sqrt(size.scale * accumulator + size.offset)))
+
+
+@inline_kernel_without_refcounts
+def shrink_embeddings(
+    table: Floats, settings: StepSettings, hash_buckets: Indices, penalty: np.float32
+) -> None:
+    """Take an implicit step on `penalty` times half the squared parameters."""
+    for hash_bucket in hash_buckets.flat:
+        linear = _compute_shrinkage(table, hash_bucket, 0, settings.linear, penalty)
+        factor = _compute_shrinkage(table, hash_bucket, 1, settings.factor, penalty)
+        values = load_vector(table, hash_bucket, 0) * fill_vector(linear, factor)
         store_vector(table, hash_bucket, 0, values)

@@ -7,9 +7,9 @@ import msgspec
 
 from scatterfit.config.job import convert_table
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.config.model_types import TypeSettings
 from scatterfit.config.section import ConfigSection
 from scatterfit.core.rows import InputSummary
+from scatterfit.models.families.fm.settings import FmSettings
 from scatterfit.models.families.fm.shape import FM_WIDTH
 from scatterfit.models.network.defaults import apply_schedule_defaults
 
@@ -29,13 +29,9 @@ class LayerSizes(ConfigSection, frozen=True, kw_only=True):
     hidden_widths: Annotated[tuple[Width, ...], msgspec.Meta(min_length=1, max_length=8)] = (64, 32)
 
 
-class DeepFmSettings(TypeSettings, frozen=True):
-    linear_learning_rate: float
-    factor_learning_rate: float
+class DeepFmSettings(FmSettings, frozen=True):
     dense_learning_rate: float
     batch_size: int
-    divergence_check_fraction: float
-    pilot_fraction: float
 
 
 class DeepFmKeys(DeepFmSettings, frozen=True):

@@ -11,6 +11,7 @@ import numpy as np
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import LOSS_SCALE, Statistics
+from scatterfit.data.batches import select_rows
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_loss, compute_probability
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
@@ -25,6 +26,7 @@ from scatterfit.models.families.deepfm.embedding_step import (
     StepScratch,
     allocate_step_scratch,
     fill_slopes,
+    shrink_embeddings,
     update_embeddings,
 )
 from scatterfit.models.families.deepfm.logits import Minibatch, allocate_minibatch, run_forward_pass
@@ -32,7 +34,11 @@ from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_row
 from scatterfit.models.families.fm.row_step import Row
 from scatterfit.models.families.fm.shape import FM_WIDTH
 from scatterfit.models.families.fm.step_sizes import StepSettings
-from scatterfit.models.families.fm.training import FM_COLUMN_COUNT, compute_curvatures
+from scatterfit.models.families.fm.training import (
+    FM_COLUMN_COUNT,
+    compute_curvatures,
+    sample_row_indices,
+)
 from scatterfit.models.families.fm.undo_log import UndoLog, save_values
 from scatterfit.models.network.rounds import RoundPlan, compute_step_scale
 from scatterfit.models.row_weights import compute_relative_weights, count_rows
@@ -54,6 +60,8 @@ class _Sample(NamedTuple):
     labels: Floats
     weights: Floats
     rows: FlatRows
+    row_indices: Indices
+    """The index in the batch of each sampled row."""
     first_row_index: int
 
 
@@ -72,6 +80,13 @@ def train_batch(
     """
     labels = view_read_only(batch.labels)
     weights = compute_relative_weights(batch, settings.unit_weight)
+    counts = count_rows(labels, None if batch.weights is None else weights)
+    row_indices = np.arange(len(labels), dtype=np.uint32)
+    if settings.negative_rate < 1:
+        row_indices = sample_row_indices(labels, weights, settings, first_row_index)
+        batch = select_rows(batch, row_indices)
+        labels = view_read_only(batch.labels)
+        weights = compute_relative_weights(batch, settings.unit_weight)
     rows, lists = flatten_rows(batch, len(table))
     minibatch = allocate_minibatch(dense.network, rows, plan.batch_size)
     workspace = _Workspace(
@@ -81,11 +96,10 @@ def train_batch(
         np.empty_like(minibatch.hash_buckets),
         allocate_step_scratch(rows.max_value_count),
     )
-    sample = _Sample(labels, weights, rows, first_row_index)
+    sample = _Sample(labels, weights, rows, row_indices, first_row_index)
     loss, prediction = _train_rows(table, dense, settings, plan, sample, lists, log, workspace)
     if loss < 0:
         raise ModelError("training diverged to a non-finite logit; lower the learning rates")
-    counts = count_rows(labels, None if batch.weights is None else weights)
     return msgspec.structs.replace(counts, scaled_loss_sum=loss, scaled_prediction_sum=prediction)
 
 
@@ -99,11 +113,14 @@ def _fill_errors(
         logit, weight = workspace.minibatch.logits[row], weights[row]
         if not np.isfinite(logit):
             return -1, -1
-        probability = compute_probability(np.float64(settings.bias + logit))
+        prediction = compute_probability(np.float64(settings.bias + logit))
+        # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
+        probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
         workspace.errors[row] = weight * (probability - label)
         workspace.curvatures[row] = weight * compute_curvatures(probability, label, settings)[0]
-        loss_sum += int(weight * compute_loss(probability, label) * LOSS_SCALE + 0.5)
-        prediction_sum += int(weight * probability * LOSS_SCALE + 0.5)
+        total_weight = weight / (1.0 if label else settings.negative_rate)
+        loss_sum += int(total_weight * compute_loss(prediction, label) * LOSS_SCALE + 0.5)
+        prediction_sum += int(total_weight * prediction * LOSS_SCALE + 0.5)
     return loss_sum, prediction_sum
 
 
@@ -115,6 +132,7 @@ def _update_table(
     rows: FlatRows,
     lists: Lists | None,
     first_row: int,
+    weights: Floats,
     derivatives: Floats,
     workspace: _Workspace,
 ) -> None:
@@ -127,6 +145,9 @@ def _update_table(
         fill_slopes(minibatch, derivatives, index, row, lists, scratch.slopes)
         error = step_scale * errors[index]
         update_embeddings(table, settings, row.hash_buckets, error, curvatures[index], scratch)
+        if settings.l2_regularization:
+            penalty = step_scale * weights[first_row + index] * settings.l2_regularization
+            shrink_embeddings(table, settings, row.hash_buckets, penalty)
 
 
 @kernel
@@ -144,7 +165,7 @@ def _train_rows(
     # After these checks, the compiler treats the strides as constants.
     assert table.shape[1] == log.entry_numbers.shape[1] == FM_COLUMN_COUNT
     assert workspace.scratch.slopes.shape[1] == FM_WIDTH
-    labels, weights, rows, first_row_index = sample
+    labels, weights, rows, row_indices, first_row_index = sample
     minibatch = workspace.minibatch
     loss_sum = prediction_sum = 0
     for start in range(0, rows.row_count, plan.batch_size):
@@ -155,12 +176,12 @@ def _train_rows(
             return -1, -1
         loss_sum += loss
         prediction_sum += prediction
-        step_index = (first_row_index + start) / plan.batch_size
+        step_index = (first_row_index + row_indices[start]) / plan.batch_size
         scale = np.float32(compute_step_scale(plan, step_index))
         fill_derivatives(dense, minibatch.activations[:count])
         save_values(table, FM_WIDTH, log, minibatch.hash_buckets[:hash_count], workspace.unsaved)
         derivatives = dense.derivatives[:count]
-        _update_table(table, settings, scale, rows, lists, start, derivatives, workspace)
+        _update_table(table, settings, scale, rows, lists, start, weights, derivatives, workspace)
         fill_gradients(dense, minibatch.activations[:count], workspace.errors)
         moment_weight = max(1 / (plan.earlier_step_count + step_index + 1), MIN_MOMENT_WEIGHT)
         apply_rmsprop(dense, np.float32(scale * plan.dense_step_size), np.float32(moment_weight))

@@ -95,7 +95,7 @@ def train_batch(
     """
     labels = view_read_only(batch.labels)
     weights = compute_relative_weights(batch, settings.unit_weight)
-    row_indices = _select_rows(labels, weights, settings, first_row_index)
+    row_indices = sample_row_indices(labels, weights, settings, first_row_index)
     if len(row_indices) < len(labels):
         batch = select_rows(batch, row_indices)
     rows, lists = flatten_rows(batch, len(table))
@@ -122,7 +122,7 @@ def train_batch(
 
 
 @kernel
-def _select_rows(
+def sample_row_indices(
     labels: Floats, weights: Floats, settings: StepSettings, first_row_index: int
 ) -> Indices:
     """Return the positive rows and a sample of the others, except for rows without weight."""
