@@ -24,6 +24,8 @@ MAX_SHARD_RATIO = 4
 """If the best shard count exceeds a limit, the search continues up to this multiple of it."""
 WAITING_USD_PER_SECOND = 6e-5
 """The user's wait is priced like two more vCPUs."""
+QUALITY_EXPONENT = 5
+"""1% more of a network's gain is worth this many percent of the price."""
 NEGLIGIBLE_USD = 0.005
 MEMORY_SIZES_MB = range(128, 10_240 + 1, 64)
 MEMORY_STEPS_MB = (640, 768, 896, 1024, 1280, 1536, 1769, 2048, 2560, 3008, 4096, 6144, 8192, 10240)
@@ -62,6 +64,7 @@ class Candidate(NamedTuple):
 def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputProfile) -> int:
     """Return the shard count with the lowest price on Lambda, with one worker for each shard.
 
+    The price rises with the gain that a network loses on these shards.
     `resolve_job` returns the job for a shard count. Its `[workers]` and cost limit play no part.
     """
     max_count = max(1, math.ceil(inputs.summary.row_count / MIN_ROWS_PER_SHARD))
@@ -71,7 +74,7 @@ def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputP
         limits = replace(job.limits, max_cost_usd=math.inf)
         job = replace(job, workers=WorkersConfig(), limits=limits)
         candidates += predict_memory_sizes(job, count, inputs, LAMBDA_ENVIRONMENT)
-        best = min(_filter_by_limits(candidates, LAMBDA_ENVIRONMENT), key=_get_price)
+        best = min(_filter_by_limits(candidates, LAMBDA_ENVIRONMENT), key=_get_adjusted_price)
         is_within_limits = max(best.list_utilizations(LAMBDA_ENVIRONMENT)) <= 1
         if count > best.job.training.shard_count * (1 if is_within_limits else MAX_SHARD_RATIO):
             break  # Further shards only add requests and waiting.
@@ -165,6 +168,11 @@ def _filter_by_limits(candidates: list[Candidate], environment: Environment) -> 
         limit = 1 if lowest <= 1 else tolerance * lowest
         rows = [row for row in rows if row[0][index] <= limit]
     return [candidate for _, candidate in rows]
+
+
+def _get_adjusted_price(candidate: Candidate) -> float:
+    retained_gain = load_family(candidate.job.model).estimate_retained_gain(candidate.job.training)
+    return candidate.price / retained_gain**QUALITY_EXPONENT
 
 
 def _get_price(candidate: Candidate) -> float:

@@ -72,6 +72,10 @@ class ModelFamily(ModelType, ABC):
     ) -> ModelProfile:
         """Return the payload sizes and CPU times from which the planner predicts a run."""
 
+    def estimate_retained_gain(self, training: ResolvedTraining) -> float:
+        """Return the share of one shard's gain that the planner should expect from `training`."""
+        return 1.0
+
     @abstractmethod
     def create_model(
         self,

@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from scatterfit.config.model import TrainingConfig
+from scatterfit.config.model import ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary
 from scatterfit.models.interface.schedule_defaults import (
     MAX_ROUND_COUNT,
@@ -15,6 +15,8 @@ from scatterfit.models.interface.schedule_defaults import (
 ROUNDS_PER_ROOT_OF_SHARD_COUNT = 16
 MAX_EPOCH_ROUND_COUNT = 128
 MIN_ROWS_PER_CONTRIBUTION = 1000
+LOST_GAIN_RATE = 0.3
+"""Fitted to measurements of `deepfm` on 2 to 300 shards."""
 
 
 def apply_schedule_defaults(
@@ -35,3 +37,9 @@ def apply_schedule_defaults(
         schedule=training.schedule or "strided",
         pilot_fraction=resolve_pilot_fraction(training, summary, shard_count),
     )
+
+
+def estimate_retained_gain(training: ResolvedTraining) -> float:
+    """Return the share of a sequential network's gain over type `fm` that the shards retain."""
+    round_count = training.round_count / training.epoch_count
+    return math.pow(training.shard_count, -LOST_GAIN_RATE / math.sqrt(round_count))

@@ -21,6 +21,7 @@ from scatterfit.models.families.fm.family import FM_FAMILY
 from scatterfit.models.families.fm.shape import FM_SHAPE
 from scatterfit.models.interface.family import ModelFamily, Predictor, Tensors
 from scatterfit.models.interface.sizes import ModelProfile, ModelSizes
+from scatterfit.models.network.defaults import estimate_retained_gain
 
 MAX_BATCH_SIZE = 1024
 TRAIN_SECONDS_PER_WEIGHT = 0.08e-9
@@ -76,6 +77,9 @@ class DeepFmFamily(ModelFamily):
             * (table.evaluation_seconds_per_row + row_seconds / 3),
             dense_bytes=8 * weight_count * (len(summary.heads) or 1),
         )
+
+    def estimate_retained_gain(self, training: ResolvedTraining) -> float:
+        return estimate_retained_gain(training)
 
     def create_model(
         self,

@@ -35,7 +35,7 @@ from scatterfit.models.families.pytorch.user_code import (
 from scatterfit.models.interface.defaults import choose_check_fraction
 from scatterfit.models.interface.family import ModelFamily, Predictor, Tensors
 from scatterfit.models.interface.sizes import MB, ModelProfile, ModelSizes
-from scatterfit.models.network.defaults import apply_schedule_defaults
+from scatterfit.models.network.defaults import apply_schedule_defaults, estimate_retained_gain
 
 SEQUENTIAL_ROUND_COUNT = 24
 DEFAULT_DENSE_LEARNING_RATE = 0.0015
@@ -123,6 +123,9 @@ class NetworkFamily(ModelFamily):
             dense_bytes=8 * weight_count,
             task_overhead_seconds=_get_parameter_count(model) * TORCH_RELOAD_SECONDS_PER_PARAMETER,
         )
+
+    def estimate_retained_gain(self, training: ResolvedTraining) -> float:
+        return estimate_retained_gain(training)
 
     def create_model(
         self,
