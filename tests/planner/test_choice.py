@@ -30,6 +30,18 @@ def test_earlier_deadline_is_met_at_a_higher_cost():
     assert urgent.cost_usd.total > default.cost_usd.total
 
 
+def test_network_pays_for_fewer_shards_unless_the_deadline_needs_them(monkeypatch):
+    model = CALDER_MODEL | {"type": "deepfm"}
+    relaxed, urgent = (
+        plan_logs(CALDER, model=model, limits={"deadline_seconds": seconds})
+        for seconds in (20_000, 400)
+    )
+    assert urgent.wall_seconds <= 400
+    monkeypatch.setattr("scatterfit.planner.choice.QUALITY_EXPONENT", 0)
+    cheapest = plan_logs(CALDER, model=model, limits={"deadline_seconds": 20_000})
+    assert relaxed.shard_count < cheapest.shard_count < urgent.shard_count
+
+
 def test_impossible_deadline_is_noted_and_not_refused():
     plan = plan_logs(CALDER, model=CALDER_MODEL, limits={"deadline_seconds": 1})
     assert any("deadline_seconds" in note for note in plan.notes)

@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 
+import numpy as np
 import pytest
 
 import scatterfit
@@ -40,6 +41,24 @@ def test_export_and_its_run_give_the_released_predictions(tmp_path, platform, mo
     check_predictions(tmp_path, tmp_path / "holdout.tsv", model_type)
     scatterfit.export(RUNS[model_type]["run_id"], tmp_path / "new", platform=platform)
     check_predictions(tmp_path / "new", tmp_path / "holdout.tsv", model_type)
+
+
+def test_warm_start_continues_from_the_released_network(tmp_path, platform):
+    """Its slices divide the weight matrices, unlike those of a new chain."""
+    pytest.importorskip("torch")
+    job = {
+        "date": NEXT_DATE,
+        "data": EXPECTED["nightly_job"]["data"],
+        "model": {"type": "dcn"},
+        "training": {"dense_learning_rate": 1e-9, "embedding_learning_rate": 1e-9},
+        "warm_start_run": RUNS["dcn"]["run_id"],
+    }
+    scatterfit.train_reference(job, tmp_path / "new", platform=platform)
+    extract_export(tmp_path, "dcn")
+    predictions = scatterfit.load_model(tmp_path / "new").predict(tmp_path / "holdout.tsv")
+    expected = np.array(EXPECTED["predictions"]["dcn"])
+    offsets = np.log(predictions / (1 - predictions) * (1 - expected) / expected)
+    assert offsets.std() < 1e-4  # Only the intercept is new.
 
 
 def test_every_run_is_listed_verified_reported_and_pruned(tmp_path, platform):

@@ -38,7 +38,7 @@ def display_progress() -> Iterator[ProgressCallback]:
 
     def show_status(status: RunResult) -> None:
         nonlocal printed_version
-        if printed_version is None:
+        if printed_version is None and status.run_id:
             console.print(f"run {status.run_id}")
         for version in range((printed_version or 0) + 1, status.version + 1):
             loss = status.progressive_losses[version - 1]

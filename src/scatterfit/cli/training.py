@@ -138,7 +138,11 @@ def train_reference(
 ) -> None:
     """Train a job in one process, without a store. The model is the same as that of `train`."""
     job = scatterfit.load_job(job_path, date, overrides=parse_overrides(assignments))
-    exit_with_result(scatterfit.train_reference(job, output_directory, platform=platform), is_json)
+    with display_progress() as show:
+        result = scatterfit.train_reference(
+            job, output_directory, platform=platform, on_progress=show
+        )
+    exit_with_result(result, is_json)
 
 
 @app.command("predict")

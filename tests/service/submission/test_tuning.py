@@ -40,15 +40,16 @@ def get_tuned(train, data=None, model=None, **training):
     return scatterfit.plan(create_job(train, data, model, **training)).tuned
 
 
-def compare_losses(train, holdout):
+def compare_losses(train, holdout, model=None):
     """Return the holdout loss with and without tuning."""
-    jobs = (create_job(train, {"holdout": holdout}, tune=tune) for tune in (True, False))
+    jobs = (create_job(train, {"holdout": holdout}, model, tune=tune) for tune in (True, False))
     return [scatterfit.train_reference(job).metrics.log_loss for job in jobs]
 
 
-def test_finds_the_true_cross_and_gains_on_the_holdout():
-    assert get_tuned(create_rows(0)).crosses == (TRUE_CROSS,)
-    tuned_loss, untuned_loss = compare_losses(create_rows(0), create_rows(1))
+@pytest.mark.parametrize("model", [{"type": "fm"}, {"type": "deepfm"}], ids=["fm", "deepfm"])
+def test_finds_the_true_cross_and_gains_on_the_holdout(model):
+    assert get_tuned(create_rows(0), model=model).crosses == (TRUE_CROSS,)
+    tuned_loss, untuned_loss = compare_losses(create_rows(0), create_rows(1), model)
     assert tuned_loss < 0.95 * untuned_loss
 
 

@@ -12,6 +12,7 @@ from scatterfit.config.job import Job, JobSource, describe_settings
 from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import TaskScope, ThreadBridge, run_coroutine
 from scatterfit.core.output_paths import OutputPath, parse_output_url
+from scatterfit.core.statistics import Statistics
 from scatterfit.errors import InvalidJobError, StoreError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.fleet.invoker import LambdaLauncher
@@ -165,9 +166,16 @@ def resume(
 
 
 def train_reference(
-    job: JobSource, output_directory: OutputPath | None = None, *, platform: PlatformSource = None
+    job: JobSource,
+    output_directory: OutputPath | None = None,
+    *,
+    platform: PlatformSource = None,
+    on_progress: ProgressCallback | None = None,
 ) -> RunResult:
-    """Do the computation of `job` in this process. s3:// input and warm starts need a store."""
+    """Do the computation of `job` in this process. s3:// input and warm starts need a store.
+
+    `on_progress` gets the status after each round.
+    """
     start_time = time.monotonic()
     check_local_output(output_directory)
     with ExitStack() as stack:
@@ -177,12 +185,15 @@ def train_reference(
         has_store_output = output_directory is not None and parse_output_url(output_directory)
         if has_store_output or has_store_input(job) or may_warm_start(job):
             connection = stack.enter_context(open_connection(platform, job))
-        result = run_coroutine(_compute_reference(job, connection, output_directory))
+        result = run_coroutine(_compute_reference(job, connection, output_directory, on_progress))
     return add_total_seconds(result, start_time)
 
 
 async def _compute_reference(
-    job: Job, connection: Connection | None, output_directory: OutputPath | None
+    job: Job,
+    connection: Connection | None,
+    output_directory: OutputPath | None,
+    on_progress: ProgressCallback | None,
 ) -> RunResult:
     from scatterfit.models.serving.export import export_model
     from scatterfit.reference import run_reference
@@ -195,6 +206,12 @@ async def _compute_reference(
     job = resolve_computation(job, inputs.train)
     summary = inputs.train.summary
     wait_for_compilation(job.model)
+    training = job.training
+
+    def report_round(history: tuple[Statistics, ...], is_restarted: bool) -> None:
+        if on_progress is not None:
+            on_progress(summarize_history(history, training, "running", is_restarted=is_restarted))
+
     with ThreadBridge() as bridge:
         if connection is not None:
             base = open_base_version(connection.client, connection.buckets, job, bridge)
@@ -208,6 +225,7 @@ async def _compute_reference(
             inputs.holdout,
             storage,
             base=base,
+            on_round=report_round,
             join=inputs.join,
         )
     is_restarted = False

@@ -95,6 +95,15 @@ def test_l2_regularization_shrinks_the_predictions(tmp_path):
     assert deviations[0] > deviations[1] > 1.5 * deviations[2]
 
 
+def test_reference_shows_the_loss_of_each_round(tmp_path):
+    job = write_job(tmp_path, model={"type": "deepfm"}, training={"round_count": 3})
+    statuses = []
+    result = scatterfit.train_reference(job, on_progress=statuses.append)
+    assert [status.version for status in statuses] == [1, 2, 3]
+    line = f"round 3/3: progressive loss {result.progressive_losses[-1]:.5f}"
+    assert line in run_command(tmp_path, "reference", job).stderr
+
+
 def test_further_epochs_overfit_no_more_than_those_of_fm(tmp_path):
     training = {"shard_count": 1, "round_count": 4, "epoch_count": 4, "tune": False}
     losses = {}

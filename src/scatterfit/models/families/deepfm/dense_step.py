@@ -27,6 +27,8 @@ from scatterfit.models.families.deepfm.layers import (
 )
 
 MIN_SECOND_MOMENT = np.float32(1e-10)
+WEIGHT_DECAY = np.float32(0.002)
+"""Decoupled, as in AdamW. It bounds the weights of a long run or of a chain of warm starts."""
 
 
 class DenseState(NamedTuple):
@@ -97,4 +99,6 @@ def apply_rmsprop(state: DenseState, step_size: np.float32, moment_weight: np.fl
         moment = moment_weight * (gradient * gradient + MIN_SECOND_MOMENT)
         moment += (ONE - moment_weight) * moments[index]
         moments[index] = moment
-        parameters[index] -= step_size * gradient / np.sqrt(moment)
+        parameters[index] -= step_size * (
+            gradient / np.sqrt(moment) + WEIGHT_DECAY * parameters[index]
+        )

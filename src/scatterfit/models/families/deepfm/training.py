@@ -43,8 +43,10 @@ from scatterfit.models.families.fm.undo_log import UndoLog, save_values
 from scatterfit.models.network.rounds import RoundPlan, compute_step_scale
 from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
-MIN_MOMENT_WEIGHT = 0.001
-"""1 minus RMSProp's decay. Earlier second moments are the plain mean of all steps."""
+MIN_MOMENT_STEP_COUNT = 1000.0
+MAX_MOMENT_STEP_COUNT = 50_000.0
+"""RMSProp's second moments average this many steps of all shards, and at least two rounds. With
+fewer, a rarely active unit follows the sign of its gradient and drifts: see journal/deepfm.md."""
 
 
 class _Workspace(NamedTuple):
@@ -168,6 +170,8 @@ def _train_rows(
     labels, weights, rows, row_indices, first_row_index = sample
     minibatch = workspace.minibatch
     loss_sum = prediction_sum = 0
+    moment_step_count = max(MAX_MOMENT_STEP_COUNT / plan.shard_count, 2 * plan.step_count)
+    moment_step_count = min(max(moment_step_count, MIN_MOMENT_STEP_COUNT), MAX_MOMENT_STEP_COUNT)
     for start in range(0, rows.row_count, plan.batch_size):
         count, hash_count = run_forward_pass(table, dense.network, rows, lists, start, minibatch)
         end = start + count
@@ -183,6 +187,6 @@ def _train_rows(
         derivatives = dense.derivatives[:count]
         _update_table(table, settings, scale, rows, lists, start, weights, derivatives, workspace)
         fill_gradients(dense, minibatch.activations[:count], workspace.errors)
-        moment_weight = max(1 / (plan.earlier_step_count + step_index + 1), MIN_MOMENT_WEIGHT)
+        moment_weight = 1 / min(plan.earlier_step_count + step_index + 1, moment_step_count)
         apply_rmsprop(dense, np.float32(scale * plan.dense_step_size), np.float32(moment_weight))
     return loss_sum, prediction_sum
