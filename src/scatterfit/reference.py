@@ -70,6 +70,8 @@ Rows = TypeVar("Rows", bound=RowBatch | SetAsideRows)
 RoundReader = Callable[[int, int], Iterator[RowBatch]]
 """Yields the rows of a round index and a shard index."""
 IntervalReader = Callable[[Interval], Iterator[RowBatch]]
+RoundCallback = Callable[[tuple[Statistics, ...], bool], None]
+"""Takes the totals of each finished round, and whether the training has restarted."""
 
 
 @dataclass(frozen=True)
@@ -98,6 +100,7 @@ def run_reference(
     thread_count: int | None = None,
     base: BaseVersion | None = None,
     join: LabelJoin | None = None,
+    on_round: RoundCallback = lambda *_: None,
 ) -> ReferenceResult:
     """Train and evaluate with resolved tables. The result does not depend on `thread_count`.
 
@@ -117,18 +120,27 @@ def run_reference(
     thread_count = thread_count or choose_thread_count(model, training, summary.row_count)
     read_holdout = RowReader(holdout, grid.shard_count, source).read_rows if holdout else None
 
-    def run_pass(dataset: Dataset, summary: InputSummary) -> ReferenceResult | InputRevision:
+    def run_pass(
+        dataset: Dataset, summary: InputSummary, is_restarted: bool = False
+    ) -> ReferenceResult | InputRevision:
         read_train = partial(RowReader(dataset, grid.shard_count, source).read_round, training)
         instance = apply_warm_start(create_model(model, training, summary, grid), base)
         arguments = (read_train, read_holdout, thread_count, dataset.config, plan, dataset)
         has_working_sets = _prefers_working_sets(model, training, summary)
-        return run_rounds(instance, training, grid, *arguments, has_working_sets)
+        return run_rounds(
+            instance,
+            training,
+            grid,
+            *arguments,
+            has_working_sets,
+            lambda history: on_round(history, is_restarted),
+        )
 
     result = run_pass(train, summary)
     revision = join_revision
     if isinstance(result, InputRevision):
         revision = result.add_join_counts(join_revision)
-        result = run_pass(revise_dataset(train, revision), revision.summary)
+        result = run_pass(revise_dataset(train, revision), revision.summary, is_restarted=True)
     assert isinstance(result, ReferenceResult)
     check_trained_labels(model, training, result.history)
     return replace(result, revision=revision)
@@ -145,6 +157,7 @@ def run_rounds(
     plan: SetAsidePlan | None = None,
     train: Dataset | None = None,
     has_working_sets: bool = False,
+    on_round: Callable[[tuple[Statistics, ...]], None] = lambda _: None,
 ) -> ReferenceResult | InputRevision:
     """Like `run_reference`, for any model and any thread-safe source of rows.
 
@@ -163,6 +176,7 @@ def run_rounds(
                 run.run_round(read_train, round_index, set_aside)
                 totals = sum_first_epoch(run.history, training)
                 check_skipped_row_count(totals.skipped_row_count, data)
+                on_round(tuple(run.history))
             evaluator = Evaluator(data, training, plan, run.history)
             payloads, skipped_count = run.evaluate_shards(evaluator, read_holdout, set_aside)
         finally:

@@ -32,13 +32,14 @@ def test_earlier_deadline_is_met_at_a_higher_cost():
 
 def test_network_pays_for_fewer_shards_unless_the_deadline_needs_them(monkeypatch):
     model = CALDER_MODEL | {"type": "deepfm"}
+    logs = describe_parquet(CALDER_ROW_COUNT, 100_000)
     relaxed, urgent = (
-        plan_logs(CALDER, model=model, limits={"deadline_seconds": seconds})
+        plan_logs(logs, model=model, limits={"deadline_seconds": seconds})
         for seconds in (20_000, 400)
     )
     assert urgent.wall_seconds <= 400
     monkeypatch.setattr("scatterfit.planner.choice.QUALITY_EXPONENT", 0)
-    cheapest = plan_logs(CALDER, model=model, limits={"deadline_seconds": 20_000})
+    cheapest = plan_logs(logs, model=model, limits={"deadline_seconds": 20_000})
     assert relaxed.shard_count < cheapest.shard_count < urgent.shard_count
 
 
