@@ -195,6 +195,7 @@ async def _compute_reference(
     output_directory: OutputPath | None,
     on_progress: ProgressCallback | None,
 ) -> RunResult:
+    from scatterfit.models.reslicing import reslice_base
     from scatterfit.models.serving.export import export_model
     from scatterfit.reference import run_reference
     from scatterfit.service.runs.export import describe_export
@@ -214,7 +215,8 @@ async def _compute_reference(
 
     with ThreadBridge() as bridge:
         if connection is not None:
-            base = open_base_version(connection.client, connection.buckets, job, bridge)
+            stored = open_base_version(connection.client, connection.buckets, job, bridge)
+            base = reslice_base(stored, job.model, job.training, summary)
         storage = ClientStorage(client, bridge)
         reference = await asyncio.to_thread(
             run_reference,
