@@ -84,15 +84,22 @@ def test_negative_sampling_keeps_the_losses_of_all_rows(shard_count):
     assert abs(sampled.intercept.offset) < 0.2
 
 
-def test_l2_regularization_shrinks_the_predictions(tmp_path):
-    deviations = []
-    for penalty in (0.0, 0.01, 1.0):
-        training = {"l2_regularization": penalty, "dense_learning_rate": 1e-9, "tune": False}
-        job = write_job(tmp_path, model={"type": "deepfm"}, training=training)
-        scatterfit.train_reference(job, tmp_path / str(penalty))
-        model = scatterfit.load_model(tmp_path / str(penalty))
-        deviations.append(model.predict(tmp_path / "holdout.tsv").std())
-    assert deviations[0] > deviations[1] > 1.5 * deviations[2]
+@pytest.mark.parametrize("shard_count", [1, 4])
+@pytest.mark.parametrize("penalty", [0.1, 1.0])
+def test_l2_regularization_reaches_the_penalized_optimum(tmp_path, penalty, shard_count):
+    random = np.random.default_rng(0)
+    keys = np.arange(60_000) % 2
+    rows = pa.table({"label": random.random(len(keys)) < 0.1 + 0.8 * keys, "key": keys})
+    training = {"l2_regularization": penalty, "dense_learning_rate": 1e-9, "tune": False}
+    job = {
+        "data": {"train": rows, "categorical": ["key"]},
+        "model": {"type": "deepfm", "arguments": {"hidden_widths": [1] * 8}},  # The output is 0.
+        "training": training | {"shard_count": shard_count},
+    }
+    scatterfit.train_reference(job, tmp_path)
+    prediction = scatterfit.load_model(tmp_path).predict(rows[:2])[1]
+    weight = np.log(prediction / (1 - prediction))
+    assert penalty * weight == pytest.approx(0.9 - prediction, rel=0.1)
 
 
 def test_reference_shows_the_loss_of_each_round(tmp_path):

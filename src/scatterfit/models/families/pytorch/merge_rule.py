@@ -18,9 +18,8 @@ from scatterfit.models.network.rounds import list_round_plans
 from scatterfit.models.network.table_rule import ConvergenceRule, ParameterGroup
 
 INITIAL_ACCUMULATOR = 0.1
-COLLINEARITY_PER_INPUT = 0.5
+COLLINEARITY_PER_INPUT = 1.0
 """An input is one column of one field."""
-MIN_FRACTION = 0.3
 SHRINKAGE_PRIOR = 10
 """After the first epoch. A lower one lets more epochs memorize rare values."""
 WARM_START_PRIOR_RATIO = 4
@@ -30,6 +29,8 @@ WARM_START_PRIOR_RATIO = 4
 class ModuleRule(ConvergenceRule):
     """The rule of a user's module. A linear one needs its epochs to learn rare values."""
 
+    min_fraction = 0.3
+
     def __init__(
         self, shape: tuple[int, ...], training: ResolvedTraining, summary: InputSummary
     ) -> None:
@@ -37,7 +38,7 @@ class ModuleRule(ConvergenceRule):
         rate = NetworkSettings.read(training).embedding_learning_rate
         collinearity = COLLINEARITY_PER_INPUT * width * summary.total_field_count
         step_size = np.float32(1 / (rate * rate)), np.float32(0)
-        group = ParameterGroup(0, width, *step_size, collinearity, MIN_FRACTION)
+        group = ParameterGroup(0, width, *step_size, collinearity, self.min_fraction)
         super().__init__((group,), list_round_plans(training, summary))
         self.update_encodings: ColumnEncodings = (
             ColumnGroup(Kind.VECTOR, width),
@@ -61,6 +62,9 @@ class ShrinkingRule(ModuleRule):
     A warm start damps its updates instead, since shrinking would erase the base. See
     journal/bugs/dcn-overfits-in-several-epochs.md.
     """
+
+    min_fraction = 0.0
+    """For the log loss of type `dcn`, the squared gradient is an unbiased estimate."""
 
     def __init__(
         self, shape: tuple[int, ...], training: ResolvedTraining, summary: InputSummary
