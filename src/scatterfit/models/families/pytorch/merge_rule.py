@@ -18,8 +18,6 @@ from scatterfit.models.network.rounds import list_round_plans
 from scatterfit.models.network.table_rule import ConvergenceRule, ParameterGroup
 
 INITIAL_ACCUMULATOR = 0.1
-COLLINEARITY_PER_INPUT = 1.0
-"""An input is one column of one field."""
 SHRINKAGE_PRIOR = 10
 """After the first epoch. A lower one lets more epochs memorize rare values."""
 WARM_START_PRIOR_RATIO = 4
@@ -29,6 +27,8 @@ WARM_START_PRIOR_RATIO = 4
 class ModuleRule(ConvergenceRule):
     """The rule of a user's module. A linear one needs its epochs to learn rare values."""
 
+    collinearity_per_input = 0.5
+    """An input is one column of one field."""
     min_fraction = 0.3
 
     def __init__(
@@ -36,7 +36,7 @@ class ModuleRule(ConvergenceRule):
     ) -> None:
         width = shape[1]
         rate = NetworkSettings.read(training).embedding_learning_rate
-        collinearity = COLLINEARITY_PER_INPUT * width * summary.total_field_count
+        collinearity = self.collinearity_per_input * width * summary.total_field_count
         step_size = np.float32(1 / (rate * rate)), np.float32(0)
         group = ParameterGroup(0, width, *step_size, collinearity, self.min_fraction)
         super().__init__((group,), list_round_plans(training, summary))
@@ -63,6 +63,7 @@ class ShrinkingRule(ModuleRule):
     journal/bugs/dcn-overfits-in-several-epochs.md.
     """
 
+    collinearity_per_input = 1.0
     min_fraction = 0.0
     """For the log loss of type `dcn`, the squared gradient is an unbiased estimate."""
 
