@@ -34,6 +34,7 @@ RESTART_PROBABILITY = 0.15
 CHECKPOINT_PROBABILITY = 0.5
 EXCHANGE_PROBABILITY = 0.25
 WORKING_SET_PROBABILITY = 0.4
+PACKING_PROBABILITY = 0.5
 WORKING_SET_KEYS = tuple(f"{step}-*" for step in (*PULL_PATH, *UPDATE_PATH[2:]))
 EXCHANGE_KEYS = ("keys-*", "relayed-keys-*", "replies-*", "relayed-replies-*", "answer-*")
 WRITTEN_KEYS = (
@@ -62,6 +63,8 @@ OUTAGES = ("slow_down", "outage", "store_restart", "full_disk")
 SECTION_READ_SIZE = "scatterfit.protocol.outputs.MAX_READ_SIZE"
 MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
 BUNDLE_READERS = "scatterfit.protocol.topology.READERS_PER_BUNDLE"
+DIRECT_KEY_SHARD_COUNT = "scatterfit.protocol.topology.MAX_DIRECT_KEY_SHARD_COUNT"
+MIN_PACKED_SIZE = "scatterfit.worker.rounds.merging.MIN_PACKED_PARAMETER_BYTES"
 SMALL_INPUT_SIZES = (
     "scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE",
     "scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE",
@@ -126,13 +129,18 @@ def _add_stages(scenario: Scenario, random: Random) -> Scenario:
     scenario = replace(scenario, restarts_training=random.random() < RESTART_PROBABILITY)
     if random.random() >= EXCHANGE_PROBABILITY:
         return scenario
-    return replace(scenario, exchange_shard_count=scenario.shard_count + random.choice([0, 1, 5]))
+    shard_count = scenario.shard_count + random.choice([0, 1, 5])
+    constants = {**scenario.constants, DIRECT_KEY_SHARD_COUNT: random.choice([1, shard_count])}
+    return replace(scenario, exchange_shard_count=shard_count, constants=constants)
 
 
 def _add_working_sets(scenario: Scenario, random: Random) -> Scenario:
     if (job := scenario.real_job) and job.tables["model"]["type"] in TORCH_TYPES:
         return scenario
-    return replace(scenario, has_working_sets=random.random() < WORKING_SET_PROBABILITY)
+    if random.random() >= WORKING_SET_PROBABILITY:
+        return scenario
+    constants = {MIN_PACKED_SIZE: 0} if job and random.random() < PACKING_PROBABILITY else {}
+    return replace(scenario, has_working_sets=True, constants={**scenario.constants, **constants})
 
 
 def _add_record_partition(scenario: Scenario, random: Random) -> Scenario:
