@@ -36,7 +36,6 @@ from scatterfit.synthetic.streams.workload import StreamWorkload
 HOLDOUT_ROW_COUNT = 400_000
 CHUNK_ROW_COUNT = 4000
 SAMPLE_STRIDE = 100
-LABEL_KEYS = {"label": ("clicked", "converted"), "conditional_labels": {"converted": "clicked"}}
 
 
 def iterate_stream_chunks(row_count: int):
@@ -54,14 +53,15 @@ def iterate_stream_chunks(row_count: int):
         yield hashes, np.float32(np.log(probabilities / (1 - probabilities)))
 
 
-def iterate_zipf_chunks(row_count: int, truth: str):
-    """The parameters of conversions have a correlation of 0.6 with those of clicks."""
+def iterate_zipf_chunks(row_count: int, truth: str, correlation: float):
+    """The parameters of conversions have this `correlation` with those of clicks."""
     clicks, random = RowGenerator(truth, 11_000), np.random.default_rng(5)
     conversions = copy.copy(clicks)
     conversions._bias = -2.3
+    deviation = (1 - correlation**2) ** 0.5
     for name in ("_latents", "_output_weights"):
         values = getattr(clicks, name)
-        setattr(conversions, name, np.float32(random.normal(0.6 * values, 0.8)))
+        setattr(conversions, name, np.float32(random.normal(correlation * values, deviation)))
     for _ in range((row_count + HOLDOUT_ROW_COUNT) // CHUNK_ROW_COUNT):
         ids = clicks._draw_ids(random, CHUNK_ROW_COUNT)
         logits = [
@@ -71,13 +71,13 @@ def iterate_zipf_chunks(row_count: int, truth: str):
         yield clicks._hashes[ids], np.float32(logits).T
 
 
-def train_model(rows: RowBatch, data: DataConfig, training: TrainingConfig, holdout: np.ndarray):
+def train_model(rows: RowBatch, data: DataConfig, configs: tuple, holdout: np.ndarray):
     """Return the logits of each head on the hashes `holdout`, and the CPU seconds of training."""
     columns = get_columns(data)
     stride = SAMPLE_STRIDE if rows.row_count > 10**6 else 1
     sample = RowSample(0, 0, stride, select_rows(rows, slice(None, None, stride)), 0, False)
     summary = summarize_samples([sample], columns)
-    model, training = resolve_model(ModelConfig(type="deepfm"), training, summary)
+    model, training = resolve_model(*configs, summary)
     grid = create_grid(training.shard_count)
 
     def read_task(round_index: int, shard_index: int):
@@ -96,10 +96,10 @@ def train_model(rows: RowBatch, data: DataConfig, training: TrainingConfig, hold
     ], seconds
 
 
-def describe_logits(logits: list[np.ndarray], true_logits: np.ndarray) -> str:
+def describe_logits(logits: list[np.ndarray], true_logits: np.ndarray, data: DataConfig) -> str:
     probabilities = 1 / (1 + np.exp(-true_logits))
     texts = []
-    for index, weights in enumerate((None, probabilities[0])):
+    for index, weights in enumerate((None, probabilities[0] if data.conditional_labels else None)):
         pair = np.float64([logits[index], true_logits[index]])
         losses = np.average(np.logaddexp(0, pair) - probabilities[index] * pair, 1, weights)
         rates = np.average(1 / (1 + np.exp(-pair)), 1, weights)
@@ -113,30 +113,47 @@ def main() -> None:
     parser.add_argument("--row-count", type=int, default=6_000_000)
     parser.add_argument("--shard-counts", nargs="+", type=int, default=[1])
     parser.add_argument("--seed-count", type=int, default=3)
+    parser.add_argument("--parameter-count", type=int)
+    parser.add_argument("--correlation", type=float, default=0.6)
+    parser.add_argument(
+        "--second-label",
+        choices=["conditional", "rare", "frequent"],
+        default="conditional",
+        help="`rare` is a click with a conversion, and `frequent` needs no click",
+    )
     arguments = parser.parse_args()
+    model = ModelConfig(type="deepfm", parameter_count=arguments.parameter_count)
     count, truth = arguments.row_count, arguments.truth
     chunks = iterate_stream_chunks(count)
-    chunks = chunks if truth == "streams" else iterate_zipf_chunks(count, truth)
+    chunks = (
+        chunks if truth == "streams" else iterate_zipf_chunks(count, truth, arguments.correlation)
+    )
     hashes, logits = map(np.concatenate, zip(*chunks, strict=True))
     flags = np.ascontiguousarray(np.random.default_rng(1).logistic(logits[:count]) > 0, np.uint8)
-    flags[count // 2 :, 1] |= OPEN
+    conditions = {"converted": "clicked"} if arguments.second_label == "conditional" else {}
+    if conditions:
+        flags[count // 2 :, 1] |= OPEN
+    elif arguments.second_label == "rare":
+        flags[:, 1] &= flags[:, 0]
+        logits[:, 1] = -np.log((1 + np.exp(-logits)).prod(axis=1) - 1)
     keys = {"train": (), "numeric_field_count": 0, "categorical_field_count": hashes.shape[1]}
-    single, data = DataConfig(**keys), DataConfig(**keys, **LABEL_KEYS)
+    single = DataConfig(**keys)
+    data = DataConfig(**keys, label=("clicked", "converted"), conditional_labels=conditions)
     rows = RowBatch(np.float32(flags[:, 0]), hashes[:count], label_flags=flags)
     rows = finish_labels(rows, data, None)
     heads = [RowBatch(head.labels, head.hashes) for head in (select_head(rows, i) for i in (0, 1))]
     holdout, true_logits = hashes[count:], np.float64(logits[count:].T)
     for shard_count in arguments.shard_counts:
         for seed in range(arguments.seed_count):
-            training = TrainingConfig(shard_count=shard_count, seed=seed)
-            clicks, click_seconds = train_model(heads[0], single, training, holdout)
-            conversions, _ = train_model(heads[1], single, training, holdout)
-            both, seconds = train_model(rows, data, training, holdout)
+            configs = model, TrainingConfig(shard_count=shard_count, seed=seed)
+            clicks, click_seconds = train_model(heads[0], single, configs, holdout)
+            conversions, _ = train_model(heads[1], single, configs, holdout)
+            both, seconds = train_model(rows, data, configs, holdout)
             print(
                 f"{shard_count} shards: two models "
-                f"{describe_logits(clicks + conversions, true_logits)}; two heads "
-                f"{describe_logits(both, true_logits)}, {seconds / click_seconds:.2f} times the "
-                f"click model's {click_seconds:.1f} s",
+                f"{describe_logits(clicks + conversions, true_logits, data)}; two heads "
+                f"{describe_logits(both, true_logits, data)}, "
+                f"{seconds / click_seconds:.2f} times the click model's {click_seconds:.1f} s",
                 flush=True,
             )
 

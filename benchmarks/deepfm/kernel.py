@@ -56,8 +56,9 @@ def time_prediction(learner: InterceptLearner, rows: RowBatch) -> list[float]:
 def time_pytorch(widths: list[int], batch_size: int, rows: RowBatch) -> np.ndarray:
     indices = torch.tensor(rows.hashes[:TORCH_ROW_COUNT].astype(np.int64) * HASH_BUCKET_COUNT >> 32)
     labels = torch.tensor(rows.labels[:TORCH_ROW_COUNT])
+    field_count = rows.hashes.shape[1]
     table, accumulators = 0.01 * torch.randn(HASH_BUCKET_COUNT, 8), torch.ones(HASH_BUCKET_COUNT)
-    layers = [torch.nn.Linear(*shape) for shape in pairwise([8 * FIELD_COUNT, *widths, 1])]
+    layers = [torch.nn.Linear(*shape) for shape in pairwise([8 * field_count, *widths, 1])]
     network = torch.nn.Sequential(*(m for layer in layers for m in (layer, torch.nn.ReLU())))[:-1]
     optimizer = torch.optim.Adam(network.parameters(), 3e-4, betas=(0.0, 0.999), fused=True)
     compute_loss = torch.nn.BCEWithLogitsLoss(reduction="sum")
@@ -65,7 +66,7 @@ def time_pytorch(widths: list[int], batch_size: int, rows: RowBatch) -> np.ndarr
     for start in range(0, TORCH_ROW_COUNT, batch_size):
         flat = indices[start : start + batch_size].flatten()
         embeddings = table.index_select(0, flat).requires_grad_()
-        fields = embeddings.view(batch_size, FIELD_COUNT, 8)
+        fields = embeddings.view(batch_size, field_count, 8)
         sums = fields.sum(1)
         pairs = sums[:, 1:].square().sum(1) - fields[..., 1:].square().sum((1, 2))
         logits = sums[:, 0] + 0.5 * pairs + network(fields.flatten(1))[:, 0]
@@ -82,12 +83,15 @@ def time_pytorch(widths: list[int], batch_size: int, rows: RowBatch) -> np.ndarr
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hidden-widths", nargs="+", type=int, default=[64, 32])
+    parser.add_argument("--field-count", type=int, default=FIELD_COUNT)
     parser.add_argument("--repeat-count", type=int, default=3)
     arguments = parser.parse_args()
     torch.set_num_threads(1)
     widths = arguments.hidden_widths
     rows, _ = RowGenerator("mlp", 1_500_000).generate_rows(ROW_COUNT, 0)
-    summary = InputSummary(FIELD_COUNT, 0, ROW_COUNT, float(rows.labels.mean()))
+    fields = np.linspace(0, FIELD_COUNT - 1, arguments.field_count).round().astype(int)
+    rows = RowBatch(rows.labels, rows.hashes.take(fields, axis=1))
+    summary = InputSummary(arguments.field_count, 0, ROW_COUNT, float(rows.labels.mean()))
     model = ModelConfig(
         type="deepfm", parameter_count=8 * HASH_BUCKET_COUNT, arguments={"hidden_widths": widths}
     )

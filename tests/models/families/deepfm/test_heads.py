@@ -11,6 +11,7 @@ from typer.testing import CliRunner
 import scatterfit
 from scatterfit.cli.commands import app
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.models.families.deepfm.heads import plan_sampling
 from tests.platforms.test_toy_platform import ToyPlatform
 
 LABELS = ["clicked", "converted"]
@@ -117,3 +118,19 @@ def test_warm_start_and_gate_of_each_head():
     assert any("registry.min_incumbent_auc" in failure for failure in failures)
     with pytest.raises(InvalidJobError, match=r"cannot warm start .* data\.label is"):
         train_night(4, generate_rows(6), generate_rows(7), platform, label=LABELS[::-1])
+
+
+def test_rare_label_with_sampled_negatives_stays_calibrated():
+    def generate_rare_rows(seed):
+        rows = generate_rows(seed, 200_000).assign(tags="a")
+        probabilities = 0.0005 * rows["item"]
+        is_converted = np.random.default_rng(seed + 2).random(len(rows)) < probabilities
+        return rows.assign(converted=is_converted, probability=probabilities)
+
+    train, holdout = generate_rare_rows(0), generate_rare_rows(1)
+    result = scatterfit.train_reference(create_job(train, holdout, conditional_labels={}), "model")
+    assert plan_sampling(scatterfit.load_model("model").description.summary, 1)[1] > 4
+    label = result.labels["converted"]
+    assert label.positive_count == train.converted.sum()
+    assert abs(result.intercept.further_offsets[0]) < 0.2
+    assert label.metrics.log_loss < 1.02 * log_loss(holdout.converted, holdout.probability)
