@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import lru_cache
 from itertools import groupby, starmap
@@ -34,9 +34,10 @@ from scatterfit.models.interface.family import load_family
 from scatterfit.models.interface.sizes import MB
 from scatterfit.planner.checkpoints import CheckpointPlan, plan_checkpoints
 from scatterfit.planner.environment import Environment
-from scatterfit.planner.exchange import list_exchange_steps
+from scatterfit.planner.exchange import estimate_slice_pass_seconds, list_exchange_steps
 from scatterfit.planner.gate import predict_gate_usage
-from scatterfit.planner.inputs import InputProfile
+from scatterfit.planner.inputs import DatasetProfile, InputProfile
+from scatterfit.planner.join import JoinPrediction, predict_join
 from scatterfit.planner.rows import (
     SKIPPED_UNIT_FRACTION,
     RowPipeline,
@@ -96,6 +97,8 @@ class Prediction:
     cpu_seconds: float
     """The CPU time for the rows alone: to parse, train and evaluate."""
     checkpoint_interval: int
+    join_usage: Usage | None
+    """The part of `usage` up to the commit of the label join, if the job has one."""
 
     @property
     def cost(self) -> Cost:
@@ -193,10 +196,15 @@ class _RunModel:
             float(get_pilot_fraction(job.training)),
             PILOT_TIME_FACTOR * model.train_seconds_per_row,
         )
+        self._join = JoinPrediction()
+        if inputs.join is not None:
+            self._join = predict_join(inputs.join, workers, self._limits, environment)
         self._steps: list[tuple[int, Step]] = []
         """Each step of the critical path, and how often it occurs."""
 
     def create_prediction(self) -> Prediction:
+        self._add_steps([self._launch, *self._join.steps])
+        join_usage = self._sum_usage(0, 0.0) if self._join.steps else None
         self._add_start()
         for _ in range(1 + self._inputs.is_restart_certain):
             self._add_rounds()
@@ -226,29 +234,35 @@ class _RunModel:
         if (base_count := self._inputs.summary.base_shard_count or 0) not in (0, fleet.shard_count):
             merge_count = min(fleet.worker_shard_count, self._budget.merge_count)
             peak_bytes += merge_count * self._max_payloads.state_bytes / base_count
+        join_bytes = self._model.runtime_bytes + self._join.peak_bytes
+        required_mb = (
+            max(self._estimate_required_bytes(peak_bytes), MEMORY_MARGIN * join_bytes) / MB
+        )
+        peak_bytes = max(peak_bytes, join_bytes)
         private_bytes = peak_bytes - self._model.runtime_bytes / 2
-        required_mb = self._estimate_required_bytes(peak_bytes) / MB
+        gate_usage = predict_gate_usage(self._job, fleet.environment.config.bucket_count)
         if not load_family(self._job.model).has_known_size:
             required_mb = max(required_mb, UNKNOWN_MODEL_MEMORY_MB)
         return Prediction(
             wall_seconds=self._sum_seconds(),
-            usage=self._sum_usage(handover_count, overlap_seconds),
+            usage=sum_usage([self._sum_usage(handover_count, overlap_seconds), gate_usage]),
             prices=self._fleet.environment.prices,
             peak_memory_mb=peak_bytes / MB,
             required_memory_mb=required_mb,
             fleet_memory_mb=self._limits.worker_count * private_bytes / MB,
-            task_seconds=self._estimate_task_seconds(),
+            task_seconds=max(self._estimate_task_seconds(), self._join.task_seconds),
             start_seconds=fleet.estimate_cpu_time(self._import_seconds)
             + sum_seconds([self._creation, self._load])
             + self._checkpoints.repeat_seconds,
             step_seconds=dict(step_seconds),
-            cpu_seconds=cpu_seconds + holdout.parse_seconds,
+            cpu_seconds=cpu_seconds + holdout.parse_seconds + self._join.cpu_seconds,
             checkpoint_interval=self._checkpoints.interval,
+            join_usage=join_usage,
         )
 
     def _estimate_payloads(self, fraction: float) -> Payloads:
-        has_working_sets = self._job.workers.has_working_sets
-        return estimate_payloads(self._model, self._inputs, self._grid, fraction, has_working_sets)
+        flags = self._job.workers.has_working_sets, self._job.warm_start_run is not None
+        return estimate_payloads(self._model, self._inputs, self._grid, fraction, *flags)
 
     def _estimate_model_load(self) -> tuple[Step, Step]:
         """Return the steps that allocate and download a worker's part of a version."""
@@ -297,7 +311,11 @@ class _RunModel:
         datasets = (self._inputs.train, self._inputs.holdout)
         loads = [estimate_resident_load(fleet, d) for d in datasets if d.is_resident]
         creation = [self._creation] + [self._load] * (self._job.warm_start_run is not None)
-        self._add_steps([self._launch, *self._pipeline.prefetch_during(creation), *loads])
+        if self._model.has_working_sets:
+            count = fleet.worker_shard_count
+            seconds = count * estimate_slice_pass_seconds(self._model, fleet.shard_count)
+            creation.append(fleet.estimate_computation("create slices", seconds, min(count, 2)))
+        self._add_steps([*self._pipeline.prefetch_during(creation), *loads])
 
     def _add_rounds(self) -> None:
         model = self._model
@@ -314,13 +332,24 @@ class _RunModel:
                 self._fleet, model, payloads, self._grid, self._budget, self._checkpoints.fraction
             )
             self._add_steps([estimate_skip(self._fleet, inputs.train, skipped_fraction)], count)
+            train = self._describe_reads(payloads)
             for repeat_count in (1, count - 1)[: min(count, 2)]:
                 rows = self._pipeline.consume_rows(
-                    "train", inputs.train, fraction, model.train_seconds_per_row, jump_count
+                    "train", train, fraction, model.train_seconds_per_row, jump_count
                 )
                 is_last = count == 1 and index == len(self._rounds) - 1
                 steps = exchange if is_last else self._pipeline.prefetch_during(exchange)
                 self._add_steps([rows, *steps], repeat_count)
+
+    def _describe_reads(self, payloads: Payloads) -> DatasetProfile:
+        """Return the input of a round. Rows that are not retained after listing are read twice."""
+        train = self._inputs.train
+        size = self._fleet.worker_shard_count * payloads.task_row_count * train.record_size
+        if not payloads.has_working_sets or size <= self._budget.retained_bytes:
+            return train
+        return replace(
+            train, parse_seconds=2 * train.parse_seconds, download_count=2 * train.download_count
+        )
 
     def _add_evaluation(self) -> None:
         """The run ends with the write of its result, which no worker has to read."""
@@ -408,10 +437,9 @@ class _RunModel:
             list=3 * bucket_count + 2,  # The final sweep.
             delete=round_count * min(bucket_count, self._grid.shard_count),
         )
-        usage = Usage(
+        return Usage(
             requests,
             stored_bytes=round(sum(count * step.stored_bytes for count, step in self._steps)),
             invocation_count=limits.worker_count * (1 + handover_count),
             gb_seconds=worker_seconds * limits.worker_count * limits.memory_mb / 1024,
         )
-        return sum_usage([usage, predict_gate_usage(self._job, bucket_count)])
