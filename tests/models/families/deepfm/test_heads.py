@@ -11,7 +11,7 @@ from typer.testing import CliRunner
 import scatterfit
 from scatterfit.cli.commands import app
 from scatterfit.errors import InvalidInputError, InvalidJobError
-from scatterfit.models.families.deepfm.heads import plan_sampling
+from scatterfit.models.families.deepfm.heads import derive_head_settings
 from tests.platforms.test_toy_platform import ToyPlatform
 
 LABELS = ["clicked", "converted"]
@@ -142,7 +142,8 @@ def test_rare_label_with_sampled_negatives_stays_calibrated():
 
     train, holdout = generate_rare_rows(0), generate_rare_rows(1)
     result = scatterfit.train_reference(create_job(train, holdout, conditional_labels={}), "model")
-    assert plan_sampling(scatterfit.load_model("model").description.summary, 1)[1] > 4
+    description = scatterfit.load_model("model").description
+    assert derive_head_settings(description.training, description.summary, 1).negative_rate < 0.2
     label = result.labels["converted"]
     assert label.positive_count == train.converted.sum()
     assert abs(result.intercept.further_offsets[0]) < 0.2

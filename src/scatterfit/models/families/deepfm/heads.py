@@ -2,38 +2,36 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
-import msgspec
 import numpy as np
 
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.label_counts import compute_unweighted_rate
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import HEAD_SCALE, HeadSums, Statistics, sum_statistics
-from scatterfit.data.batches import select_rows
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.families.deepfm.dense_step import create_dense_state
 from scatterfit.models.families.deepfm.layers import Network, copy_aligned
 from scatterfit.models.families.deepfm.training import train_batch
-from scatterfit.models.families.fm.step_sizes import StepSettings
+from scatterfit.models.families.fm.step_sizes import StepSettings, derive_step_settings
 from scatterfit.models.families.fm.undo_log import UndoLog
 from scatterfit.models.network.rounds import DECAY_FRACTION, RoundPlan
 
 MIN_EARLY_DECAY = 0.2
 """A head's last rows are only estimated, so any rows after them must still be learned."""
 NEGATIVES_PER_POSITIVE = 25
-"""Sampling a head's negative rows down to this ratio adds 4% to the variance of its gradients."""
-MAX_NEGATIVE_STRIDE = 16
+"""Sampling a head's negative rows down to this ratio adds 4% to the variance of its estimates."""
+MIN_SAMPLED_FRACTION = 1 / 16
+"""Of all rows. Fewer would save little."""
 
 
 @dataclass(frozen=True)
 class HeadSpec:
     step_settings: StepSettings
     has_all_rows: bool
-    negative_stride: int
-    """The head trains on one of this many of its negative rows."""
     plans: Sequence[RoundPlan]
     """Those of a model that has only this head's rows."""
     parameter_exchange: DenseExchange
@@ -84,35 +82,17 @@ class HeadTask:
         return HeadSums(*(round(scale * value) for value in sums))
 
 
-def plan_sampling(summary: InputSummary, label_index: int) -> tuple[InputSummary, int]:
-    """Return the summary of the rows that a head trains on, and its `negative_stride`.
-
-    Only a further head samples, so that a rare label adds little to the cost of the first.
-    """
+def derive_head_settings(
+    training: ResolvedTraining, summary: InputSummary, label_index: int
+) -> StepSettings:
+    """A further head samples its negative rows, so that a rare label adds little to the cost."""
     rows = summary.select_head(label_index)
-    rate = compute_unweighted_rate(rows)
-    max_stride = MAX_NEGATIVE_STRIDE * rows.row_count / max(summary.row_count, 1)
-    stride = int(min((1 - rate) / (NEGATIVES_PER_POSITIVE * rate or 1), max_stride))
-    if not label_index or stride < 2:
-        return rows, 1
-    return msgspec.structs.replace(
-        rows,
-        row_count=math.ceil(rows.row_count * (rate + (1 - rate) / stride)),
-        high_weight=rows.high_weight * stride,
-        class_weight_ratio=rows.class_weight_ratio / stride,
-    ), stride
-
-
-def sample_negatives(rows: RowBatch, stride: int) -> RowBatch:
-    """Return the positive rows, and one of `stride` others with that many times its weight."""
-    if stride == 1:
-        return rows
-    # Multiples of the golden ratio are evenly spread, and do not alias with periodic rows.
-    draws = np.arange(rows.row_count, dtype=np.uint32) * np.uint32(0x9E3779B9)
-    draws += rows.hashes[:1].sum(dtype=np.uint32)
-    rows = select_rows(rows, np.flatnonzero((rows.labels > 0) | (draws < 2**32 // stride)))
-    factors = np.where(rows.labels > 0, 1, stride).astype(np.float32)
-    return replace(rows, weights=factors if rows.weights is None else factors * rows.weights)
+    settings = derive_step_settings(training, rows, is_pilot=True)
+    min_rate = MIN_SAMPLED_FRACTION * summary.row_count / max(rows.row_count, 1)
+    rate = max(NEGATIVES_PER_POSITIVE * compute_unweighted_rate(rows), min_rate)
+    return settings._replace(
+        negative_rate=min(settings.negative_rate, rate if label_index else 1.0)
+    )
 
 
 def plan_head_round(
@@ -126,11 +106,7 @@ def plan_head_round(
     if spec.has_all_rows:
         return run_plan
     plan = spec.plans[len(history)]
-    counts = [
-        (part.positive_count + (part.row_count - part.positive_count) / spec.negative_stride)
-        / plan.batch_size
-        for part in history
-    ]
+    counts = [totals.row_count / plan.batch_size for totals in history]
     earlier_counts = (count / p.shard_count for count, p in zip(counts, spec.plans, strict=False))
     remaining_count = plan.decay_step_count / DECAY_FRACTION - math.fsum(counts) / plan.shard_count
     min_count = MIN_EARLY_DECAY * plan.decay_step_count + plan.step_count

@@ -16,17 +16,12 @@ from scatterfit.data.labels.flags import split_heads
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.embeddings.head_rows import (
     get_tensor_prefix,
+    iterate_table_batches,
     remix_hashes,
 )
 from scatterfit.models.evaluation.divergence import check_progressive_loss
 from scatterfit.models.evaluation.metrics import evaluate_logits
-from scatterfit.models.families.deepfm.heads import (
-    Head,
-    HeadSpec,
-    HeadTask,
-    plan_head_round,
-    sample_negatives,
-)
+from scatterfit.models.families.deepfm.heads import Head, HeadSpec, HeadTask, plan_head_round
 from scatterfit.models.families.deepfm.layers import Network, export_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
@@ -84,10 +79,7 @@ class DeepFmLearner:
         if len(tasks) > 1:
             blocks = _count_blocks(blocks, spec.unit_weight, row_totals)
         table_sections, totals = self._table.train_shard(
-            (
-                remix_hashes(sample_negatives(rows, spec.heads[rows.label_index].negative_stride))
-                for rows in split_heads(blocks)
-            ),
+            iterate_table_batches(blocks),
             shard_index,
             train_head,
             partial(spec.rule.compute_local_update, plan),

@@ -15,7 +15,7 @@ from scatterfit.exchange.sparse_table import SparseTableExchange
 from scatterfit.models.embeddings.head_rows import iterate_table_batches
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.metrics import combine_evaluations, compute_reliability
-from scatterfit.models.families.deepfm.heads import HeadSpec, plan_sampling
+from scatterfit.models.families.deepfm.heads import HeadSpec, derive_head_settings
 from scatterfit.models.families.deepfm.layers import Network, initialize_layers
 from scatterfit.models.families.deepfm.learner import DeepFmLearner, DeepFmSpec
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
@@ -54,13 +54,12 @@ def create_deepfm_model(
     )
     heads = [
         HeadSpec(
-            derive_step_settings(training, rows, is_pilot=True),
+            derive_head_settings(training, summary, index),
             rows.row_count == summary.row_count,
-            stride,
             _list_plans(training, rows),
             *dense_exchanges,
         )
-        for rows, stride in (plan_sampling(summary, i) for i in range(len(summary.heads) or 1))
+        for index, rows in enumerate(map(summary.select_head, range(len(summary.heads) or 1)))
     ]
     spec = DeepFmSpec(
         training=training,
