@@ -5,9 +5,15 @@ from typing import NamedTuple
 import numpy as np
 
 from scatterfit.kernels.arithmetic import ONE, ZERO
-from scatterfit.kernels.arrays import Floats
+from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.kernels.decorators import kernel
-from scatterfit.kernels.matrix_product import multiply_matrices, multiply_transposed
+from scatterfit.kernels.matrix_product import (
+    list_nonzero_terms,
+    multiply_matrices,
+    multiply_sparse,
+    multiply_sparse_transposed,
+    multiply_transposed,
+)
 from scatterfit.kernels.transposition import transpose_matrix
 from scatterfit.kernels.vector import (
     LANE_COUNT,
@@ -37,17 +43,23 @@ class DenseState(NamedTuple):
     network: Network
     second_moments: Floats
     gradients: Floats
-    """Of the minibatch's loss. Before those are computed, it holds transposed weights."""
+    """Of the minibatch's loss."""
     derivatives: Floats
     """Per row, the derivative of the logit by each unit's value before its ReLU."""
+    transposed: Floats
+    """The weights or the gradients of one layer."""
+    terms: Indices
 
 
 def create_dense_state(network: Network, second_moments: Floats, batch_size: int) -> DenseState:
+    term_count = max(batch_size, network.unit_offsets[2] - network.unit_offsets[1])
     return DenseState(
         network._replace(parameters=copy_aligned(network.parameters)),
         copy_aligned(np.maximum(second_moments, 0)),  # A merge can round a small value below 0.
         allocate_aligned(len(second_moments)),
         allocate_unit_rows(network, batch_size),
+        allocate_aligned(len(second_moments)),
+        np.empty((term_count, term_count + 1), np.uint32),
     )
 
 
@@ -61,10 +73,15 @@ def fill_derivatives(state: DenseState, activations: Floats) -> None:
     for index in range(output_index, -1, -1):
         weights = get_layer(network, network.parameters, index)[:-1]
         width = 1 if index == output_index else weights.shape[1]
-        transposed = state.gradients[: width * len(weights)].reshape(width, len(weights))
+        transposed = state.transposed[: width * len(weights)].reshape(width, len(weights))
         transpose_matrix(weights, transposed)
         results = get_units(network, derivatives, index)
-        multiply_matrices(get_units(network, derivatives, index + 1), transposed, results)
+        outputs = get_units(network, derivatives, index + 1)
+        if index:
+            multiply_matrices(outputs, transposed, results)
+        else:  # This layer is the largest, and its inactive ReLUs have no derivative.
+            list_nonzero_terms(outputs, state.terms)
+            multiply_sparse(outputs, transposed, results, state.terms)
         inputs = get_units(network, activations, index)
         for column in range(0, len(weights) if index else 0, LANE_COUNT):
             for row in range(len(inputs)):
@@ -87,7 +104,14 @@ def fill_gradients(state: DenseState, activations: Floats, errors: Floats) -> No
                 store_vector(derivatives, row, column, values)
                 total = total + values
             store_vector(gradients, len(gradients) - 1, column, total)
-        multiply_transposed(get_units(network, activations, index), derivatives, gradients[:-1])
+        inputs = get_units(network, activations, index)
+        if index:
+            multiply_transposed(inputs, derivatives, gradients[:-1])
+        else:
+            transposed = state.transposed[: gradients[:-1].size].reshape(-1, inputs.shape[1])
+            list_nonzero_terms(derivatives.T, state.terms)
+            multiply_sparse_transposed(derivatives, inputs, transposed, state.terms)
+            transpose_matrix(transposed, gradients[:-1])
 
 
 @kernel
