@@ -3,7 +3,13 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from scatterfit.kernels.matrix_product import multiply_matrices, multiply_transposed
+from scatterfit.kernels.matrix_product import (
+    list_nonzero_terms,
+    multiply_matrices,
+    multiply_sparse,
+    multiply_sparse_transposed,
+    multiply_transposed,
+)
 
 
 @numba.njit
@@ -23,3 +29,24 @@ def test_product_of_integers_is_exact_and_stays_within_its_view(row_count, depth
     expected[:, 1:-1, 1:-1] = left @ right
     multiply_both_ways(left, left.T.copy(), right, actual[:, 1:-1, 1:-1])
     np.testing.assert_array_equal(actual, expected)
+
+
+@numba.njit
+def multiply_sparse_both_ways(left, transposed_left, right, results):
+    terms = np.empty((len(left), len(right) + 1), np.uint32)
+    list_nonzero_terms(left, terms)
+    multiply_sparse(left, right, results[0], terms)
+    multiply_sparse_transposed(transposed_left, right, results[1], terms)
+
+
+@settings(deadline=None)
+@given(st.integers(0, 30), st.integers(0, 20), st.integers(1, 10), st.floats(0, 1))
+def test_sparse_product_has_the_bits_of_the_dense_one(row_count, depth, line_count, density):
+    random = np.random.default_rng(0)
+    left = random.standard_normal((row_count, depth), np.float32)
+    left[random.random(left.shape) > density] = 0
+    right = random.standard_normal((depth, 16 * line_count), np.float32)
+    actual, expected = np.full((2, 2, row_count + 2, 16 * line_count + 2), 0.5, np.float32)
+    multiply_both_ways(left, left.T.copy(), right, expected[:, 1:-1, 1:-1])
+    multiply_sparse_both_ways(left, left.T.copy(), right, actual[:, 1:-1, 1:-1])
+    assert actual.tobytes() == expected.tobytes()
