@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 
 InterceptBasis = Literal[
-    "all rows", "mature rows", "last rows", "holdout", "earlier weeks", "no rows"
+    "all rows", "mature rows", "last rows", "holdout", "earlier weeks", "the base"
 ]
 
 
@@ -34,6 +34,8 @@ class InterceptFit(msgspec.Struct, frozen=True, kw_only=True):
         return self.offset, *self.further_offsets
 
     def format_outcome(self) -> str:
+        if self.basis == "the base":
+            return f"{self.offset:+.3f} as in the base"
         text = f"{self.offset:+.3f} to fit {self.basis}; calibration before: "
         text += f"{self.training_calibration_before:.3f} on the training rows"
         if self.holdout_calibration_before is not None:
@@ -41,18 +43,20 @@ class InterceptFit(msgspec.Struct, frozen=True, kw_only=True):
         return text
 
 
-def join_fits(
-    first: InterceptFit | None, others: Sequence[InterceptFit | None]
-) -> InterceptFit | None:
-    """Return `first` with `further_offsets`. A head without a fit has the offset 0."""
-    if not (first or any(others)):
-        return None
-    first = first or InterceptFit(
-        offset=0.0,
-        basis="no rows",
+def create_inherited_fit(offset: float) -> InterceptFit:
+    """Return the fit of a head whose new rows lack a class, given the `offset` of its base."""
+    return InterceptFit(
+        offset=offset,
+        basis="the base",
         training_calibration_before=1.0,
         holdout_calibration_before=None,
         calibration_range=(1.0, 1.0),
     )
-    offsets = tuple(fit.offset if fit else 0.0 for fit in others)
-    return msgspec.structs.replace(first, further_offsets=offsets)
+
+
+def join_fits(
+    first: InterceptFit | None, others: Sequence[InterceptFit | None]
+) -> InterceptFit | None:
+    """Return `first` with `further_offsets`. Of several heads, each has a fit."""
+    offsets = tuple(fit.offset for fit in others if fit)
+    return first and msgspec.structs.replace(first, further_offsets=offsets)

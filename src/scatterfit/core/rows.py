@@ -27,6 +27,8 @@ class HeadSummary(msgspec.Struct, frozen=True):
     unit_weight: float = 1.0
     high_weight: float = 1.0
     class_weight_ratio: float = 1.0
+    base_offset: float = 0.0
+    """The `InterceptFit.offset` of a warm start's base."""
 
 
 class InputSummary(msgspec.Struct, frozen=True):
@@ -87,6 +89,7 @@ class InputSummary(msgspec.Struct, frozen=True):
         if not self.heads or (label_index, self.heads[0].row_fraction) == (0, 1):
             return summary
         values = msgspec.structs.asdict(self.heads[label_index])
+        del values["base_offset"]
         row_count = math.ceil(self.row_count * (values.pop("row_fraction") or 1))
         return msgspec.structs.replace(summary, row_count=row_count, **values)
 

@@ -96,7 +96,9 @@ def list_gate_failures(
         ),
     ]
     checks = checks if has_holdout else []
-    if len(history) != 1:  # The shards of a first round score their rows with the untrained model.
+    is_unchanged = evaluation.intercept is not None and history and not totals.row_count
+    # The shards of a first round score their rows with the untrained model.
+    if len(history) != 1 and not is_unchanged:
         entropy = _compute_late_entropy(history)
         checks.insert(1, ("training normalized entropy", entropy, "max_normalized_entropy"))
     if comparison is None:

@@ -3,6 +3,8 @@
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from itertools import compress
+from operator import not_
 
 import msgspec
 
@@ -100,7 +102,11 @@ async def evaluate_gate(
     history = run.latest.manifest.history
     failures = failures or list_label_failures(config, data, evaluation, history, comparison)
     recent_inputs = await _adopt_recent_models(run, registry, last_number)
-    failures += list_input_failures(config, await _read_training_input(run), recent_inputs)
+    own_input = await _read_training_input(run)
+    failures += list_input_failures(config, own_input, recent_inputs)
+    if recent_inputs:
+        open_names = compress(data.label_names, map(not_, mark_evaluated_labels(data, evaluation)))
+        failures += list_rate_failures(config, own_input, recent_inputs[-1], open_names)
     is_promoted = not failures and config.promote and not config.require_approval
     if delegate_checks is not None:
         await delegate_checks(run, config.promote and not failures)

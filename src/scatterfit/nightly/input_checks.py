@@ -3,8 +3,9 @@
 After a warm start, a model that saw little or incomplete input still scores close to the incumbent.
 """
 
+import math
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from scatterfit.config.features import FeatureSpec
@@ -17,6 +18,7 @@ from scatterfit.data.schema import fold_name
 
 MIN_EXPECTED_VALUE_COUNT = 50
 """A field with fewer expected values may be missing by chance."""
+RATE_DEVIATION_COUNT = 2
 
 
 class Presence(NamedTuple):
@@ -37,6 +39,8 @@ class TrainingInput(NamedTuple):
     """By column name. Empty in a run of release 0.1.0."""
     new_duration: float = 0.0
     """See `Inputs.new_duration`."""
+    labels: Mapping[str, Statistics] = {}
+    """The totals of each label's closed training rows."""
 
 
 def describe_training_input(
@@ -51,7 +55,39 @@ def describe_training_input(
             name: Presence(count / row_count, row_count, profile_share=shares.get(name, 0.0))
             for name, count in present_counts.items()
         }
-    return TrainingInput(row_count, len(list_patterns(job.data.train)), presences)
+    totals = sum_statistics(history)
+    labels = {name: totals.select_head(index) for index, name in enumerate(job.data.label_names)}
+    return TrainingInput(row_count, len(list_patterns(job.data.train)), presences, labels=labels)
+
+
+def list_rate_failures(
+    config: RegistryConfig, candidate: TrainingInput, incumbent: TrainingInput, names: Iterable[str]
+) -> list[str]:
+    """Compare the positive rates of the labels `names`, whose calibration no holdout shows."""
+    failures = []
+    max_ratio = config.max_incumbent_calibration_ratio
+    for name in filter(incumbent.labels.__contains__, names):
+        new, old = candidate.labels[name], incumbent.labels[name]
+        if _exceeds_rate(new, old, max_ratio) or _exceeds_rate(old, new, max_ratio):
+            failures.append(
+                f"label {name!r}: the training positive rate is {_compute_rate(new):.3%} where "
+                f"the incumbent has {_compute_rate(old):.3%}, and "
+                f"registry.max_incumbent_calibration_ratio = {max_ratio:g}"
+            )
+    return failures
+
+
+def _exceeds_rate(high: Statistics, low: Statistics, max_ratio: float) -> bool:
+    """Allow for the noise of few positive rows."""
+    expected_count = _compute_rate(high) / max_ratio * low.weight_sum
+    if not expected_count:
+        return False
+    error = math.sqrt(1 / expected_count + 1 / high.positive_weight_sum)
+    return low.positive_weight_sum < expected_count * (1 - RATE_DEVIATION_COUNT * error)
+
+
+def _compute_rate(totals: Statistics) -> float:
+    return totals.positive_weight_sum / (totals.weight_sum or 1)
 
 
 def list_input_failures(

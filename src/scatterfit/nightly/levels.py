@@ -33,6 +33,7 @@ MAX_LAG_DAY_COUNT = 3
 
 async def add_level_forecast(inputs: Inputs, date: datetime.date | None, base: Run) -> Inputs:
     """Return the input of a warm start from `base` with its chain's changes and its forecast."""
+    inputs = await _add_base_offsets(inputs, base)
     base_date = base.spec.job.date
     if date is None or base_date is None:
         return inputs
@@ -66,6 +67,15 @@ async def compare_levels(
 def remove_forecast(evaluation: Evaluation) -> Evaluation:
     """Return what the gate judges, because the holdout need not be of the forecast day."""
     return replace(evaluation, metrics=_remove_forecast(evaluation.metrics, evaluation.intercept))
+
+
+async def _add_base_offsets(inputs: Inputs, base: Run) -> Inputs:
+    summary = inputs.train.summary
+    if not summary.heads or (fit := (await read_model(base, read_evaluation)).intercept) is None:
+        return inputs
+    pairs = zip(summary.heads, fit.offsets, strict=True)
+    heads = tuple(replace(head, base_offset=offset) for head, offset in pairs)
+    return replace(inputs, train=replace(inputs.train, summary=replace(summary, heads=heads)))
 
 
 async def _read_level_change(model: Run) -> float | None:

@@ -103,6 +103,9 @@ class HeadEvaluator:
     ) -> HeadEvaluation:
         holdout = sum_totals(sums) if any(shard.scored_rows for shard in shards) else None
         fit = self._fit_intercept(shards, holdout, profile) if holdout else None
+        if fit is None and self._plan and self._plan.heads:
+            holdout = sum_totals(sums)
+            fit = create_inherited_fit(self._plan.heads[self._index].base_offset)
         offset = fit.offset if fit else 0.0
         losses = [shard.sample_loss for shard in shards if shard.sample_loss]
         check_final_model(losses, self._history, self._training, offset)

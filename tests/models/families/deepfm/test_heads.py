@@ -10,8 +10,11 @@ from typer.testing import CliRunner
 
 import scatterfit
 from scatterfit.cli.commands import app
+from scatterfit.config.nightly import RegistryConfig
+from scatterfit.core.statistics import Statistics
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.families.deepfm.heads import derive_head_settings
+from scatterfit.nightly.input_checks import TrainingInput, list_rate_failures
 from tests.platforms.test_toy_platform import ToyPlatform
 
 LABELS = ["clicked", "converted"]
@@ -148,3 +151,25 @@ def test_rare_label_with_sampled_negatives_stays_calibrated():
     assert label.positive_count == train.converted.sum()
     assert abs(result.intercept.further_offsets[0]) < 0.2
     assert label.metrics.log_loss < 1.02 * log_loss(holdout.converted, holdout.probability)
+
+
+def test_head_without_new_rows_keeps_its_predictions_and_passes_the_gate():
+    platform, holdout = ToyPlatform(), generate_rows(1).assign(viewed=True)
+    keys = {"label": [*LABELS, "viewed"], "conditional_labels": {"converted": "viewed"}}
+    rows = generate_rows(0)
+    first = train_night(1, rows.assign(viewed=rows.clicked), holdout, platform, **keys)
+    job = create_job(generate_rows(2).assign(viewed=False), holdout, **keys)
+    job |= {"warm_start_run": first.run_id, "registry": {}, "date": datetime.date(2026, 3, 2)}
+    second = scatterfit.train(job, platform=platform)
+    assert second.intercept.further_offsets == first.intercept.further_offsets
+    assert second.labels["converted"].metrics == first.labels["converted"].metrics
+    assert not any("'converted'" in failure for failure in second.promotion.failures)
+
+
+@pytest.mark.parametrize(
+    ("counts", "is_refused"),
+    [((300, 1000), True), ((1000, 300), True), ((700, 1000), False), ((3, 10), False)],
+)
+def test_gate_compares_the_rate_of_a_label_without_closed_holdout_rows(counts, is_refused):
+    inputs = (TrainingInput(1, 1, {}, labels={"converted": Statistics(10**4, n)}) for n in counts)
+    assert len(list_rate_failures(RegistryConfig(), *inputs, ["converted", "new"])) == is_refused
