@@ -24,6 +24,7 @@ from scatterfit.nightly.input_checks import (
     TrainingInput,
     describe_training_input,
     list_input_failures,
+    list_rate_failures,
 )
 from scatterfit.nightly.levels import compare_levels, remove_forecast
 from scatterfit.nightly.overlapping_runs import list_overlap_failures

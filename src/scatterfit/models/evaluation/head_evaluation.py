@@ -8,7 +8,7 @@ import numpy as np
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.intercept import InterceptFit, create_inherited_fit
 from scatterfit.core.labels import HeadEvaluation
 from scatterfit.core.model import Model, ProbabilisticModel, WorkingSet
 from scatterfit.core.profile import InputProfile
