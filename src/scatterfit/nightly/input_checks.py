@@ -47,16 +47,18 @@ def describe_training_input(
     job: Job, history: Sequence[Statistics], present_counts: Mapping[str, int] | None = None
 ) -> TrainingInput:
     """A stored run without `present_counts` has only the profiles of its sample."""
-    row_count = sum_statistics(history).row_count // (job.training.epoch_count or 1)
+    totals = sum_statistics(history)
+    labels = {name: totals.select_head(index) for index, name in enumerate(job.data.label_names)}
+    # All rows would include an older day whose conversions have closed, which hides a partial day.
+    row_count = max(head.row_count for head in labels.values()) // (job.training.epoch_count or 1)
+    read_count = totals.row_count // (job.training.epoch_count or 1)
     presences = _list_profile_presences(job.data.features) if job.data.features else {}
     if present_counts:
         shares = {name: presence.share for name, presence in presences.items()}
         presences = {
-            name: Presence(count / row_count, row_count, profile_share=shares.get(name, 0.0))
+            name: Presence(count / read_count, read_count, profile_share=shares.get(name, 0.0))
             for name, count in present_counts.items()
         }
-    totals = sum_statistics(history)
-    labels = {name: totals.select_head(index) for index, name in enumerate(job.data.label_names)}
     return TrainingInput(row_count, len(list_patterns(job.data.train)), presences, labels=labels)
 
 
