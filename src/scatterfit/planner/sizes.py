@@ -22,8 +22,6 @@ BLOCK_COUNT = 4
 """A further download, a hedge, and two batches outside the prefetch buffer."""
 PARQUET_RUNTIME_BYTES = 120 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
-PAYLOAD_COPY_COUNT = 2
-"""Besides each task's input and output: the kernel's result, and the model's joined payload."""
 FILE_BYTES = 1000
 """A file's entry in the spec, as stored and decoded, and its range in the plan."""
 EXPRESSION_RUNTIME_BYTES = 64 * 2**20
@@ -143,15 +141,21 @@ def estimate_slice_bytes(
     """A merge overwrites its slice, or copies one with dense parameters. A checkpoint packs it."""
     count = fleet.worker_shard_count
     concurrent_count = min(count, budget.merge_count)
-    is_copied = model.has_dense_parameters or payloads.has_working_sets
+    copied_fraction = float(model.has_dense_parameters)
+    if payloads.has_working_sets:  # The last checkpoint has at most twice the mean size.
+        copied_fraction = 1.0 if model.dense_bytes else min(1.0, 2 * payloads.trained_fraction)
     slice_count = min(count, budget.cached_count + concurrent_count)
-    return payloads.state_bytes / fleet.shard_count * (slice_count + concurrent_count * is_copied)
+    return (
+        payloads.state_bytes
+        / fleet.shard_count
+        * (slice_count + concurrent_count * copied_fraction)
+    )
 
 
 def _estimate_working_set_bytes(model: ModelProfile, payloads: Payloads, shard_count: int) -> float:
     """Return the working set and the payloads of a worker that serves `shard_count` shards."""
     task_bytes = payloads.touched_count * model.response_size + payloads.contribution_bytes
-    copy_count = PAYLOAD_COPY_COUNT + 2 * min(shard_count, WORKING_SET_CONCURRENCY)
+    copy_count = 1 + min(shard_count, WORKING_SET_CONCURRENCY)
     return model.estimate_working_set_size(payloads.touched_count) + copy_count * task_bytes
 
 
