@@ -18,6 +18,8 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection
+from scatterfit.service.scheduling.submission import submit_scheduled_job
+from scatterfit.storage.interface import Location
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.streams import DAY, START, create_data, generate_rows, split_streams
 
@@ -154,3 +156,26 @@ def test_conversions_of_seven_days_are_calibrated_from_scratch_and_along_a_chain
         assert (result.warm_start_run is None) == (day == 9)
         predictions = scatterfit.load_model("model").predict(later_rows, label="converted")
         assert predictions.mean() == pytest.approx(later_rows.converted.mean(), rel=0.05)
+
+
+def test_schedule_joins_streams_in_the_store():
+    platform = ToyPlatform()
+    write_streams(9)
+    job = create_job(9, ["clicked"]) | {"schedule": {"time": "02:00"}}
+    date = job.pop("date")
+    job["data"]["train"] = "s3://toy/logs/rows"
+    job["data"]["events"]["clicked"]["input"] = "s3://toy/logs/{date}"
+    paths = [*Path("rows").iterdir(), Path("clicked").rename(str(date))]
+    scatterfit.schedule(job, first_date=date, platform=platform)
+
+    async def run_schedule():
+        connection = Connection(platform)
+        for path in paths:
+            await connection.client.put(Location("toy", f"logs/{path}"), path.read_bytes())
+        run_id = await submit_scheduled_job(connection, "job", date)
+        await asyncio.gather(*platform.tasks)
+        return run_id
+
+    result = scatterfit.get_status(asyncio.run(run_schedule()), platform=platform)
+    assert result.state == "succeeded"
+    assert result.metrics.auc > 0.65
