@@ -50,11 +50,11 @@ def write_inputs(arguments):
     (directory / "job.toml").write_text(JOB.format(**vars(arguments), features=features))
 
 
-def measure_command(directory, *words):
+def measure_command(directory, *words, stdout=None):
     start_time = time.monotonic()
     peak_kb = 0
     with subprocess.Popen(
-        [Path(sys.executable).with_name("scatterfit"), *words], cwd=directory
+        [Path(sys.executable).with_name("scatterfit"), *words], cwd=directory, stdout=stdout
     ) as process:
         while process.poll() is None:
             status = Path(f"/proc/{process.pid}/status").read_text()
@@ -75,14 +75,13 @@ def main():
     parser.add_argument("--row-count", type=int, default=4_000_000, help="of one night")
     arguments = parser.parse_args()
     write_inputs(arguments)
+    measure_command(arguments.directory, "plan", "job.toml", "--date", DATES[0])
     for date in DATES:
         measure_command(arguments.directory, "train", "job.toml", "--date", date)
     measure_command(arguments.directory, "registry", "export", "large", "model")
-    measure_command(
-        arguments.directory, "predict", "model", "requests.parquet", "--output", "first.txt"
-    )
-    holdout = f"{DATES[-1]}/holdout.parquet"
-    measure_command(arguments.directory, "predict", "model", holdout, "--output", "holdout.txt")
+    for name in ("requests.parquet", f"{DATES[-1]}/holdout.parquet"):
+        with (arguments.directory / "predictions.txt").open("w") as output:
+            measure_command(arguments.directory, "predict", "model", name, stdout=output)
 
 
 if __name__ == "__main__":

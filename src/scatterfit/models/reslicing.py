@@ -22,7 +22,7 @@ from scatterfit.models.factory import create_model
 from scatterfit.models.interface.composite import (
     CompositeModel,
     Exchange,
-    join_parts,
+    join_split_payloads,
     split_payloads,
 )
 from scatterfit.models.interface.warm_start import BaseVersion
@@ -125,7 +125,7 @@ class ReslicedBase:
         # Every array is split evenly, so these slices cover the rows of each.
         start = slice_index * self._base_count // self.slice_count
         indices = range(start, -(-(slice_index + 1) * self._base_count // self.slice_count))
-        return join_parts(
+        return join_split_payloads(
             list(zip(*map(select_parts, indices, iterate_sections(indices)), strict=True))
         )
 

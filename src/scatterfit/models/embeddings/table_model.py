@@ -21,8 +21,8 @@ from scatterfit.models.interface.composite import (
     CompositeReplica,
     Learner,
     apply_intercept,
-    join_parts,
     join_payloads,
+    join_split_payloads,
     split_payloads,
 )
 
@@ -70,14 +70,16 @@ class TableModel(CompositeModel):
         else:
             table, *dense = self._split_payloads(parameters)
         responses = self.requests.gather_rows(slice_index, table, requests)
-        return [join_parts([parts, *([payload] for payload in dense)]) for parts in responses]
+        return [
+            join_split_payloads([parts, *([payload] for payload in dense)]) for parts in responses
+        ]
 
     def split_responses(
         self, slice_group_index: int, responses: Sequence[Buffer], requests: Sequence[Buffer]
     ) -> Sequence[Buffer]:
         table, *dense = zip(*map(self._split_payloads, responses), strict=True)
         results = self.requests.split_responses(slice_group_index, table, requests)
-        return [join_parts([parts, *dense]) for parts in results]
+        return [join_split_payloads([parts, *dense]) for parts in results]
 
     def create_working_set(self, responses: Sequence[Buffer]) -> CompositeReplica:
         table, *dense = zip(*map(self._split_payloads, responses), strict=True)

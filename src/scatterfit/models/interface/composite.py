@@ -150,11 +150,13 @@ class CompositeModel:
             state, delta = exchange.merge_slice(slice_index, parents[index], inputs, history)
             results.append((state.parameters, state.optimizer_state, delta))
         parameters, optimizer_states, deltas = zip(*results, strict=True)
-        state = SliceState(
-            _replace_payloads(parent.parameters if parent else None, parameters),
-            _replace_payloads(parent.optimizer_state if parent else None, optimizer_states),
+        del results, state
+        joined_parameters = _replace_payloads(parent.parameters if parent else None, parameters)
+        del parameters  # Only one of the two buffers exists twice at a time.
+        joined_state = _replace_payloads(
+            parent.optimizer_state if parent else None, optimizer_states
         )
-        return state, join_payloads(deltas)
+        return SliceState(joined_parameters, joined_state), join_payloads(deltas)
 
     def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
         return self.combine_evaluations(evaluations)
@@ -183,10 +185,10 @@ def join_payloads(payloads: Sequence[Buffer]) -> Buffer:
 
     A joined payload is writable, so the next merge overwrites a joined state instead of copying it.
     """
-    return payloads[0] if len(payloads) == 1 else join_parts([[item] for item in payloads])
+    return payloads[0] if len(payloads) == 1 else join_split_payloads([[item] for item in payloads])
 
 
-def join_parts(payloads: Sequence[Sequence[Buffer]]) -> Buffer:
+def join_split_payloads(payloads: Sequence[Sequence[Buffer]]) -> Buffer:
     """Like `join_payloads` for the concatenation of each payload's parts, with a single copy."""
     sizes = np.array([sum(map(len, parts)) for parts in payloads[:-1]], np.uint64)
     arrays = (np.frombuffer(part, np.uint8) for parts in payloads for part in parts)
