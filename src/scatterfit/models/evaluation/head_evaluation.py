@@ -8,7 +8,7 @@ import numpy as np
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.intercept import InterceptFit, create_inherited_fit
 from scatterfit.core.labels import HeadEvaluation
 from scatterfit.core.model import Model, ProbabilisticModel, WorkingSet
 from scatterfit.core.profile import InputProfile
@@ -103,6 +103,9 @@ class HeadEvaluator:
     ) -> HeadEvaluation:
         holdout = sum_totals(sums) if any(shard.scored_rows for shard in shards) else None
         fit = self._fit_intercept(shards, holdout, profile) if holdout else None
+        if fit is None and self._plan and self._plan.heads:
+            holdout = sum_totals(sums)
+            fit = create_inherited_fit(self._plan.heads[self._index].base_offset)
         offset = fit.offset if fit else 0.0
         losses = [shard.sample_loss for shard in shards if shard.sample_loss]
         check_final_model(losses, self._history, self._training, offset)

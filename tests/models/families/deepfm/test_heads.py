@@ -10,7 +10,11 @@ from typer.testing import CliRunner
 
 import scatterfit
 from scatterfit.cli.commands import app
+from scatterfit.config.nightly import RegistryConfig
+from scatterfit.core.statistics import Statistics
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.models.families.deepfm.heads import derive_head_settings
+from scatterfit.nightly.input_checks import TrainingInput, list_rate_failures
 from tests.platforms.test_toy_platform import ToyPlatform
 
 LABELS = ["clicked", "converted"]
@@ -106,6 +110,19 @@ def test_refusals():
         scatterfit.train_reference(create_job(train.assign(converted=~train.clicked), holdout))
 
 
+def test_each_head_continues_on_another_shard_count():
+    platform = ToyPlatform()
+    job = create_job(generate_rows(0), generate_rows(1))
+    job["training"]["shard_count"] = 2
+    base = scatterfit.train(job, platform=platform)
+    job = create_job(generate_rows(2)[:1000], generate_rows(1)) | {"warm_start_run": base.run_id}
+    job["training"]["shard_count"] = 5
+    warm = scatterfit.train(job, platform=platform)
+    assert warm.model_digest == scatterfit.train_reference(job, platform=platform).model_digest
+    for name in LABELS:
+        assert warm.labels[name].metrics.auc > base.labels[name].metrics.auc - 0.02
+
+
 def test_warm_start_and_gate_of_each_head():
     platform = ToyPlatform()
     first = train_night(1, generate_rows(0), generate_rows(1), platform)
@@ -117,3 +134,43 @@ def test_warm_start_and_gate_of_each_head():
     assert any("registry.min_incumbent_auc" in failure for failure in failures)
     with pytest.raises(InvalidJobError, match=r"cannot warm start .* data\.label is"):
         train_night(4, generate_rows(6), generate_rows(7), platform, label=LABELS[::-1])
+
+
+def test_rare_label_with_sampled_negatives_stays_calibrated():
+    def generate_rare_rows(seed):
+        rows = generate_rows(seed, 200_000).assign(tags="a")
+        probabilities = 0.0005 * rows["item"]
+        is_converted = np.random.default_rng(seed + 2).random(len(rows)) < probabilities
+        return rows.assign(converted=is_converted, probability=probabilities)
+
+    train, holdout = generate_rare_rows(0), generate_rare_rows(1)
+    result = scatterfit.train_reference(create_job(train, holdout, conditional_labels={}), "model")
+    description = scatterfit.load_model("model").description
+    assert derive_head_settings(description.training, description.summary, 1).negative_rate < 0.2
+    label = result.labels["converted"]
+    assert label.positive_count == train.converted.sum()
+    assert abs(result.intercept.further_offsets[0]) < 0.2
+    assert label.metrics.log_loss < 1.02 * log_loss(holdout.converted, holdout.probability)
+
+
+def test_head_without_new_rows_keeps_its_predictions_and_passes_the_gate():
+    platform, holdout = ToyPlatform(), generate_rows(1).assign(viewed=True)
+    keys = {"label": [*LABELS, "viewed"], "conditional_labels": {"converted": "viewed"}}
+    rows = generate_rows(0)
+    first = train_night(1, rows.assign(viewed=rows.clicked), holdout, platform, **keys)
+    job = create_job(generate_rows(2).assign(viewed=False), holdout, **keys)
+    job |= {"warm_start_run": first.run_id, "registry": {}, "date": datetime.date(2026, 3, 2)}
+    second = scatterfit.train(job, platform=platform)
+    assert second.intercept.further_offsets == first.intercept.further_offsets
+    before, after = (result.labels["converted"].metrics.log_loss for result in (first, second))
+    assert after == pytest.approx(before, rel=2e-4)  # One hash bucket is also the first head's.
+    assert not any("'converted'" in failure for failure in second.promotion.failures)
+
+
+@pytest.mark.parametrize(
+    ("counts", "is_refused"),
+    [((300, 1000), True), ((1000, 300), True), ((700, 1000), False), ((3, 10), False)],
+)
+def test_gate_compares_the_rate_of_a_label_without_closed_holdout_rows(counts, is_refused):
+    inputs = (TrainingInput(1, 1, {}, labels={"converted": Statistics(10**4, n)}) for n in counts)
+    assert len(list_rate_failures(RegistryConfig(), *inputs, ["converted", "new"])) == is_refused

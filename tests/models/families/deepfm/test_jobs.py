@@ -69,6 +69,48 @@ def test_workers_match_the_reference_under_chaos_and_the_export_predicts(tmp_pat
     assert actual == pytest.approx(result["metrics"]["log_loss"], abs=1e-5)
 
 
+@pytest.mark.parametrize("shard_count", [1, 4])
+def test_negative_sampling_keeps_the_losses_of_all_rows(shard_count):
+    full, sampled = (
+        scatterfit.train_reference(
+            create_parity_job("deepfm", shard_count=shard_count, negative_sampling_rate=rate)
+        )
+        for rate in (1.0, 0.4)
+    )
+    assert sampled.model_digest != full.model_digest
+    assert sampled.row_count == full.row_count
+    assert sampled.metrics.log_loss == pytest.approx(full.metrics.log_loss, rel=0.03)
+    assert sampled.progressive_losses[-1] == pytest.approx(full.progressive_losses[-1], rel=0.1)
+    assert abs(sampled.intercept.offset) < 0.2
+
+
+@pytest.mark.parametrize("shard_count", [1, 4])
+@pytest.mark.parametrize("penalty", [0.1, 1.0])
+def test_l2_regularization_reaches_the_penalized_optimum(tmp_path, penalty, shard_count):
+    random = np.random.default_rng(0)
+    keys = np.arange(60_000) % 2
+    rows = pa.table({"label": random.random(len(keys)) < 0.1 + 0.8 * keys, "key": keys})
+    training = {"l2_regularization": penalty, "dense_learning_rate": 1e-9, "tune": False}
+    job = {
+        "data": {"train": rows, "categorical": ["key"]},
+        "model": {"type": "deepfm", "arguments": {"hidden_widths": [1] * 8}},  # The output is 0.
+        "training": training | {"shard_count": shard_count},
+    }
+    scatterfit.train_reference(job, tmp_path)
+    prediction = scatterfit.load_model(tmp_path).predict(rows[:2])[1]
+    weight = np.log(prediction / (1 - prediction))
+    assert penalty * weight == pytest.approx(0.9 - prediction, rel=0.1)
+
+
+def test_reference_shows_the_loss_of_each_round(tmp_path):
+    job = write_job(tmp_path, model={"type": "deepfm"}, training={"round_count": 3})
+    statuses = []
+    result = scatterfit.train_reference(job, on_progress=statuses.append)
+    assert [status.version for status in statuses] == [1, 2, 3]
+    line = f"round 3/3: progressive loss {result.progressive_losses[-1]:.5f}"
+    assert line in run_command(tmp_path, "reference", job).stderr
+
+
 def test_further_epochs_overfit_no_more_than_those_of_fm(tmp_path):
     training = {"shard_count": 1, "round_count": 4, "epoch_count": 4, "tune": False}
     losses = {}
@@ -93,8 +135,6 @@ def test_divergence_names_the_dense_learning_rate(tmp_path, round_count):
         ({"rank": 3}, {}, "model.rank requires"),
         ({"arguments": {"hidden_widths": []}}, {}, "hidden_widths"),
         ({"arguments": {"cross_rank": 4}}, {}, "unknown key `cross_rank`"),
-        ({}, {"l2_regularization": 0.1}, "training.l2_regularization requires"),
-        ({}, {"negative_sampling_rate": 0.1}, "training.negative_sampling_rate requires"),
         ({}, {"embedding_learning_rate": 0.1}, "training.embedding_learning_rate requires"),
         ({}, {"batch_size": 1025}, "training.batch_size is 1025"),
     ],
