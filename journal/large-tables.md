@@ -61,7 +61,18 @@ With bfloat16 rows, the last two hops had 19.7 and 26.7 MB. `deepfm` now sends a
 accumulator, which saves 44 MB or 0.56 s a round (projected), and halves its broadcast delta. The owner keeps 16 more
 bits, so rounding errors do not accumulate. One shard exchanges float32 and is unaffected.
 
-NARROW
+The table has the expected log loss with 10 bytes minus that with bfloat16, in millionths, for 10M rows on 32 shards.
+
+| Generator seed | Initial seeds 0, 1 and 2 | Gain of `deepfm` over sequential `fm` |
+| --- | --- | --- |
+| 1 | +2, −40, −25 | 750 |
+| 2 | +26, +46, +13 | 390 |
+| 3 | +104, −68, −12 | 940 |
+| 4 | +27, +28, +63 | 570 |
+
+The mean is +14 with a standard error of 13, or 2% ± 2% of that gain. Seed 0 ran on an earlier merge rule. One pair with
+100M rows on 64 shards gave −54. So a cost of a few percent of the deep gain is neither shown nor excluded, and only this
+generator was tried. `SparseTableExchange.has_narrow_rows` repeats the comparison.
 
 ## `deepfm`'s delta
 
@@ -112,4 +123,20 @@ Against the small table on one shard, 64 shards of `fm` retain 94%. The sequenti
 
 ## Two nights on real processes
 
-NIGHTS
+`nights.py` ran `deepfm` through the command line on workers of 3,008 MB. They shared 3 cores of an overloaded machine, so
+the times are pessimistic. The nights are short, so most rows stay initial and the checkpoints are small. Both nights were promoted.
+
+| | 1B, 16 shards, 4M rows a night | 4B, 32 shards, 1M rows a night |
+| --- | --- | --- |
+| Worker's peak, and its plan | 1,195 MB, 1,353 MB | 2,221 MB, 2,272 MB |
+| Invocations killed at the memory limit | 0 of 34 | 2 of 80 |
+| Gate of the second night | | 722 MB, 141 s |
+| `registry export`, private memory | 411 MB, 34 s | 559 MB, 119 s |
+| `predict` of 1,000 rows, whole command, cached export | | 93 MB, 2.0–2.3 s |
+
+The run recovered from both kills. Their cause is not established: probably a worker took over a second slice. A first merge
+then held its slice twice, and now copies its two buffers in turn. That gate still had a function of 10,240 MB, which
+is why its size now follows a slice. The export's predictions reproduced the run's log loss of 0.11041.
+
+A gate reads both models' parameters in one process. Without initial rows, that takes 385 s at 4B and 960 s at 10B
+(projected), so beyond about 9B it exceeds a function's lifetime.

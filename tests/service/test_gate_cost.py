@@ -59,7 +59,7 @@ def test_gate_runs_within_a_small_cost_limit(spent_fraction, attempt_count):
 def test_gate_without_a_verdict_gets_more_memory_and_a_cause():
     run, _ = asyncio.run(finish_run(limit_usd=0.2, parameter_count=400_000_000))
     sizes_mb = [memory_mb for memory_mb, _ in asyncio.run(request_gates(run, 30))]
-    assert 4000 < sizes_mb[0] < sizes_mb[1] < sizes_mb[2] == sizes_mb[-1] == 10_240
+    assert 3008 == sizes_mb[0] < sizes_mb[1] < sizes_mb[2] == sizes_mb[-1] == 10_240
     verdict = asyncio.run(read_latest_verdict(run))
     assert not verdict.is_final
     assert f"{sizes_mb[0]} MB has given no verdict" in verdict.failures[0]

@@ -38,7 +38,7 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     network), `dcn` (a deep and cross network), `torch` (the module of `builder`), or a type that an
     installed package adds."""
     parameter_count: PositiveInt | None = None
-    """The number of parameters. The default follows from the row count."""
+    """The number of parameters, up to 10 billion. The default follows from the rows and ids."""
     rank: Annotated[int, msgspec.Meta(ge=1, le=64)] = DEFAULT_RANK
     """For type `fm`: the factors of each hash bucket. The default has the fastest kernel."""
     builder: ImportPath | None = None

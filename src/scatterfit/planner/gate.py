@@ -6,7 +6,7 @@ from scatterfit.config.job import PlannedJob
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.billing import RequestCounts, Usage
 from scatterfit.models.interface.family import load_family
-from scatterfit.models.interface.sizes import MB
+from scatterfit.models.interface.sizes import KEY_INDEX_SIZE, MB
 from scatterfit.protocol.model_copies import MAX_LOCALLY_CHECKED_BYTES, MAX_TRANSFERRED_BYTES
 from scatterfit.protocol.versions import SLICE_BYTES_PER_PARAMETER_BYTE
 
@@ -28,7 +28,10 @@ FIXED_REQUESTS = RequestCounts(put=35, get=450, list=130)
 def get_gate_memory_mb(job: PlannedJob, attempt_index: int = 0) -> int:
     """Return the function size. It doubles with each attempt, since the incumbent may be larger."""
     sizes = load_family(job.model).estimate_sizes(job.model, job.training)
-    table_mb = math.ceil(sizes.hash_bucket_count * sizes.resident_size / MB)
+    row_size: float = sizes.resident_size
+    if sizes.has_working_sets:  # The key index, and one slice both packed and dense.
+        row_size = KEY_INDEX_SIZE + 2 * sizes.stored_value_size / job.training.shard_count
+    table_mb = math.ceil(sizes.hash_bucket_count * row_size / MB)
     memory_mb = max(MIN_MEMORY_MB, job.workers.memory_mb, WORKING_MEMORY_MB + table_mb)
     return min(memory_mb << attempt_index, MAX_MEMORY_MB)
 

@@ -1,0 +1,18 @@
+import pytest
+
+from scatterfit.config.job import assign_workers, load_job
+from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, get_gate_memory_mb, predict_gate_seconds
+from scatterfit.service.submission.defaults import resolve_computation
+from tests.planner.datasets import describe_logs
+
+
+@pytest.mark.parametrize("model_type", ["fm", "deepfm"])
+def test_gate_of_four_billion_parameters_fits_the_default_function(model_type):
+    tables = {
+        "data": {"train": "logs"},
+        "model": {"type": model_type, "parameter_count": 4 * 10**9},
+        "training": {"shard_count": 32},
+    }
+    job = assign_workers(resolve_computation(load_job(tables), describe_logs(10**8)), 32, 3008)
+    assert get_gate_memory_mb(job) == 3008
+    assert predict_gate_seconds(job, bucket_count=8) < MAX_LIFETIME_SECONDS
