@@ -22,7 +22,7 @@ from scatterfit.models.factory import create_model
 from scatterfit.models.interface.composite import (
     CompositeModel,
     Exchange,
-    join_parts,
+    join_split_payloads,
     split_payloads,
 )
 from scatterfit.models.interface.warm_start import BaseVersion
@@ -127,7 +127,7 @@ class ReslicedBase:
             if _has_overlap(base_rows, _get_slices(exchange)[slice_index])
         }
         indices = sorted(overlaps) or [0]  # A slice without rows still has its header.
-        return join_parts(
+        return join_split_payloads(
             list(zip(*map(select_parts, indices, iterate_sections(indices)), strict=True))
         )
 
