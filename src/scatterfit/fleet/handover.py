@@ -8,7 +8,7 @@ EXIT_MARGIN_SECONDS = 0.4
 """A worker exits this long before the platform would kill it."""
 MAX_JOIN_SECONDS = 10.0
 """A successor does not wait for the end of a longer round, but joins it."""
-MAX_REPEAT_SECONDS = 6.0
+MAX_REPEAT_SECONDS = 3.5
 
 
 def get_max_repeat_seconds(lifetime_seconds: float) -> float:
