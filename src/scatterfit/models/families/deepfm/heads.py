@@ -6,20 +6,26 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.rows import RowBatch
+from scatterfit.core.label_counts import compute_unweighted_rate
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import HEAD_SCALE, HeadSums, Statistics, sum_statistics
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.families.deepfm.dense_step import create_dense_state
 from scatterfit.models.families.deepfm.layers import Network, copy_aligned
 from scatterfit.models.families.deepfm.training import train_batch
-from scatterfit.models.families.fm.step_sizes import StepSettings
+from scatterfit.models.families.fm.step_sizes import StepSettings, derive_step_settings
 from scatterfit.models.families.fm.undo_log import UndoLog
 from scatterfit.models.network.rounds import DECAY_FRACTION, RoundPlan
 
 MIN_EARLY_DECAY = 0.2
 """A head's last rows are only estimated, so any rows after them must still be learned."""
+NEGATIVES_PER_POSITIVE = 25
+"""Sampling a head's negative rows down to this ratio adds 4% to the variance of its estimates."""
+MIN_SAMPLED_FRACTION = 1 / 16
+"""Of all rows. Fewer would save little."""
 
 
 @dataclass(frozen=True)
@@ -74,6 +80,19 @@ class HeadTask:
         scale = HEAD_SCALE * self._head.spec.step_settings.unit_weight / unit_weight
         sums = (totals.weight_sum, totals.positive_weight_sum, totals.loss_sum)
         return HeadSums(*(round(scale * value) for value in sums))
+
+
+def derive_head_settings(
+    training: ResolvedTraining, summary: InputSummary, label_index: int
+) -> StepSettings:
+    """A further head samples its negative rows, so that a rare label adds little to the cost."""
+    rows = summary.select_head(label_index)
+    settings = derive_step_settings(training, rows, is_pilot=True)
+    min_rate = MIN_SAMPLED_FRACTION * summary.row_count / max(rows.row_count, 1)
+    rate = max(NEGATIVES_PER_POSITIVE * compute_unweighted_rate(rows), min_rate)
+    return settings._replace(
+        negative_rate=min(settings.negative_rate, rate if label_index else 1.0)
+    )
 
 
 def plan_head_round(
