@@ -26,7 +26,7 @@ class RecordWriter:
     """Encodes one stream for all owners. The bytes do not depend on the sizes of the batches."""
 
     def __init__(self, owner_count: int) -> None:
-        self._buffers = [bytearray() for _ in range(owner_count)]
+        self._chunks: list[list[bytes]] = [[] for _ in range(owner_count)]
         self._previous = np.zeros((owner_count, 4), np.int64)
         self.record_counts = np.zeros(owner_count, np.int64)
         self.hour_counts: list[memoryview] = []
@@ -39,18 +39,17 @@ class RecordWriter:
             keys, times, entries, self._previous, self.record_counts
         )
         view = data.data
-        for buffer, start, end in zip(self._buffers, starts.tolist(), ends.tolist(), strict=True):
-            buffer += view[start:end]
+        for chunks, start, end in zip(self._chunks, starts.tolist(), ends.tolist(), strict=True):
+            chunks.append(bytes(view[start:end]))
         first_hour, counts = count_hours(times)
         hours = np.flatnonzero(counts)
         self.hour_counts.append(HourCounts(first_hour + hours, counts[hours]).encode_counts())
 
     def take_records(self, owner_index: int) -> memoryview:
         """Return the padded records of an owner, which this writer then no longer holds."""
-        buffer = self._buffers[owner_index]
-        self._buffers[owner_index] = bytearray()
-        buffer += bytes(PADDING_SIZE)
-        return memoryview(buffer)
+        records = b"".join([*self._chunks[owner_index], bytes(PADDING_SIZE)])
+        self._chunks[owner_index].clear()
+        return memoryview(records)
 
 
 def convert_times(batch: RowBatch, file: InputFile) -> Integers:

@@ -98,9 +98,12 @@ def _find_usual_keys(head: bytes, name: str, config: DataConfig) -> tuple[str, .
         return ()
     rows = list(islice(iterate_records(head.decode(errors="replace")), FIRST_ROW_COUNT))
     prefixes = {key.rsplit(".", count)[0] for key in keys for count in range(key.count(".") + 1)}
+    is_flat = not any("." in key for key in keys)
     counts: Counter[str] = Counter()
     for row in rows:
-        counts.update(keys.intersection(list_paths({k: row[k] for k in prefixes & row.keys()})))
+        paths = row if is_flat else list_paths({k: row[k] for k in prefixes & row.keys()})
+        for key in keys.intersection(paths):
+            counts[key] += 1
     usual_keys = (key for key in sorted(keys) if counts[key] > MAX_RARE_SHARE * len(rows))
     return tuple(key for key in usual_keys if not is_optional(key, config))
 
