@@ -25,6 +25,8 @@ stores the revised spec. All but 8 workers leave during an evaluation, so the ho
 
 ## The keyed exchange
 
+This section describes the prototype, and both benchmarks have since changed. [label-join.md](label-join.md) has the product.
+
 Both directions use the all-to-all graph of the merge phase. A stage has its own shard count, because the deep model wants about
 64 shards, and 5 billion records of 24 bytes would then be 1.9 GB per task. Several passes over hash ranges were rejected, since each
 would read the input again.
