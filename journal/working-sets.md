@@ -40,7 +40,13 @@ Simulated with `benchmarks.working_sets.fortnight`, for one head and equal round
 1.25M keys per round. Sizes are measured, and CPU times are 1.5 times the measured ones, except that 0.45 s of
 parsing are assumed. The join and the gate are excluded.
 
-@TABLE@
+| 64 workers of | Seconds | Dollars: functions, requests, storage | Round | From the encoded update to the next training |
+| --- | --- | --- | --- | --- |
+| 1,769 MB | 516 | 1.56: 0.95, 0.38, 0.23 | 3.93 s | 1.97 s |
+| 3,008 MB | 478 | 2.05: 1.49, 0.33, 0.23 | 3.64 s | 1.94 s |
+
+Encoding takes another 0.17 s, so a round spends 2.1 s outside its rows. The planner predicts 613 s and $1.83 at
+1,769 MB (+19%, +18%), and 613 s and $2.62 at 3,008 MB (+28% each).
 
 The 14 MB of a shard's rows cross a link four times, which takes 0.7 s. The other transfers take 0.3 s, the CPU
 0.6 s, and the latency of eight requests in a row the rest. Storage counts a day for every written byte,
@@ -48,7 +54,7 @@ although most of them are deleted within two rounds.
 
 | Attempt | Result (simulated) |
 | --- | --- |
-| One level for 64 shards, at 3,008 MB | 2.9 s instead of 3.6 s per round, but 9,700 GETs instead of 3,100: $0.0139 per round for both. @ONE@ It changes the bits. Not adopted |
+| One level for 64 shards, at 3,008 MB | 2.9 s instead of 3.6 s per round, but 9,700 GETs instead of 3,100: $0.0139 per round for both. At 1,769 MB: 3.2 s instead of 3.9 s, and $0.0111 instead of $0.0102. It changes the bits. Not adopted |
 | Responses that skip the relay | Saves 0.46 s and adds 3,700 GETs, which is equal in dollars at 3,008 MB (projected). Not built |
 | Parsing during the barriers instead of during training, at 1,769 MB | Training took 0.46 s less, and the barriers as much more, since they share the link and the CPU: 74.2 s instead of 74.8 s for 16 rounds. Reverted |
 
