@@ -58,7 +58,7 @@ def main():
         counts = sum(executor.map(partial(count_block, workload), starts), Counter())
     if not arguments.machine_index:
         indices = list_holdout_indices(workload, arguments.holdout_row_count)
-        table = generate_labelled_table(workload, indices)
+        table = generate_labelled_table(workload, indices).drop_columns("impression_id")
         pq.write_table(table, arguments.directory / "holdout.parquet", row_group_size=50_000)
     print(json.dumps(dict(counts, cpu_seconds=round(time.process_time(), 1))))
 
