@@ -38,7 +38,7 @@ smaller than a shard's exact rows, and it needs no pulls. The Calder job keeps i
 
 Simulated with `benchmarks.working_sets.fortnight`, for one head and equal rounds. A shard has 610,000 rows and
 1.25M keys per round. Sizes are measured, and CPU times are 1.5 times the measured ones, except that 0.45 s of
-parsing are assumed. The join and the gate are excluded.
+parsing are assumed. The gate is excluded, and so is the join, which adds 77 s and $0.29 at 1,769 MB.
 
 | 64 workers of | Seconds | Dollars: functions, requests, storage | Round | From the encoded update to the next training |
 | --- | --- | --- | --- | --- |
