@@ -6,8 +6,11 @@ from dataclasses import replace
 import pytest
 
 from scatterfit.protocol import topology
+from scatterfit.protocol.stages import StageKind
 from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.worker.rounds import keyed_exchange
+from scatterfit.worker.rounds.loop import ROUND_CLASSES
+from scatterfit.worker.rounds.training import TrainingRound
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault
 from simulation.scenario import Scenario, Workload
@@ -123,3 +126,26 @@ def test_damage_repeats_only_the_exchange(run, damage, keys):
     assert run.resume().model_digest == run.world.history.reference_digest
     assert run.list_locations("replays/") == run.list_locations("replays/0000/") != []
     assert run.list_problems() == []
+
+
+def test_worker_that_polls_one_commit_beyond_a_replay_continues_from_the_latest(run, monkeypatch):
+    run_until_commit = keyed_exchange.KeyedExchangeRound.run_until_commit
+
+    async def run_and_poll_next_commit(self):
+        await run_until_commit(self)
+        await self._worker.run.read_commit(1)
+
+    run.cancel_at_version(4)
+    run.damage("delete", "answer-0001")
+    monkeypatch.setattr(
+        keyed_exchange.KeyedExchangeRound, "run_until_commit", run_and_poll_next_commit
+    )
+    round_indices = []
+
+    def create_round(worker):
+        round_indices.append(worker.run.get_open_round_index())
+        return TrainingRound(worker)
+
+    monkeypatch.setitem(ROUND_CLASSES, StageKind.TRAINING, create_round)
+    assert run.resume().model_digest == run.world.history.reference_digest
+    assert set(round_indices) == {5, 6}

@@ -33,7 +33,9 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
     """Serve the open round until the invocation ends with a `WorkerExit` or an error."""
     run = worker.run
     runtime = worker.runtime
-    while await _has_open_round(worker):
+    round_index = -1
+    while await _has_open_round(worker, round_index):
+        round_index = run.get_open_round_index()
         worker.claim_manager.release_superseded()
         worker.progress.reset_idle_time()
         stage = run.get_open_stage()
@@ -88,10 +90,10 @@ async def _replace_model(worker: WorkerContext, stage: Stage) -> None:
         worker.model = await model
 
 
-async def _has_open_round(worker: WorkerContext) -> bool:
+async def _has_open_round(worker: WorkerContext, previous_index: int) -> bool:
     run = worker.run
     replay = worker.invocation.replay
-    if replay is not None and run.get_open_round_index() == replay.last_round_index + 1:
+    if replay and previous_index <= replay.last_round_index < run.get_open_round_index():
         await run.find_latest_commit()  # The rounds after a replay may be committed already.
     return not run.is_finished()
 
