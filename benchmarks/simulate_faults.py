@@ -9,7 +9,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from itertools import repeat
+from itertools import count, islice, repeat
 
 from simulation import chaos
 from simulation.chaos import create_chaos_scenario
@@ -71,7 +71,7 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=None, help="default: one per core")
     parser.add_argument("--replay", type=int, metavar="SEED", help="print one history's writes")
-    parser.add_argument("--working-sets", action="store_true", help="in every job that has them")
+    parser.add_argument("--working-sets", action="store_true", help="in every history")
     parser.add_argument("--version-damage", action="store_true", help="damage versions in each one")
     options = parser.parse_args()
     probability = 1 if options.working_sets else chaos.WORKING_SET_PROBABILITY
@@ -79,7 +79,10 @@ def main():
     if options.replay is not None:
         replay_seed(options.replay, options.version_damage)
         return
-    seeds = range(options.first_seed, options.first_seed + options.count)
+    candidates = count(options.first_seed)
+    if options.working_sets:
+        candidates = (seed for seed in candidates if create_chaos_scenario(seed).has_working_sets)
+    seeds = list(islice(candidates, options.count))
     totals = Counter()
     fault_counts = Counter()
     failed_count = 0
