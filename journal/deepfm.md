@@ -8,7 +8,7 @@ the factorization machine plus a ReLU network on the same table. All figures are
 Each element of a matrix product is one chain of fused multiply-adds in index order, so the register tile (6 × 16 with
 AVX2, 8 × 32 with AVX-512) does not change the bits. A prototype compiled one kernel per field count and width, which a
 worker image cannot cache. Here all sizes are run-time values, and widths are padded to 16 with units that stay 0. The
-output is an ordinary layer with 15 unused columns, which further heads can take.
+output is an ordinary layer with 15 unused columns. [Later measurements](heads.md#the-kernel) are from an idle machine.
 
 `python -m benchmarks.deepfm.kernel`, with 39 fields, widths 64 and 32, 5.6 million hash buckets and AVX2 code. The
 figures are CPU microseconds per row in blocks of 8,192 rows, for three alternating runs. **The machine was saturated by

@@ -70,7 +70,17 @@ before the sampling were the largest additions.
 
 **Calibration.** On `mlp` and `cubic`, every head is within 2%. On `streams` without a holdout, the next day has 0.89 to 0.96 for
 clicks and 0.94 for conversions. The separate models have 0.90 to 0.97 and 0.94 to 0.99, and `fm` has 0.92 on clicks. That
-generator's true click rate moves between 2.0% and 2.4% from day to day, and the last day is the lowest.
+generator's true click rate moves between 2.0% and 2.4% from day to day, and the last day is the lowest. The next day's true
+conversion rate is 7% above that of the closed week.
+
+The generated job on raw streams has a holdout. With 3 shards and conversions open in the last 7 of 14 days:
+
+| Impressions | Calibration of clicks | Of conversions |
+| --- | --- | --- |
+| 6M | 0.976 | 0.935, on 1,093 conversions, which are 2.7% more than their true probabilities predict |
+| 40M | 0.975 | 0.959 |
+
+At 6M, the emulator's bill at list prices was $0.0070 and $0.0072 in two runs, against $0.0066 in one run for clicks alone.
 
 ## Rows, sums and the gate
 
@@ -88,5 +98,13 @@ multiply-adds per cycle. All layers need 1.33 µs, and the kernel took 2.47 to 2
 units are active, so its two backward products now skip the others, with the same bits. Each then takes 0.24 µs, plus 0.03 to list the
 terms. One needs another 0.03 for a transposition.
 
-These gained nothing measurable: prefetching the next minibatch during the table's update, which only moved the 0.25 µs of cache
+| µs per row in the median block, three alternating runs | Before | After | PyTorch, minibatches of 256, beside the new kernel |
+| --- | --- | --- | --- |
+| 39 fields | 2.50, 2.91, 3.35 | 2.34, 2.44, 3.27 | 11.6, 16.7, 25.7 |
+| 20 fields | 1.37, 2.00, 1.38 | 1.25, 1.56, 1.86 | 8.3, 11.5, 19.3 |
+
+Nothing else ran on that machine, but its host became busier, as PyTorch's times show. The fastest block of 39 fields fell from 2.42
+to 2.22 µs. The median still misses the target of 2.3.
+
+On a busy machine, these showed no gain: prefetching the next minibatch during the table's update, which only moved the 0.25 µs of cache
 misses, prefetching four rows ahead, transposing the weights in panels, and swapping the tile loops of the gradient.
