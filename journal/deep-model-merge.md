@@ -1,5 +1,7 @@
 # Merging a deep model
 
+[A later rule](network-merge-rule.md) has replaced the merge and the round counts below.
+
 The goal was 95% of `dcn`'s own sequential improvement with 32 shards. All figures are measured on generated logs, one run each. *Gain* is the holdout log loss below the base rate's, in percent.
 
 ## The network mattered most

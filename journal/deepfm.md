@@ -25,15 +25,15 @@ The prototype takes 2.13 µs on the idle machine, and PyTorch 17.2 and 9.7. Unde
 right after means of 2.99 to 4.08 for this kernel. At best, the forward pass takes 0.44 µs, the derivatives 0.52, the
 weights' gradients 0.46 and RMSProp 0.17.
 
-## The merge rule
+## The first merge rule
+
+[A later study](network-merge-rule.md) extends it and changes its constants.
 
 The rule and its constants come from a simulation with 65,000 frequent ids, an exact exchange and 48 to 384 million
 rows. There, 64 shards and 128 rounds retained 72% to 86% of the gain over `fm`, and 300 shards with 47 rounds 50%.
 Summed embeddings diverged, averaged ones were far worse than `fm`, and without dense momentum 63% fell to 29%. The
 amplified and linearized steps of `fm` did not help. A dense rate of 0.0003 mostly beat 0.0007 at 384 million rows, so
 the default falls with the row count. That was not repeated with this code.
-
-`EmbeddingRule` does not fit: it has one accumulator of squared gradients per row, and constant momentum.
 
 `python -m benchmarks.deepfm.retained_gain`, with 8 million rows, the default settings and the quantized exchange. The
 table has 2 million parameters, or 16 million for the 2 million ids of `--max-cardinality 500000`. Each figure is the
@@ -90,6 +90,22 @@ On 8 million joined rows of the [stream generator](stream-generator.md), which d
 
 Each is one run, and `dcn` has 0.10395 on one shard. The sharded runs are slow, probably because each of 128 merges
 visits all 6.25 million hash buckets.
+
+## Drift of the dense weights
+
+On 100 million rows of the stream generator, one shard was sometimes far worse than `fm` on the next day: a loss of 11.6
+above the truth's, against 4.0 on the last training rows. The largest weights grew steadily, to 9.9. The likely cause is
+RMSProp's memory of 1,000 steps: a rarely active unit then follows the sign of its gradient, which 98% of the rows share.
+A weekday that was last trained six days earlier activates such units. One run each, measured:
+
+| Change | Next day, at 35% to 50% of the rows | Largest weight at 50% | `cubic`, 64 million rows |
+| --- | --- | --- | --- |
+| None | 7.4 to 9.5 | 3.9 | 4.31 |
+| Weight decay 0.02 | 5.3 to 5.6 | 0.6 | 4.54 at 0.01, and 5.83 at 0.04 |
+| 1e-5 instead of 1e-10 added to the second moment | 5.4 to 5.6 | 1.9 | 4.69 |
+| A memory of 50,000 steps | 5.2 to 5.4 | 2.3 | 4.59 |
+
+The memory is now 50,000 steps of all shards together, and a weight decay of 0.002 bounds the remaining growth.
 
 ## Several epochs
 
