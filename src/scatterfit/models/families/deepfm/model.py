@@ -15,7 +15,7 @@ from scatterfit.exchange.sparse_table import SparseTableExchange
 from scatterfit.models.embeddings.head_rows import iterate_table_batches
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.metrics import combine_evaluations, compute_reliability
-from scatterfit.models.families.deepfm.heads import HeadSpec
+from scatterfit.models.families.deepfm.heads import HeadSpec, derive_head_settings
 from scatterfit.models.families.deepfm.layers import Network, initialize_layers
 from scatterfit.models.families.deepfm.learner import DeepFmLearner, DeepFmSpec
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
@@ -54,12 +54,12 @@ def create_deepfm_model(
     )
     heads = [
         HeadSpec(
-            derive_step_settings(training, rows, is_pilot=True),
+            derive_head_settings(training, summary, index),
             rows.row_count == summary.row_count,
             _list_plans(training, rows),
             *dense_exchanges,
         )
-        for rows in map(summary.select_head, range(len(summary.heads) or 1))
+        for index, rows in enumerate(map(summary.select_head, range(len(summary.heads) or 1)))
     ]
     spec = DeepFmSpec(
         training=training,
