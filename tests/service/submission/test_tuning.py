@@ -110,6 +110,18 @@ def test_does_not_apply(row_count, model_type, tune):
     assert get_tuned(create_rows(0, row_count), model={"type": model_type}, tune=tune) is None
 
 
+def test_deepfm_gets_at_most_twice_its_default_rates():
+    generator = np.random.default_rng(0)
+    rows = create_rows(0, cross_deviation=0)
+    logits = generator.normal(0, 3, 5000)[rows["user"].to_numpy()]
+    rows = rows.set_column(0, "label", [generator.logistic(size=ROW_COUNT) < logits])
+    fm_rate, deepfm_rate = (
+        get_tuned(rows, model={"type": name}, epoch_count=1, **keys).linear_learning_rate
+        for name, keys in {"fm": {}, "deepfm": {"dense_learning_rate": 1e-9}}.items()
+    )
+    assert fm_rate > deepfm_rate == 2 * 0.33 / len(NAMES) ** 0.5
+
+
 def test_a_linear_model_gets_no_cross():
     tuned = get_tuned(create_rows(0), model={"type": "linear"})
     assert (tuned.crosses, tuned.factor_learning_rate) == ((), None)

@@ -12,6 +12,8 @@ from scatterfit.models.network.orthogonalization import GAIN_PER_ITERATION
 
 WARMUP_STEP_COUNT = 200.0
 MAX_WARMUP_FRACTION = 0.02
+MAX_SHARD_WARMUP_FRACTION = 0.2
+"""Of the steps of all shards, and of one shard. A warm-up of only a few steps can diverge."""
 DECAY_FRACTION = 0.15
 FINAL_DECAY = 0.02
 DENSE_RATE_EXPONENT = 0.3
@@ -52,7 +54,8 @@ def list_round_plans(training: ResolvedTraining, summary: InputSummary) -> list[
         step_count = float(get_round_fraction(training, round_index)) * epoch_step_count
         momentum = min(1 - 1 / math.sqrt(shard_count), MAX_MOMENTUM)
         momentum = min(momentum, max(0.0, 1 - SETTLING_ROUND_COUNT / training.round_count))
-        warmup_count = min(WARMUP_STEP_COUNT, MAX_WARMUP_FRACTION * total_count / shard_count)
+        warmup_count = min(WARMUP_STEP_COUNT, MAX_WARMUP_FRACTION * total_count)
+        warmup_count = min(warmup_count, MAX_SHARD_WARMUP_FRACTION * total_count / shard_count)
         rate_scale = _compute_power(float(shard_count), DENSE_RATE_EXPONENT)
         plan = RoundPlan(
             shard_count=shard_count,

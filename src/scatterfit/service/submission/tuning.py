@@ -45,6 +45,8 @@ MIN_EXTRAPOLATED_CROSS_SHARE = 0.005
 """On a large input, a cross costs money, and the factors learn more than they do on the sample."""
 LINEAR_SCALES = (0.5, 1, 2, 4, 8, 16)
 FACTOR_SCALES = (0.25, 0.5, 1, 2, 4, 8)
+MAX_NETWORK_SCALE = 2
+"""The steps of `deepfm` are not implicit, so a higher rate can pass a trial and then diverge."""
 EPOCH_COUNTS = (1, 2, 4, 8)
 MAX_IMITATED_EPOCH_COUNT = 4
 """Of the epochs that a job sets itself, a trial runs this many."""
@@ -106,6 +108,7 @@ def _tune_counts(job: Job, max_epoch_count: int, inputs: Inputs, inspection: Ins
         is_sharded=(training.shard_count or 1) > 1,
     )
     wait_for_compilation(job.model)
+    space = _limit_rates(job, space)
     trials = create_count_trials(job.model, training, train.summary.select_head(0), rows)
     return _apply_search(search_count_settings, trials, space, inputs, rows, max_epoch_count)
 
@@ -167,7 +170,16 @@ def _define_space(job: Job, train: Dataset, row_count: int) -> SearchSpace | Non
         epoch_counts=epoch_counts,
         is_sharded=(training.shard_count or 1) > 1,
     )
-    return None if space.is_empty else space
+    return None if space.is_empty else _limit_rates(job, space)
+
+
+def _limit_rates(job: Job, space: SearchSpace) -> SearchSpace:
+    if job.model.type != "deepfm":
+        return space
+    return space._replace(
+        linear_scales=[scale for scale in space.linear_scales if scale <= MAX_NETWORK_SCALE],
+        factor_scales=[scale for scale in space.factor_scales if scale <= MAX_NETWORK_SCALE],
+    )
 
 
 def _list_crossed_indices(train: Dataset) -> list[int]:
