@@ -113,13 +113,14 @@ def test_does_not_apply(row_count, model_type, tune):
 def test_deepfm_gets_at_most_twice_its_default_rates():
     generator = np.random.default_rng(0)
     rows = create_rows(0, cross_deviation=0)
-    logits = generator.normal(0, 3, 5000)[rows["user"].to_numpy()]
+    logits = generator.normal(0, 30, 5000)[rows["user"].to_numpy()]
     rows = rows.set_column(0, "label", [generator.logistic(size=ROW_COUNT) < logits])
-    fm_rate, deepfm_rate = (
-        get_tuned(rows, model={"type": name}, epoch_count=1, **keys).linear_learning_rate
-        for name, keys in {"fm": {}, "deepfm": {"dense_learning_rate": 1e-9}}.items()
-    )
-    assert fm_rate > deepfm_rate == 2 * 0.33 / len(NAMES) ** 0.5
+    rows = rows.set_column(4, "user", [rows["user"].to_numpy() * 2 + np.arange(ROW_COUNT) % 2])
+    training = {"epoch_count": 1, "factor_learning_rate": 1e-9}
+    assert get_tuned(rows, **training).linear_learning_rate > 0.33
+    tuned = get_tuned(rows, model={"type": "deepfm"}, dense_learning_rate=1e-9, **training)
+    default_rate = 0.33 / (len(NAMES) + len(tuned.crosses)) ** 0.5
+    assert tuned.linear_learning_rate == pytest.approx(2 * default_rate, abs=1e-3)
 
 
 def test_a_linear_model_gets_no_cross():
