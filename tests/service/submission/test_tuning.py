@@ -110,6 +110,19 @@ def test_does_not_apply(row_count, model_type, tune):
     assert get_tuned(create_rows(0, row_count), model={"type": model_type}, tune=tune) is None
 
 
+def test_deepfm_gets_at_most_twice_its_default_rates():
+    generator = np.random.default_rng(0)
+    rows = create_rows(0, cross_deviation=0)
+    logits = generator.normal(0, 30, 5000)[rows["user"].to_numpy()]
+    rows = rows.set_column(0, "label", [generator.logistic(size=ROW_COUNT) < logits])
+    rows = rows.set_column(4, "user", [rows["user"].to_numpy() * 2 + np.arange(ROW_COUNT) % 2])
+    training = {"epoch_count": 1, "factor_learning_rate": 1e-9}
+    assert get_tuned(rows, **training).linear_learning_rate > 0.33
+    tuned = get_tuned(rows, model={"type": "deepfm"}, dense_learning_rate=1e-9, **training)
+    default_rate = 0.33 / (len(NAMES) + len(tuned.crosses)) ** 0.5
+    assert tuned.linear_learning_rate == pytest.approx(2 * default_rate, abs=1e-3)
+
+
 def test_a_linear_model_gets_no_cross():
     tuned = get_tuned(create_rows(0), model={"type": "linear"})
     assert (tuned.crosses, tuned.factor_learning_rate) == ((), None)
