@@ -138,5 +138,13 @@ The run recovered from both kills. Their cause is not established: probably a wo
 then held its slice twice, and now copies its two buffers in turn. That gate still had a function of 10,240 MB, which
 is why its size now follows a slice. The export's predictions reproduced the run's log loss of 0.11041.
 
+A second pair of 1B nights after both changes used only functions of 3,008 MB, the gate's too, and none was killed. Most workers
+peaked at or below 1,050 MB, but one of the warm night at 1,888 MB, above the first pair's plan. `predict` took 1.9 s and
+93 MB for 1,000 rows, and 3.7 s and 174 MB for a million. `reference` gave the first night's digest in 7,604 MB, of
+which the slices are 6,676 MB.
+
+At 50M parameters and 300 shards, `fm`'s partial sum, merge and delta give the same bits as before. Three alternating runs on the
+busy machine showed no difference in time beyond their noise, which was 50%.
+
 A gate reads both models' parameters in one process. Without initial rows, that takes 385 s at 4B and 960 s at 10B
 (projected), so beyond about 9B it exceeds a function's lifetime.
