@@ -42,7 +42,7 @@ def display_progress() -> Iterator[ProgressCallback]:
             console.print(f"run {status.run_id}")
         for version in range((printed_version or 0) + 1, status.version + 1):
             loss = status.progressive_losses[version - 1]
-            text = "no rows" if loss is None else f"progressive loss {loss:.5f}"
+            text = "no progressive loss" if loss is None else f"progressive loss {loss:.5f}"
             console.print(f"round {version}/{status.round_count}: {text}")
         printed_version = status.version
         description = "evaluating" if status.version == status.round_count else "training"
