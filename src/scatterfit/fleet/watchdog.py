@@ -14,7 +14,7 @@ from scatterfit.fleet.launch import Invoke, relaunch_fleet
 from scatterfit.fleet.meter import add_unrecorded_cost, describe_cost_limit, is_budget_spent
 from scatterfit.fleet.quota import is_waiting_for_quota
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
-from scatterfit.protocol.control import Control, append_control, find_latest_control
+from scatterfit.protocol.control import Control, append_control, find_latest_control, read_control
 from scatterfit.protocol.failures import Failure, write_failure
 from scatterfit.protocol.garbage import remove_active_markers, sweep_finished_run
 from scatterfit.protocol.keys import ACTIVE_RUN_PREFIX
@@ -148,7 +148,9 @@ async def restart_or_stall(
     restart_count = control.get_restart_count(run.get_open_round_index()) + 1
     launch = run.keys.get_control(control.launch_epoch)
     if restart_count > 1 and (
-        await has_output_since(run, launch) or await is_waiting_for_quota(launcher, run, control)
+        await has_output_since(run, launch)
+        or await _is_interrupted_first_restart(run, control)
+        or await is_waiting_for_quota(launcher, run, control)
     ):
         restart_count = 1
     control = await add_unrecorded_cost(run, control)
@@ -157,12 +159,22 @@ async def restart_or_stall(
     elif cause := await _find_stall_cause(run, control, restart_count):
         reason = await describe_stall(run, control, cause)
     else:
-        await relaunch_fleet(
+        restart = await relaunch_fleet(
             launcher, run, control, "all workers died", invoke=invoke, restart_count=restart_count
         )
+        if restart.author == launcher.launcher_id:
+            await run.client.put(run.keys.get_restart_marker(restart.epoch), b"")
         return
     now = launcher.get_wall_time()
     await append_control(run, control, launcher.launcher_id, now, state="stalled", reason=reason)
+
+
+async def _is_interrupted_first_restart(run: Run, control: Control) -> bool:
+    """Return whether its observer may have died between the record and the invocations."""
+    if await run.client.head(run.keys.get_restart_marker(control.launch_epoch)):
+        return False
+    previous = await read_control(run, control.launch_epoch - 1)
+    return previous is not None and not previous.get_restart_count(control.launch_round_index)
 
 
 async def _find_stall_cause(run: Run, control: Control, restart_count: int) -> str | None:

@@ -116,6 +116,10 @@ class KeyLayout:
     def get_control_copies(self, epoch: int) -> RecordCopies:
         return RecordCopies(self.get_control(epoch), self._get_record(f"backups/epoch-{epoch:04}"))
 
+    def get_restart_marker(self, launch_epoch: int) -> Location:
+        """Return the key which shows that a restart has sent its invocations."""
+        return self._get_record(f"restarted/{launch_epoch:04}")
+
     def get_liveness_prefix(self, launch_epoch: int) -> Location:
         return self._get_record(f"liveness/{launch_epoch}/")
 
