@@ -23,7 +23,7 @@ workers together with an answer of the join, a retained input, a slice or a buck
 | A sharded export is replaced atomically, and `serving_values` equals the column | Two nights with 320M parameters under `chaos`, then 18 predictions during 9 concurrent exports, of which 5 were killed | Held, with the predictions of the export of `reference` |
 | A missing hour of events fails the run, and the gate checks each head | 9 damaged nights | 3 passed the gate: findings 3 and 4 |
 | `registry.late_rows`, `keep_count` and `--no-promote` act as documented | The chains, and one with `keep_count = 1`, a promoted trial and a rollback | Held |
-| The five promises, simulated | 1,245 new seeds from 200000. 254 of them forced a real job with the join, checkpoints and packed slices | One violation: finding 6 |
+| The five promises, simulated | 1,245 new seeds from 200000. 285 of them forced a real job with the join, checkpoints and packed slices | One violation: finding 6 |
 
 ## Findings
 
@@ -59,7 +59,7 @@ I fixed 1, 5, 6 and 7 myself, so no independent check covers those fixes.
 
 - My first oracle expected unpacked checkpoints, no holdout records in `duplicate_row_count`, and only new rows in `row_count`.
 - I forced the paths for large inputs onto 18 MB and shuffled it in 4,096 blocks under `chaos`. Its first round outlasted lifetimes of
-  60 s in two attempts. Users cannot reach that case, and I did not find its cause. An unpatched shuffle of 331 MiB of JSON is slow
+  60 s in two attempts. That case needs the patched constants, and I did not find its cause. An unpatched shuffle of 331 MiB of JSON is slow
   too, with 79 s of CPU for 1M rows, but takes 67 s without the join.
 
 ## Not checked
