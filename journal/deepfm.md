@@ -78,7 +78,17 @@ Holdout log loss with one shard and the defaults:
 | `deepfm` | 0.4682 | 0.266 | 0.530 | 0.005575 |
 | `deepfm` with the rates and crosses that `fm`'s trials choose for one epoch | 0.4673 | 0.115 | 0.533 | |
 
-The last row is not adopted yet: it loses on MovieLens, and with 8 shards Frappe gives 0.199, where `fm` has 0.147.
+`deepfm` now runs trials of its own. With them and the later changes:
+
+| | Criteo, three seeds | Frappe on 1, 8 and 32 shards | MovieLens-1M | iPinYou |
+| --- | --- | --- | --- | --- |
+| `fm` | 0.4674, 0.4678, 0.4686 | 0.141, 0.147, 0.159 | 0.5148 | 0.00559 |
+| `deepfm` | 0.4674, 0.4668, 0.4658 | 0.112, 0.120, 0.137 | 0.5176 | 0.00560 |
+
+Real data decided three things. Criteo shortened the warm-up to 2% of a small run, which gains 0.0003. On Frappe, four times
+the factor rate passed its trial and then diverged, so tuning at most doubles a rate. There, 32 shards also diverged with a
+warm-up of two steps, so it may take a fifth of a shard's steps. Implicit steps, as in `fm`, should remove the cause of
+both. Smaller initial factors and other dense rates gained nothing after tuning.
 
 On 8 million joined rows of the [stream generator](stream-generator.md), which decided nothing:
 
@@ -111,7 +121,7 @@ The memory is now 50,000 steps of all shards together, and a weight decay of 0.0
 
 With more than one epoch, the network learns to read the labels from the embeddings of rare values, as
 [`dcn` did](bugs/dcn-overfits-in-several-epochs.md). So the dense layers train in the first epoch only. That gives up
-a gain on Frappe, but was better than `fm` in all four cases. This is the only choice that real data decided.
+a gain on Frappe, but was better than `fm` in all four cases. Real data decided this too.
 
 | 2 epochs; 4 epochs | Criteo | Frappe |
 | --- | --- | --- |

@@ -60,11 +60,37 @@ instead of 1 million was worse on 64 million rows (5.71 against 5.06, one run).
 Measured with the product, two seeds: the default encoding has 9.31 and 9.05, without row sampling 9.04 and 9.04, and
 `float32` 8.93 and 8.99. So the encoding costs about 6 points of the gain at this size. It stays, for its tenth of the bytes.
 
+## The verdict
+
+Measured with `python -m benchmarks.deepfm.retained_gain`, the defaults and the default encoding. One figure per seed.
+
+| Rows × shards | Truth | `fm` | One shard | Sharded | Retained |
+| --- | --- | --- | --- | --- | --- |
+| 8M × 32 | `cubic` | 12.298 | 8.577 | 9.180, 9.116, 9.059 | 84%, 86%, 87% |
+| | `mlp` | 8.104 | 7.001 | 7.121, 7.140, 7.128 | 89%, 87%, 88% |
+| | `trees` | 19.056 | 10.563 | 11.016, 11.220, 11.145 | 95%, 92%, 93% |
+| 400M × 64 | `cubic` | 9.418 | 2.382, 2.367, 2.520 | 2.666, 2.722, 2.692 | 97%, 96%, 96% |
+| | `mlp` | 4.979 | 2.097, 2.243, 2.131 | 2.374, 2.451 | 92%, 90% |
+| | `trees` | 13.736 | 2.989 | 3.393, 3.381, 3.383 | 96%, 96%, 96% |
+| The same in 64 rounds | `cubic`; `trees` | | | 3.132; 3.721 | 90%; 93% |
+| 8M × 300, 4M parameters | `cubic` | 12.298 | 8.577 | 10.998 | 35% |
+
+At 8M rows, each baseline is the best of three factor rates, and for `deepfm` also of half the dense rate. At 400M, `fm`
+had two factor rates, and `deepfm` a second dense rate on `cubic` only. Those sequential runs predate the
+[fix of the drift](deepfm.md#drift-of-the-dense-weights). The last row has only 26 rounds, and `fm` on those shards has 12.478.
+
+On the truth `fm` with 8M rows, a constant has 30.39, `fm` 6.131, and `deepfm` 6.209 on one shard and 6.307 on 32. It keeps
+99.7% and 99.3% of the improvement.
+
+The planner expects `K` shards and `R` rounds to retain `K^(−0.3 / √R)`. That gives 90% for both default sizes above, and
+72% for the last row. It ignores the row count, and the planner never chooses shards as small as those.
+
 ## `dcn` and users' modules
 
 They share the rule, with the squared gradient for the curvature. Their earlier rule limited every row to 3.2 times the
 mean over all shards, which starved rare rows. A user's loss can have any curvature, so `min_fraction` keeps such a limit,
-but over the shards that touched the row. `dcn` has none: on 32 shards, that took it from 11.69 to 10.75 (one shard 9.36).
+but over the shards that touched the row. `dcn` has none: on 32 shards, that took it from 11.69 to 10.75 (one shard 9.36, `fm` 12.40). On 8 shards it has 10.67, so it
+still retains only about 55%.
 
 The warm-up and the decay of `deepfm` took sequential `dcn` on Criteo from 0.4661 to 0.4681, so both keep their local step
 sizes. Holdout RMSE of `examples/delivery_time` on a million rows, measured with two seeds. One shard has 3.110.
