@@ -101,3 +101,18 @@ sizes. Holdout RMSE of `examples/delivery_time` on a million rows, measured with
 | Shared | 3.105, 3.104 | 3.174, 3.176 |
 
 The golden `torch` job, which is far from converged, got worse: 0.6029 against 0.5961, where one shard has 0.6003.
+
+## `dcn` on workers with the earlier rule
+
+These jobs have 10M rows, 8M parameters and 32 shards. Their 4 workers shared 3 cores, so the times are pessimistic.
+Retained improvement is relative to a sequential `dcn`. The row for `fm` was measured with one amplification for all features.
+
+```sh
+python benchmarks/deep_model.py --row-count 10000000 --parameter-count 8000000 --worker-count 4 \
+    --dense-rates 0.002 --embedding-rates 0.03 0.05
+```
+
+| Model | Retained improvement | Rounds | Time | Bill | Peak memory |
+| --- | --- | --- | --- | --- | --- |
+| `dcn` | 96.6% | 48 | 231 s | $0.13 | 597 MB |
+| `fm`, without tuning | 97.6% | 24 | 45 s | $0.039 | 632 MB |
