@@ -90,7 +90,7 @@ The planner expects `K` shards and `R` rounds to retain `K^(−0.3 / √R)`. Tha
 They share the rule, with the squared gradient for the curvature. Their earlier rule limited every row to 3.2 times the
 mean over all shards, which starved rare rows. A user's loss can have any curvature, so `min_fraction` keeps such a limit,
 but over the shards that touched the row. `dcn` has none: on 32 shards, that took it from 11.69 to 10.75 (one shard 9.36, `fm` 12.40). On 8 shards it has 10.67, so it
-still retains only about 55%.
+still retains only about 55%. On 300 shards it has 13.16, which is worse than the 12.48 of `fm`.
 
 The warm-up and the decay of `deepfm` took sequential `dcn` on Criteo from 0.4661 to 0.4681, so both keep their local step
 sizes. Holdout RMSE of `examples/delivery_time` on a million rows, measured with two seeds. One shard has 3.110.
