@@ -80,19 +80,22 @@ def encode_text(text: bytes, input_format: str) -> bytes:
     return sink.getvalue().to_pybytes()
 
 
-def generate_bucket(layout: LogLayout, store_directory: Path, bucket_name: str) -> int:
-    """Write one bucket's missing files in every format, delete all others, and return its bytes."""
+def generate_bucket(
+    layout: LogLayout, store_directory: Path, bucket_name: str, input_formats: list[str]
+) -> int:
+    """Write one bucket's missing files, delete all others, and return its bytes."""
     create_bucket(store_directory, bucket_name)
     (store_directory / "staging").mkdir(exist_ok=True)
     bucket = Bucket(store_directory, bucket_name)
     workload = Workload(seed=layout.seed)
     files = layout.list_files(False) + layout.list_files(True)
     files = [file for file in files if file.bucket == bucket_name]
-    keys = {file.stem + suffix for file in files for suffix in SUFFIXES.values()}
+    suffixes = {name: SUFFIXES[name] for name in input_formats}
+    keys = {file.stem + suffix for file in files for suffix in suffixes.values()}
     bucket.delete_objects(list(set(bucket.iterate_keys("")) - keys))
 
     def write_file(file: LogFile) -> int:
-        paths = {name: bucket.prepare_path(file.stem + suffix) for name, suffix in SUFFIXES.items()}
+        paths = {name: bucket.prepare_path(file.stem + suffix) for name, suffix in suffixes.items()}
         total_row_count = layout.holdout_row_count if file.is_holdout else layout.row_count
         if missing_formats := [name for name, path in paths.items() if not path.exists()]:
             chunks = (

@@ -37,6 +37,21 @@ def count_block(workload, start):
     )
 
 
+def write_share(workload, directory, holdout_row_count, machine_index, machine_count):
+    """Write one machine's files, and return the true counts of its share of the impressions."""
+    share = slice(machine_index, None, machine_count)
+    with ThreadPoolExecutor(get_core_count()) as executor:
+        write_file = partial(write_stream_file, workload, directory=directory)
+        list(executor.map(write_file, list_stream_files(workload)[share]))
+        starts = range(0, workload.row_count, BLOCK_ROW_COUNT)[share]
+        counts = sum(executor.map(partial(count_block, workload), starts), Counter())
+    if not machine_index:
+        indices = list_holdout_indices(workload, holdout_row_count)
+        table = generate_labelled_table(workload, indices).drop_columns("impression_id")
+        pq.write_table(table, directory / "holdout.parquet", row_group_size=50_000)
+    return counts
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
@@ -50,16 +65,13 @@ def main():
     workload = StreamWorkload(
         row_count=arguments.row_count, day_count=arguments.day_count, seed=arguments.seed
     )
-    share = slice(arguments.machine_index, None, arguments.machine_count)
-    with ThreadPoolExecutor(get_core_count()) as executor:
-        write_file = partial(write_stream_file, workload, directory=arguments.directory)
-        list(executor.map(write_file, list_stream_files(workload)[share]))
-        starts = range(0, workload.row_count, BLOCK_ROW_COUNT)[share]
-        counts = sum(executor.map(partial(count_block, workload), starts), Counter())
-    if not arguments.machine_index:
-        indices = list_holdout_indices(workload, arguments.holdout_row_count)
-        table = generate_labelled_table(workload, indices).drop_columns("impression_id")
-        pq.write_table(table, arguments.directory / "holdout.parquet", row_group_size=50_000)
+    counts = write_share(
+        workload,
+        arguments.directory,
+        arguments.holdout_row_count,
+        arguments.machine_index,
+        arguments.machine_count,
+    )
     print(json.dumps(dict(counts, cpu_seconds=round(time.process_time(), 1))))
 
 
