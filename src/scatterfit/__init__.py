@@ -9,7 +9,7 @@ if TYPE_CHECKING:
     from scatterfit.errors import InvalidInputError as InvalidInputError
     from scatterfit.errors import InvalidJobError as InvalidJobError
     from scatterfit.errors import ScatterfitError as ScatterfitError
-    from scatterfit.models.serving.export import load_model as load_model
+    from scatterfit.models.serving.exact_metrics import EvaluationResult as EvaluationResult
     from scatterfit.planner.plans import Plan as Plan
     from scatterfit.platforms.aws.operations import remove_deployment as remove_deployment
     from scatterfit.platforms.aws.settings import Deployment as Deployment
@@ -38,6 +38,8 @@ if TYPE_CHECKING:
     from scatterfit.service.scheduling.operations import rollback as rollback
     from scatterfit.service.scheduling.operations import schedule as schedule
     from scatterfit.service.scheduling.operations import unschedule as unschedule
+    from scatterfit.service.serving.evaluation import evaluate as evaluate
+    from scatterfit.service.serving.loading import load_model as load_model
     from scatterfit.service.status import RunResult as RunResult
     from scatterfit.synthetic.logs import generate_logs as generate_logs
     from scatterfit.synthetic.retail_workload import RetailWorkload as RetailWorkload
@@ -52,7 +54,9 @@ _NAMES_BY_MODULE = {
     "synthetic.streams.workload": ["StreamWorkload"],
     "synthetic.workload": ["Workload"],
     "errors": ["InvalidInputError", "InvalidJobError", "ScatterfitError"],
-    "models.serving.export": ["load_model"],
+    "models.serving.exact_metrics": ["EvaluationResult"],
+    "service.serving.evaluation": ["evaluate"],
+    "service.serving.loading": ["load_model"],
     "platforms.aws.operations": ["remove_deployment"],
     "service.api.deployment": ["deploy"],
     "platforms.aws.settings": ["Deployment"],

@@ -23,13 +23,11 @@ from scatterfit.cli.application import (
     parse_overrides,
 )
 from scatterfit.cli.display import (
-    allow_closed_output,
     display_progress,
     display_run,
     exit_with_result,
     print_disk_usage_note,
 )
-from scatterfit.config.data import Quoting
 from scatterfit.config.model import ModelConfig
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.local.servers import open_local_platform
@@ -143,27 +141,3 @@ def train_reference(
             job, output_directory, platform=platform, on_progress=show
         )
     exit_with_result(result, is_json)
-
-
-@app.command("predict")
-def predict_rows(
-    model_directory: Annotated[Path, typer.Argument(metavar="DIR", help="An exported model.")],
-    paths: Annotated[list[Path], typer.Argument(metavar="FILE...", help="The rows to score.")],
-    label: Annotated[
-        str | None, typer.Option(help="Print only this label, instead of one column per label.")
-    ] = None,
-    trust_code: Annotated[
-        bool,
-        typer.Option("--trust-code", help="Import and call the builder of a `torch` model."),
-    ] = False,
-    quoting: Annotated[
-        Quoting | None, typer.Option(help="The quoting of CSV and TSV files, as in `data.quoting`.")
-    ] = None,
-) -> None:
-    """Print one prediction per row, in input order. For clicks, it is the probability."""
-    model = scatterfit.load_model(model_directory, trust_code=trust_code)
-    with allow_closed_output():
-        for predictions in model.iterate_predictions(paths, label=label, quoting=quoting):
-            column_count = predictions.shape[1] if predictions.ndim == 2 else 1
-            line = "\t".join(["%.9g"] * column_count) + "\n"
-            sys.stdout.write(line * len(predictions) % tuple(predictions.ravel().tolist()))

@@ -79,7 +79,11 @@ def test_list_of_records_is_refused_with_the_accepted_types():
 
 @pytest.mark.parametrize(
     ("source", "message"),
-    [({"x": 1.0}, "is one value"), ({"x": "ab"}, "is one value"), ("s3://a/b", "not s3:// URLs")],
+    [
+        ({"x": 1.0}, "is one value"),
+        ({"x": "ab"}, "is one value"),
+        ("s3://a/b", "load_model reads URLs"),
+    ],
 )
 def test_single_values_and_urls_are_refused(source, message):
     with pytest.raises(InvalidInputError, match=message):

@@ -5,6 +5,7 @@ an export. A large table is in the shards that it names. `model.json` is a copy 
 """
 
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -41,7 +42,13 @@ from scatterfit.models.serving.export_files import (
 )
 from scatterfit.models.serving.heads import HeadsPredictor, select_head_tensors
 from scatterfit.models.serving.replacement import ExportWriter, open_export_writer
-from scatterfit.models.serving.serving_input import PathLike, PredictionInput, iterate_input_batches
+from scatterfit.models.serving.serving_input import (
+    FileOpener,
+    PathLike,
+    PredictionInput,
+    iterate_input_batches,
+    open_local_files,
+)
 from scatterfit.models.serving.table_shards import (
     MappedTable,
     ShardedPredictor,
@@ -95,6 +102,8 @@ class TrainedModel:
     """`bias`, `parameters` and any `layers.*`, or for types `dcn` and `torch` a `state_dict`."""
     mapped_table: MappedTable | None = None
     """The memory-mapped files of a large table, which `tensors` then lacks."""
+    open_files: FileOpener = open_local_files
+    """Lists and reads the files that `predict` is given."""
 
     @property
     def parameters(self) -> Floats:
@@ -119,22 +128,23 @@ class TrainedModel:
         After the last batch, logs one note if fields have mostly unseen or missing values.
         """
         indices = self._list_label_indices(label)
-        options = get_row_options(self.description.model)
-        batches = iterate_input_batches(source, self.description.data, options, quoting)
-        return self._predict_batches(self._shift_detector.observe_batches(batches), indices)
+        return self._predict_batches(self._read_batches(source, quoting), indices)
 
     def predict(
         self, source: PredictionInput, *, label: str | None = None, quoting: Quoting | None = None
     ) -> NDArray[np.float64]:
-        """Return one prediction per row of local files, an Arrow table or a data frame, in order.
+        """Return one prediction per row of files, URLs, an Arrow table or a data frame, in order.
 
         It is a probability, for task `regression` a value, and for task `multiclass` a row of
         probabilities. Several labels give one column each, unless `label` selects one. `quoting`
         declares for CSV and TSV files what `data.quoting` does in a job.
         """
-        parts = list(self.iterate_predictions(source, label=label, quoting=quoting))
-        count = len(self._list_label_indices(label))
-        return np.concatenate(parts or [np.empty((0, count) if count > 1 else 0)])
+        return predict_batches(self, self._read_batches(source, quoting), label)
+
+    def _read_batches(self, source: PredictionInput, quoting: Quoting | None) -> Iterator[RowBatch]:
+        description = self.description
+        options = get_row_options(description.model)
+        return iterate_input_batches(source, description.data, options, quoting, self.open_files)
 
     @cached_property
     def _heads(self) -> list[Predictor]:
@@ -165,7 +175,16 @@ class TrainedModel:
     ) -> Iterator[NDArray[np.float64]]:
         heads = {index: self._heads[index] for index in label_indices}
         predictor = self.predictor if label_indices == [0] else HeadsPredictor(heads)
-        yield from predictor.iterate_predictions(batches)
+        yield from predictor.iterate_predictions(self._shift_detector.observe_batches(batches))
+
+
+def predict_batches(
+    model: TrainedModel, batches: Iterable[RowBatch], label: str | None = None
+) -> NDArray[np.float64]:
+    """Like `TrainedModel.predict`, for rows that are already hashed."""
+    indices = model._list_label_indices(label)
+    parts = list(model._predict_batches(batches, indices))
+    return np.concatenate(parts or [np.empty((0, len(indices)) if len(indices) > 1 else 0)])
 
 
 def describe_model(
@@ -248,8 +267,17 @@ def load_model(path: PathLike, *, trust_code: bool = False) -> TrainedModel:
     unless `trust_code` is true.
     """
     file = Path(path) if Path(path).is_file() else Path(path, TENSOR_FILE_NAME)
-    try:
+    with translate_load_errors(path, file):
         trained = _read_export(file)
+    check_trust(trained.description.model, file, trust_code)
+    return trained
+
+
+@contextmanager
+def translate_load_errors(path: PathLike, file: PathLike) -> Iterator[None]:
+    """Raise any defect of the export `path`, whose tensor file is `file`, as an input error."""
+    try:
+        yield
     except FileNotFoundError as error:
         name = error.filename or file
         raise InvalidInputError(f"{path} is not an exported model: {name} is missing") from error
@@ -257,14 +285,16 @@ def load_model(path: PathLike, *, trust_code: bool = False) -> TrainedModel:
         raise InvalidInputError(f"cannot load {file}: {error}") from error
     except (OSError, KeyError, ValueError, SafetensorError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{file} is not a valid exported model: {error}") from error
-    model = trained.description.model
+
+
+def check_trust(model: ModelConfig, file: PathLike, trust_code: bool) -> None:
+    """Raise `InvalidInputError` if `model` runs the user's code, unless `trust_code` is true."""
     if model.type == "torch" and not trust_code:
         raise InvalidInputError(
             f"{file} imports and calls model.builder {model.builder!r}, with "
             f"model.import_directory {model.import_directory!r}. If you trust this code, use "
             "`predict --trust-code` or `load_model(..., trust_code=True)`"
         )
-    return trained
 
 
 def _read_export(file: Path) -> TrainedModel:
@@ -279,7 +309,7 @@ def _read_export(file: Path) -> TrainedModel:
                 raise
         else:
             trained = TrainedModel(description, tensors, table)
-            _check_parameters(trained)
+            check_parameters(trained)
             return trained
 
 
@@ -288,13 +318,17 @@ def _read_tensor_file(file: Path) -> tuple[ModelDescription, Tensors]:
         text = get_description(content)
         names = content.keys()
         tensors = {name: content.get_tensor(name) for name in names}
-    description = _decode_description(text)
-    check_expressions(description.data)
+    return verify_description(text, tensors), tensors
+
+
+def verify_description(text: bytes, tensors: Tensors) -> ModelDescription:
+    """Return the description in the metadata of `tensors`, provided that its checksum matches."""
+    description = decode_description(text)
     if checksum := description.checksum:
         blank_text = text.replace(checksum.encode(), BLANK_CHECKSUM.encode())
         if checksum != _compute_checksum(blank_text, tensors, description):
             raise ValueError("the description does not match its checksum")
-    return description, tensors
+    return description
 
 
 def _encode_description(description: ModelDescription, tensors: Tensors) -> bytes:
@@ -312,14 +346,16 @@ def _compute_checksum(blank_text: bytes, tensors: Tensors, description: ModelDes
     return xxhash.xxh3_128_hexdigest(blank_text + msgspec.json.encode((layout, extra_digest)))
 
 
-def _decode_description(text: bytes) -> ModelDescription:
+def decode_description(text: bytes) -> ModelDescription:
     version = msgspec.json.decode(text, type=ExportHeader).scatterfit_format_version
     if not 1 <= version <= FORMAT_VERSION:
         raise ValueError(f"the format version is {version}, expected 1 to {FORMAT_VERSION}")
-    return msgspec.json.decode(text, type=ModelDescription)
+    description = msgspec.json.decode(text, type=ModelDescription)
+    check_expressions(description.data)
+    return description
 
 
-def _check_parameters(trained: TrainedModel) -> None:
+def check_parameters(trained: TrainedModel) -> None:
     description, tensors = trained.description, trained.tensors
     if trained.mapped_table is None:
         names = tensors.keys() - description.extra_tensor_names

@@ -1,16 +1,16 @@
 """The rows that a model scores. No row is skipped, so the output aligns with the input."""
 
 import os
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import ExitStack
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from functools import partial
 from pathlib import Path
-from typing import Any, Protocol, get_args
+from typing import Any, NamedTuple, Protocol, get_args
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig, Quoting
-from scatterfit.core.input_files import InputFile
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.formats.interface import RowRequest, open_cursor
@@ -34,40 +34,76 @@ class ArrowStream(Protocol):
 PathLike = str | os.PathLike[str]
 PredictionInput = PathLike | Iterable[PathLike] | ArrowStream | Mapping[str, Any]
 
+URL_SCHEMES = ("s3:", "iceberg:")
+
+
+class ListedFiles(NamedTuple):
+    files: list[InputFile]
+    table_schemas: dict[str, bytes]
+    source: FileSource
+
+
+FileOpener = Callable[[Sequence[str]], AbstractContextManager[ListedFiles]]
+"""Takes the result of `resolve_patterns`."""
+
+
+def open_local_files(patterns: Sequence[str]) -> AbstractContextManager[ListedFiles]:
+    """The `FileOpener` for local files, directories, globs and pipes."""
+    table_schemas: dict[str, bytes] = {}
+    files = [file for pattern in patterns for file in _expand_pattern(pattern, table_schemas)]
+    return nullcontext(ListedFiles(files, table_schemas, LocalStorage()))
+
 
 def iterate_input_batches(
     source: PredictionInput,
     config: DataConfig,
     options: RowOptions = DEFAULT_OPTIONS,
     quoting: Quoting | None = None,
+    open_files: FileOpener = open_local_files,
 ) -> Iterator[RowBatch]:
-    """Yield the rows of a table, or of local files, directories, globs or pipes, in order.
+    """Yield the rows of a table, or of the files that `open_files` lists, in order.
 
     Each file may have any format and needs no label. Raises `InvalidInputError` for a malformed
     row, and if the files have no row at all.
     """
-    if config.features and config.features.fractions:  # Only training reports them.
-        config = replace(config, features=replace(config.features, fractions={}))
-    config = _apply_serving_values(config) if config.serving_values else config
-    config, columns = replace(config, max_skipped_row_count=0), get_columns(config, options)
-    if isinstance(source, Mapping) or hasattr(source, "__arrow_c_stream__"):
+    config = prepare_config(config)
+    columns = get_columns(config, options)
+    if is_table(source):
         from scatterfit.data.formats.tables import iterate_table_batches
 
         yield from iterate_table_batches(source, config, columns)
         return
-    paths = _convert_paths(source)
-    config = _apply_quoting(config, quoting)
+    patterns = resolve_patterns(source)
+    config = apply_quoting(config, quoting)
     is_empty = True
-    table_schemas: dict[str, bytes] = {}
-    files = [file for path in paths for file in _expand_path(path, table_schemas)]
-    request = RowRequest(replace(config, table_schemas=table_schemas), columns, is_prediction=True)
-    for file in files:
-        for batch in _iterate_file_batches(file, request) if file.size else ():
-            if batch.row_count:
-                is_empty = False
-                yield batch
+    with open_files(patterns) as (files, table_schemas, storage):
+        config = replace(config, table_schemas=table_schemas)
+        request = RowRequest(config, columns, is_prediction=True)
+        for file in files:
+            for batch in _iterate_file_batches(file, request, storage) if file.size else ():
+                if batch.row_count:
+                    is_empty = False
+                    yield batch
     if is_empty:
-        raise InvalidInputError(f"{', '.join(map(str, paths))}: the input is empty (no rows)")
+        raise InvalidInputError(f"{', '.join(patterns)}: the input is empty (no rows)")
+
+
+def is_table(source: PredictionInput) -> bool:
+    """Return whether `source` has rows in memory, as opposed to the names of files."""
+    return isinstance(source, Mapping) or hasattr(source, "__arrow_c_stream__")
+
+
+def is_url(pattern: str) -> bool:
+    """Return whether a result of `resolve_patterns` needs the store."""
+    return pattern.startswith(URL_SCHEMES)
+
+
+def prepare_config(config: DataConfig) -> DataConfig:
+    """Return the `[data]` table of an export in the form that reads rows to predict."""
+    if config.features and config.features.fractions:  # Only training reports them.
+        config = replace(config, features=replace(config.features, fractions={}))
+    config = _apply_serving_values(config) if config.serving_values else config
+    return replace(config, max_skipped_row_count=0)
 
 
 def _apply_serving_values(config: DataConfig) -> DataConfig:
@@ -79,7 +115,7 @@ def _apply_serving_values(config: DataConfig) -> DataConfig:
     )
 
 
-def _apply_quoting(config: DataConfig, quoting: Quoting | None) -> DataConfig:
+def apply_quoting(config: DataConfig, quoting: Quoting | None) -> DataConfig:
     """Return `config` with the `quoting` of all files to score, if the caller declares one."""
     features = get_features(config)
     if quoting is None:
@@ -90,9 +126,11 @@ def _apply_quoting(config: DataConfig, quoting: Quoting | None) -> DataConfig:
     return replace(config, quoting=quoting, features=replace(features, delimiters=()))
 
 
-def _convert_paths(source: PathLike | Iterable[PathLike]) -> list[Path]:
+def resolve_patterns(source: Any) -> list[str]:
+    """Return URLs, and absolute paths, in which all partition directories are visible."""
     try:
-        return [Path(source)] if isinstance(source, str | os.PathLike) else list(map(Path, source))
+        names = [source] if isinstance(source, str | os.PathLike) else source
+        return list(map(_resolve_pattern, names))
     except TypeError as error:
         raise InvalidInputError(
             "the rows must be paths, a data frame, an Arrow table, or a mapping from column names "
@@ -100,21 +138,29 @@ def _convert_paths(source: PathLike | Iterable[PathLike]) -> list[Path]:
         ) from None
 
 
-def _expand_path(path: Path, table_schemas: dict[str, bytes]) -> list[InputFile]:
-    """Return files with absolute paths, in which all partition directories are visible."""
-    if path.parts[:1] == ("s3:",):
-        raise InvalidInputError("predict reads local files, not s3:// URLs: download them first")
-    name = str(path.absolute())
+def _resolve_pattern(name: PathLike) -> str:
+    scheme, slash, rest = os.fspath(name).partition("/")
+    if slash and scheme in URL_SCHEMES:
+        return f"{scheme}//{rest.lstrip('/')}"  # `pathlib` reduces the two slashes to one.
+    return str(Path(name).absolute())
+
+
+def _expand_pattern(pattern: str, table_schemas: dict[str, bytes]) -> list[InputFile]:
+    if is_url(pattern):
+        raise InvalidInputError(f"{pattern}: only a model from scatterfit.load_model reads URLs")
+    path = Path(pattern)
     if path.exists() and not (path.is_dir() or path.is_file()):  # A pipe.
-        return [InputFile(name, 1)]  # Its one range has all rows.
-    return list_local_files(name, table_schemas)
+        return [InputFile(pattern, 1)]  # Its one range has all rows.
+    return list_local_files(pattern, table_schemas)
 
 
-def _iterate_file_batches(file: InputFile, request: RowRequest) -> Iterator[RowBatch]:
+def _iterate_file_batches(
+    file: InputFile, request: RowRequest, source: FileSource
+) -> Iterator[RowBatch]:
     path = Path(file.path)
     with translate_os_errors(file.name), ExitStack() as stack:
-        if path.is_file():
-            content = open_content(read_head(file, LocalStorage()))
+        if file.bucket or path.is_file():
+            content = open_content(read_head(file, source))
         else:
             stream = stack.enter_context(path.open("rb"))
             content = SequentialContent(file, iter(partial(stream.read, FIRST_READ_SIZE), b""))

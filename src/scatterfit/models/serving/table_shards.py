@@ -144,6 +144,11 @@ class ShardedPredictor:
 def map_table(directory: Path, shards: Sequence[TableShard]) -> MappedTable:
     """Raises `ValueError` for a damaged shard. The table stays valid if its files are deleted."""
     contents = [_map_file(directory / Path(shard.file_name).name) for shard in shards]
+    return view_table(shards, contents)
+
+
+def view_table(shards: Sequence[TableShard], contents: Sequence[mmap.mmap]) -> MappedTable:
+    """Like `map_table`, given the bytes of each shard's file."""
     with ThreadPoolExecutor() as executor:
         return MappedTable(list(executor.map(_view_verified_rows, shards, contents)))
 

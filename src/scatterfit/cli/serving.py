@@ -1,0 +1,118 @@
+"""Commands that use an exported model."""
+
+import sys
+from typing import Annotated
+
+import msgspec
+import typer
+
+import scatterfit
+from scatterfit.cli.application import JsonOption, PlatformOption, app
+from scatterfit.cli.display import allow_closed_output, print_json, print_table
+from scatterfit.config.data import Quoting
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.segments import SegmentMetrics, tabulate_segments
+from scatterfit.errors import InvalidJobError
+
+ModelArgument = Annotated[
+    str, typer.Argument(metavar="MODEL", help="The directory or s3:// URL of an export.")
+]
+InputArgument = Annotated[
+    list[str], typer.Argument(metavar="INPUT...", help="Files, directories, globs or s3:// URLs.")
+]
+TrustOption = Annotated[
+    bool, typer.Option("--trust-code", help="Import and call the builder of a `torch` model.")
+]
+QuotingOption = Annotated[
+    Quoting | None, typer.Option(help="The quoting of CSV and TSV files, as in `data.quoting`.")
+]
+
+
+@app.command("predict")
+def predict_rows(
+    model_path: ModelArgument,
+    patterns: InputArgument,
+    label: Annotated[
+        str | None, typer.Option(help="Print only this label, instead of one column per label.")
+    ] = None,
+    trust_code: TrustOption = False,
+    quoting: QuotingOption = None,
+    platform: PlatformOption = None,
+) -> None:
+    """Print one prediction per row, in input order. For clicks, it is the probability."""
+    model = scatterfit.load_model(model_path, trust_code=trust_code, platform=platform)
+    with allow_closed_output():
+        for predictions in model.iterate_predictions(patterns, label=label, quoting=quoting):
+            column_count = predictions.shape[1] if predictions.ndim == 2 else 1
+            line = "\t".join(["%.9g"] * column_count) + "\n"
+            sys.stdout.write(line * len(predictions) % tuple(predictions.ravel().tolist()))
+
+
+@app.command("evaluate")
+def evaluate_model(
+    model_path: ModelArgument,
+    patterns: InputArgument,
+    is_json: JsonOption = False,
+    segments: Annotated[
+        list[str] | None,
+        typer.Option("--segment", metavar="NAME", help="Replaces `data.segments`. Repeatable."),
+    ] = None,
+    streams: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--events", metavar="LABEL=INPUT", help="Join a label's event stream. Repeatable."
+        ),
+    ] = None,
+    label_cutoff: Annotated[
+        str | None, typer.Option(metavar="TIME", help="The instant up to which labels are known.")
+    ] = None,
+    skips_filter: Annotated[
+        bool, typer.Option("--no-filter", help="Include the rows that `data.filter` drops.")
+    ] = False,
+    trust_code: TrustOption = False,
+    quoting: QuotingOption = None,
+    platform: PlatformOption = None,
+) -> None:
+    """Print the metrics of an exported model on labelled rows."""
+    result = scatterfit.evaluate(
+        model_path,
+        patterns,
+        segments=segments or None,
+        events=_parse_streams(streams or []),
+        label_cutoff=label_cutoff,
+        apply_filter=not skips_filter,
+        quoting=quoting,
+        trust_code=trust_code,
+        platform=platform,
+    )
+    if is_json:
+        print_json(result)
+        return
+    rows = [("model digest", result.model_digest), ("rows", f"{result.row_count:,}")]
+    for kind in ("skipped", "immature", "filtered"):
+        if count := getattr(result, f"{kind}_row_count"):
+            rows.append((f"{kind} rows", f"{count:,}"))
+    print_table(rows + _format_metrics(result.metrics))
+    heads = [
+        SegmentMetrics(column="label", value=name, row_count=head.row_count, metrics=head.metrics)
+        for name, head in result.labels.items()
+        if len(result.labels) > 1
+    ]
+    for table in tabulate_segments(heads) + tabulate_segments(result.segment_metrics):
+        print()
+        print_table(table)
+
+
+def _parse_streams(assignments: list[str]) -> dict[str, list[str]]:
+    events: dict[str, list[str]] = {}
+    for assignment in assignments:
+        label, _, pattern = assignment.partition("=")
+        if not pattern:
+            raise InvalidJobError(f"--events is {assignment!r}, expected LABEL=INPUT")
+        events.setdefault(label, []).append(pattern)
+    return events
+
+
+def _format_metrics(metrics: Metrics) -> list[tuple[str, str]]:
+    items = msgspec.structs.asdict(metrics).items()
+    return [(name.replace("_", " "), f"{value:.5f}") for name, value in items if value is not None]

@@ -1,0 +1,201 @@
+"""The metrics of an export's predictions. Unlike those of a run, they use no histogram."""
+
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.core.labels import OPEN, POSITIVE, OpenRows
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.segments import SegmentMetrics
+from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.features.segments import assign_segments, choose_segments
+from scatterfit.kernels.arrays import Floats
+from scatterfit.models.families.pytorch.tasks import TASKS
+from scatterfit.models.serving.export import TrainedModel, predict_batches
+
+BLOCK_ROW_COUNT = 1 << 20
+"""Bounds the temporary arrays."""
+MIN_PROBABILITY = float(np.finfo(np.float64).tiny)
+
+Doubles = NDArray[np.float64]
+
+
+class LabelMetrics(msgspec.Struct, frozen=True):
+    """The rows that have a closed window for one label, and meet any condition of it."""
+
+    row_count: int
+    positive_count: int
+    metrics: Metrics
+
+
+class EvaluationResult(msgspec.Struct, frozen=True, kw_only=True):
+    """What `evaluate` reports."""
+
+    model_digest: str
+    row_count: int
+    """The rows that `metrics` describes."""
+    positive_count: int
+    filtered_row_count: int
+    """The rows that `data.filter` dropped, and with `events` the duplicates."""
+    skipped_row_count: int
+    """The malformed rows that `data.max_skipped_row_count` allows."""
+    immature_row_count: int
+    """The rows that are left out because the first label's window ends after the cutoff."""
+    metrics: Metrics
+    """For the first label, weighted by `data.weight`."""
+    labels: dict[str, LabelMetrics]
+    """For each label: the `row_count`, `positive_count` and `metrics` of its head."""
+    segment_metrics: tuple[SegmentMetrics, ...]
+    """`metrics` for the 20 most frequent values of each segment column, and the rest."""
+
+
+class _ScoredRows(NamedTuple):
+    predictions: Doubles
+    labels: Floats
+    weights: Floats
+
+    def select_rows(self, rows: slice | NDArray[Any]) -> "_ScoredRows":
+        return _ScoredRows(self.predictions[rows], self.labels[rows], self.weights[rows])
+
+    def iterate_blocks(self) -> Iterator["_ScoredRows"]:
+        for start in range(0, len(self.labels), BLOCK_ROW_COUNT):
+            yield self.select_rows(slice(start, start + BLOCK_ROW_COUNT))
+
+    def sort_class(self, is_positive: bool) -> tuple[Doubles, Doubles]:
+        """Return the ascending predictions of one class, and their weights."""
+        rows = self.select_rows((self.labels > 0) == is_positive)
+        order = rows.predictions.argsort()
+        return rows.predictions[order], rows.weights[order].astype(np.float64)
+
+
+def evaluate_rows(
+    model: TrainedModel, batches: Iterable[RowBatch], segment_names: Sequence[str]
+) -> EvaluationResult:
+    """Return the metrics of `model` on one or more labelled batches."""
+    parts: list[RowBatch] = []
+
+    def record_labels() -> Iterator[RowBatch]:
+        for batch in batches:
+            parts.append(_remove_features(batch))
+            if batch.row_count:
+                yield batch
+
+    predictions = predict_batches(model, record_labels())
+    rows = concatenate_batches(parts)
+    parts.clear()
+    description = model.description
+    task = description.model.task
+    labels = {}
+    for index, name in enumerate(description.data.label_names):
+        head, is_used = _select_head(rows, predictions, index)
+        positive_count = int(np.count_nonzero(head.labels > 0))
+        labels[name] = LabelMetrics(len(head.labels), positive_count, _compute_metrics(head, task))
+        if index == 0:
+            segments = tuple(_iterate_segments(rows, segment_names, head, is_used, task))
+    open_count = sum(item.row_count for item in rows.observations if isinstance(item, OpenRows))
+    flagged_count = 0 if rows.label_flags is None else (rows.label_flags[:, 0] & OPEN > 0).sum()
+    return EvaluationResult(
+        model_digest=description.model_digest,
+        **msgspec.structs.asdict(labels[description.data.first_label]),
+        filtered_row_count=rows.excluded_row_count - open_count,
+        skipped_row_count=rows.skipped_row_count,
+        immature_row_count=open_count + int(flagged_count),
+        labels=labels,
+        segment_metrics=segments,
+    )
+
+
+def _remove_features(batch: RowBatch) -> RowBatch:
+    return RowBatch(
+        batch.labels.copy(),
+        np.empty((batch.row_count, 0), np.uint32),
+        skipped_row_count=batch.skipped_row_count,
+        excluded_row_count=batch.excluded_row_count,
+        weights=batch.weights,
+        segment_hashes=batch.segment_hashes,
+        label_flags=batch.label_flags,
+        segment_names=batch.segment_names,
+        observations=tuple(item for item in batch.observations if isinstance(item, OpenRows)),
+    )
+
+
+def _select_head(
+    rows: RowBatch, predictions: Doubles, label_index: int
+) -> tuple[_ScoredRows, slice | NDArray[np.bool_]]:
+    """Return the rows of one head, and which of `rows` they are."""
+    weights = np.broadcast_to(np.float32(1), rows.row_count)
+    weights = weights if rows.weights is None else rows.weights
+    if rows.label_flags is None:
+        return _ScoredRows(predictions, rows.labels, weights), slice(None)
+    flags = rows.label_flags[:, label_index]
+    head = _ScoredRows(predictions[:, label_index], flags.astype(np.float32), weights)
+    return head.select_rows(flags <= POSITIVE), flags <= POSITIVE
+
+
+def _iterate_segments(
+    rows: RowBatch,
+    names: Sequence[str],
+    head: _ScoredRows,
+    is_used: slice | NDArray[np.bool_],
+    task: str,
+) -> Iterator[SegmentMetrics]:
+    columns = choose_segments(names, [rows])
+    all_indices = next(assign_segments([rows], columns)).segment_indices
+    if all_indices is None:
+        return
+    for column, indices in zip(columns, all_indices[is_used].T, strict=True):
+        other_index = len(column.values)
+        counts = np.bincount(indices, minlength=other_index + 1)
+        for index in [*np.argsort(-counts[:-1], kind="stable").tolist(), other_index]:
+            if counts[index]:
+                yield SegmentMetrics(
+                    column=column.name,
+                    value=(*column.values, None)[index],
+                    is_other=index == other_index,
+                    row_count=int(counts[index]),
+                    metrics=_compute_metrics(head.select_rows(indices == index), task),
+                )
+
+
+def _compute_metrics(rows: _ScoredRows, task: str) -> Metrics:
+    if task == "binary":
+        return _compute_binary_metrics(rows)
+
+    def convert_block(block: _ScoredRows) -> tuple[Floats, RowBatch]:
+        outputs = block.predictions
+        outputs = np.log(outputs.clip(MIN_PROBABILITY)) if task == "multiclass" else outputs
+        batch = RowBatch(block.labels, np.empty((0, 0), np.uint32), weights=block.weights)
+        return outputs.astype(np.float32), batch
+
+    sums = TASKS[task].evaluate_outputs(map(convert_block, rows.iterate_blocks()))
+    return TASKS[task].combine_evaluations([sums])
+
+
+def _compute_binary_metrics(rows: _ScoredRows) -> Metrics:
+    """A positive and a negative row with equal predictions count as half an ordered pair."""
+    positives, weights = rows.sort_class(is_positive=True)
+    higher_weights = np.append(weights[::-1].cumsum()[::-1], 0)
+    positive_weight = float(weights.sum())
+    sums = np.array([0, weights @ positives, -weights @ np.log(positives), 0])
+    for block in rows.iterate_blocks():
+        negatives, weights = block.sort_class(is_positive=False)
+        pair_weights = higher_weights[positives.searchsorted(negatives, "left")]
+        pair_weights += higher_weights[positives.searchsorted(negatives, "right")]
+        losses = -np.log1p(-negatives)
+        sums += (weights.sum(), weights @ negatives, weights @ losses, weights @ pair_weights / 2)
+    negative_weight, prediction_sum, loss_sum, pair_weight = sums.tolist()
+    if not (weight := positive_weight + negative_weight):
+        return Metrics()
+    log_loss = loss_sum / weight
+    calibration = prediction_sum / positive_weight if positive_weight else None
+    if not (positive_weight and negative_weight):
+        return Metrics(log_loss=log_loss, calibration=calibration)
+    rates = positive_weight / weight, negative_weight / weight
+    entropy = -sum(rate * math.log(rate) for rate in rates)
+    auc = pair_weight / positive_weight / negative_weight
+    return Metrics(log_loss, log_loss / entropy, auc, calibration)

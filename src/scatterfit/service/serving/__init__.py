@@ -1,0 +1,1 @@
+"""The API for exported models: loading, evaluating, scoring and serving."""

@@ -1,0 +1,171 @@
+"""Evaluates an export on labelled rows, which are read like the holdout of its job."""
+
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import chain
+
+from msgspec.structs import replace
+
+from scatterfit.config.data import MAX_SEGMENT_COLUMN_COUNT, DataConfig, Quoting
+from scatterfit.config.job import Job, list_input_patterns
+from scatterfit.config.times import format_time, parse_instant
+from scatterfit.core.input_files import FileSource
+from scatterfit.core.rows import RowBatch, RowOptions
+from scatterfit.data.batches import create_empty_batch
+from scatterfit.data.dataset import create_empty_input_error, describe_files
+from scatterfit.data.features.columns import get_columns
+from scatterfit.data.formats.frames.conversion import TABLE_NAME, write_frame
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.join.creation import create_join
+from scatterfit.data.join.local import run_join
+from scatterfit.data.malformed_rows import check_skipped_row_count
+from scatterfit.data.order.times import get_time_kind
+from scatterfit.data.reader import RangeReader, list_whole_ranges
+from scatterfit.data.schema import list_time_sources
+from scatterfit.data.times.percentile import TimeSample, find_percentile
+from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.models.interface.family import get_row_options
+from scatterfit.models.serving.exact_metrics import EvaluationResult, evaluate_rows
+from scatterfit.models.serving.export import TrainedModel
+from scatterfit.models.serving.serving_input import (
+    PathLike,
+    PredictionInput,
+    apply_quoting,
+    is_table,
+    prepare_config,
+    resolve_patterns,
+)
+from scatterfit.platforms.selection import PlatformSource
+from scatterfit.service.serving.loading import load_model
+from scatterfit.service.serving.store_access import StoreAccess, open_store_access
+from scatterfit.service.submission.inputs import select_inputs
+from scatterfit.service.submission.joining import has_columns
+from scatterfit.service.submission.selection import Selection
+
+
+def evaluate(
+    model: TrainedModel | PathLike,
+    source: PredictionInput,
+    *,
+    segments: Sequence[str] | None = None,
+    events: Mapping[str, PathLike | Sequence[PathLike]] | None = None,
+    label_cutoff: str | None = None,
+    apply_filter: bool = True,
+    quoting: Quoting | None = None,
+    trust_code: bool = False,
+    platform: PlatformSource = None,
+) -> EvaluationResult:
+    """Return the metrics of an export on files, URLs or a data frame, computed in this process.
+
+    The job's labels, weight, filter and label delay apply, and `segments` replaces `data.segments`.
+    Each label is a column of `source`, unless `events` has its event stream, which is then joined
+    as in training. `label_cutoff` is the instant up to which labels are known.
+    """
+    if not isinstance(model, TrainedModel):
+        model = load_model(model, trust_code=trust_code, platform=platform)
+    config = _select_labels(model.description.data, events or {}, label_cutoff)
+    config = _select_segments(apply_quoting(config, quoting), segments)
+    config = config if apply_filter else replace(config, filter=None)
+    with tempfile.NamedTemporaryFile(prefix="scatterfit-table-") as table_file:
+        if is_table(source):
+            optional_names = (*config.optional_columns, *list_time_sources(config))
+            table_config = replace(config, optional_columns=optional_names)
+            write_frame(source, table_file.name, TABLE_NAME, table_config)
+            source = table_file.name
+        config = replace(config, train=tuple(resolve_patterns(source)))
+        with open_store_access(platform, list_input_patterns(config)) as access:
+            return _evaluate_files(model, config, access)
+
+
+def _select_labels(
+    config: DataConfig,
+    events: Mapping[str, PathLike | Sequence[PathLike]],
+    label_cutoff: str | None,
+) -> DataConfig:
+    """Return the table of an export without what applies only to the rows of its training."""
+    if unknown_names := events.keys() - config.events.keys():
+        raise InvalidJobError(
+            f"events has {min(unknown_names)!r}, but the model's data.events has "
+            f"{list(config.events)}"
+        )
+    try:
+        label_cutoff = label_cutoff and format_time(parse_instant(label_cutoff))
+    except ValueError as error:
+        raise InvalidJobError(f"label_cutoff is {label_cutoff!r}: {error}") from None
+    return replace(
+        prepare_config(config),
+        format=None,
+        time=config.time if events or config.label_delay_seconds else None,
+        train_range=None,
+        holdout_range=None,
+        row_id=config.row_id if events else None,
+        events={
+            name: replace(table, input=tuple(resolve_patterns(events[name])))
+            for name, table in config.events.items()
+            if name in events
+        },
+        label_cutoff=label_cutoff,
+        max_skipped_row_count=config.max_skipped_row_count,
+        shuffle=False,
+    )
+
+
+def _select_segments(config: DataConfig, segments: Sequence[str] | None) -> DataConfig:
+    if segments is None:
+        return config
+    names = (segments,) if isinstance(segments, str) else tuple(dict.fromkeys(segments))
+    if len(names) > MAX_SEGMENT_COLUMN_COUNT:
+        raise InvalidJobError(
+            f"segments has {len(names)} columns, more than the limit of {MAX_SEGMENT_COLUMN_COUNT}"
+        )
+    return replace(config, segments=names)
+
+
+def _evaluate_files(
+    model: TrainedModel, config: DataConfig, access: StoreAccess
+) -> EvaluationResult:
+    if config.time and not config.events:  # Like a holdout, rows without a time are all used.
+        files, table_schemas, _ = access.list_files(config.train)
+        listed = replace(config, table_schemas=table_schemas)
+        if not has_columns(files, list_time_sources(config), listed, access.source):
+            config = replace(config, time=None, label_delay_seconds=None)
+    selection = access.bridge.run(select_inputs(Job(data=config), access.client))
+    config = replace(config, table_schemas=selection.table_schemas)
+    options = get_row_options(model.description.model)
+    has_delay = config.label_delay_seconds and config.label_columns
+    if has_delay and not config.label_cutoff and get_time_kind(selection.train) == "instant":
+        cutoff = find_percentile([TimeSample(selection.train, config, options, access.source)])
+        if declared_cutoff := model.description.data.label_cutoff:
+            cutoff = max(cutoff, parse_instant(declared_cutoff))
+        labelled = replace(config, label_cutoff=format_time(cutoff))
+    else:
+        labelled = config
+    source = _join_events(config, selection, access.source)
+    batches = _iterate_batches(labelled, options, selection, source)
+    result = evaluate_rows(model, batches, config.segments)
+    check_skipped_row_count(result.skipped_row_count, config)
+    if result.immature_row_count and not result.row_count:
+        raise InvalidInputError(
+            f"{describe_files(selection.train)}: the labels of all {result.immature_row_count} "
+            "rows may still change; set --label-cutoff to the time up to which they are known"
+        )
+    if not any(label.row_count for label in result.labels.values()):
+        raise create_empty_input_error(selection.train, config)
+    return result
+
+
+def _join_events(config: DataConfig, selection: Selection, source: FileSource) -> FileSource:
+    if not config.events:
+        return source
+    join = create_join(config, selection.listed_rows, selection.events, source)
+    return run_join(join, config, selection.train, source)
+
+
+def _iterate_batches(
+    config: DataConfig, options: RowOptions, selection: Selection, source: FileSource
+) -> Iterator[RowBatch]:
+    columns = get_columns(config, options)._replace(has_segment_names=True)
+    reader = RangeReader(selection.train, RowRequest(config, columns), source)
+    ranges = [part for part in list_whole_ranges(selection.train) if part.size]
+    yield create_empty_batch(columns)
+    yield from chain.from_iterable(reader.iterate_ranges(ranges, {}))
