@@ -7,8 +7,8 @@ import msgspec
 import typer
 
 import scatterfit
-from scatterfit.cli.application import JsonOption, PlatformOption, app
-from scatterfit.cli.display import allow_closed_output, print_json, print_table
+from scatterfit.cli.application import JsonOption, PlatformOption, app, parse_overrides
+from scatterfit.cli.display import allow_closed_output, display_run, exit_with_result, print_json, print_table
 from scatterfit.config.data import Quoting
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.segments import SegmentMetrics, tabulate_segments
@@ -101,6 +101,46 @@ def evaluate_model(
     for table in tabulate_segments(heads) + tabulate_segments(result.segment_metrics):
         print()
         print_table(table)
+
+
+@app.command("score")
+def score_files(
+    model_path: ModelArgument,
+    patterns: InputArgument,
+    output_directory: Annotated[
+        str, typer.Option("--output", metavar="DIR", help="An empty directory or s3:// prefix.")
+    ],
+    kept_names: Annotated[
+        list[str] | None,
+        typer.Option("--keep-column", metavar="NAME", help="Copy this column too. Repeatable."),
+    ] = None,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--set",
+            metavar="TABLE.KEY=VALUE",
+            help="Set a key of [workers], [limits] or [emulator]. Repeatable.",
+        ),
+    ] = None,
+    is_json: JsonOption = False,
+    trust_code: TrustOption = False,
+    quoting: QuotingOption = None,
+    platform: PlatformOption = None,
+) -> None:
+    """Predict on function workers, and write Parquet files and then `_SUCCESS`."""
+    with display_run(platform) as show:
+        result = scatterfit.score(
+            model_path,
+            patterns,
+            output_directory,
+            keep_columns=kept_names or (),
+            overrides=parse_overrides(assignments),
+            quoting=quoting,
+            trust_code=trust_code,
+            platform=platform,
+            on_progress=show,
+        )
+    exit_with_result(result, is_json)
 
 
 def _parse_streams(assignments: list[str]) -> dict[str, list[str]]:

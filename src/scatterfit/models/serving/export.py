@@ -144,7 +144,8 @@ class TrainedModel:
     def _read_batches(self, source: PredictionInput, quoting: Quoting | None) -> Iterator[RowBatch]:
         description = self.description
         options = get_row_options(description.model)
-        return iterate_input_batches(source, description.data, options, quoting, self.open_files)
+        batches = iterate_input_batches(source, description.data, options, quoting, self.open_files)
+        return self._shift_detector.observe_batches(batches)
 
     @cached_property
     def _heads(self) -> list[Predictor]:
@@ -175,7 +176,7 @@ class TrainedModel:
     ) -> Iterator[NDArray[np.float64]]:
         heads = {index: self._heads[index] for index in label_indices}
         predictor = self.predictor if label_indices == [0] else HeadsPredictor(heads)
-        yield from predictor.iterate_predictions(self._shift_detector.observe_batches(batches))
+        yield from predictor.iterate_predictions(batches)
 
 
 def predict_batches(

@@ -14,6 +14,7 @@ from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.features.columns import get_columns
+from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.formats.frames.conversion import TABLE_NAME, write_frame
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.join.creation import create_join
@@ -168,4 +169,5 @@ def _iterate_batches(
     reader = RangeReader(selection.train, RowRequest(config, columns), source)
     ranges = [part for part in list_whole_ranges(selection.train) if part.size]
     yield create_empty_batch(columns)
-    yield from chain.from_iterable(reader.iterate_ranges(ranges, {}))
+    batches = chain.from_iterable(reader.iterate_ranges(ranges, {}))
+    yield from ShiftDetector(columns.features).observe_batches(batches)

@@ -1,0 +1,120 @@
+"""Turns rows into Parquet files of their kept columns and predictions."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain, islice
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import RowBatch
+from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.models.serving.export import ModelDescription, TrainedModel, predict_batches
+
+GROUPS_PER_PART = 8
+
+_PLAIN_TYPES = {pa.large_string(): pa.string(), pa.string_view(): pa.string()}
+
+
+def list_kept_batches(batch: RowBatch) -> list[pa.RecordBatch]:
+    """Return the columns `FeatureSpec.kept_names` of consecutive parts of `batch`."""
+    return [item for item in batch.observations if isinstance(item, pa.RecordBatch)]
+
+
+def create_schema(
+    description: ModelDescription, kept_names: Sequence[str], samples: Sequence[pa.RecordBatch]
+) -> pa.Schema:
+    """Return the schema of the output. A kept column gets a type that fits all `samples`."""
+    labels = description.data.label_names
+    names = [f"prediction_{label}" for label in labels] if len(labels) > 1 else ["prediction"]
+    if repeated_names := set(names).intersection(kept_names):
+        raise InvalidJobError(f"cannot keep {min(repeated_names)!r}: a prediction has that name")
+    schemas = [pa.schema((name, pa.null()) for name in kept_names)]
+    schemas += (pa.schema((f.name, _get_plain_type(f.type)) for f in s.schema) for s in samples)
+    try:
+        kept = pa.unify_schemas(schemas, promote_options="permissive")
+    except pa.ArrowException as error:
+        raise InvalidInputError(f"a kept column has different types: {error}") from None
+    kind = pa.list_(pa.float64()) if description.model.task == "multiclass" else pa.float64()
+    fields = [(field.name, _replace_null_type(field.type)) for field in kept]
+    return pa.schema(fields + [(name, kind) for name in names])
+
+
+def iterate_parts(
+    model: TrainedModel, batches: Iterable[RowBatch], encoded_schema: bytes, part_row_count: int
+) -> Iterator[tuple[Buffer, int]]:
+    """Yield the content and the row count of each file. Neither depends on the sizes of batches."""
+    schema = pa.ipc.read_schema(pa.py_buffer(encoded_schema))
+    tables = (_score_batch(model, batch, schema) for batch in batches if batch.row_count)
+    groups = _regroup_rows(tables, schema, max(1, part_row_count // GROUPS_PER_PART))
+    for first_group in groups:
+        sink = pa.BufferOutputStream()
+        row_count = 0
+        # Ids and predictions seldom repeat, so a dictionary would only take time.
+        with pq.ParquetWriter(sink, schema, use_dictionary=False) as writer:
+            for group in chain([first_group], islice(groups, GROUPS_PER_PART - 1)):
+                writer.write_table(group.combine_chunks())
+                row_count += len(group)
+        yield memoryview(sink.getvalue()).cast("B"), row_count
+
+
+def _get_plain_type(kind: pa.DataType) -> pa.DataType:
+    kind = kind.value_type if pa.types.is_dictionary(kind) else kind
+    return _PLAIN_TYPES.get(kind, kind)
+
+
+def _replace_null_type(kind: pa.DataType) -> pa.DataType:
+    return pa.string() if pa.types.is_null(kind) else kind
+
+
+def _score_batch(model: TrainedModel, batch: RowBatch, schema: pa.Schema) -> pa.Table:
+    predictions = predict_batches(model, [batch])
+    if model.description.model.task == "multiclass":
+        values = _wrap_values(predictions.reshape(-1))
+        columns = [pa.FixedSizeListArray.from_arrays(values, predictions.shape[1])]
+    else:
+        columns = list(map(_wrap_values, predictions.reshape(batch.row_count, -1).T))
+    parts = list_kept_batches(batch)
+    kept_columns = [
+        pa.chunked_array([_cast_column(part[field.name], field) for part in parts])
+        for field in islice(schema, len(schema) - len(columns))
+    ]
+    return pa.Table.from_arrays(kept_columns + columns, schema=schema)
+
+
+def _wrap_values(values: NDArray[np.float64]) -> pa.Array:
+    """`pa.array` would import pandas."""
+    buffer = pa.py_buffer(np.ascontiguousarray(values))
+    return pa.Array.from_buffers(pa.float64(), len(values), [None, buffer])
+
+
+def _cast_column(array: pa.Array, field: pa.Field) -> pa.Array:
+    """Refuses a cast that changes a value, such as that of the text 007 to an integer."""
+    try:
+        plain = array.cast(_get_plain_type(array.type))
+        result = plain.cast(field.type)
+        is_same = plain.type == field.type or plain.null_count == len(plain)
+        if not (is_same or result.cast(plain.type).equals(plain)):
+            raise pa.ArrowInvalid("that would change a value")
+        result.validate(full=True)  # The parsers of text do not check UTF-8.
+    except pa.ArrowException as error:
+        raise InvalidInputError(
+            f"cannot write the kept column {field.name!r} of type {array.type} as {field.type}, "
+            f"its type in the sampled files: {error}"
+        ) from None
+    return result
+
+
+def _regroup_rows(
+    tables: Iterable[pa.Table], schema: pa.Schema, row_count: int
+) -> Iterator[pa.Table]:
+    pending = pa.Table.from_batches([], schema)
+    for table in tables:
+        pending = pa.concat_tables([pending, table])
+        while len(pending) >= row_count:
+            yield pending[:row_count]
+            pending = pending[row_count:]
+    if len(pending):
+        yield pending

@@ -1,0 +1,134 @@
+"""The client's part in the output of a scoring run: reserving a URL, or filling a directory."""
+
+import asyncio
+import os
+import tempfile
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.directory_locks import lock_directory
+from scatterfit.core.input_files import InputFile
+from scatterfit.core.output_paths import OutputPath, parse_output_url
+from scatterfit.errors import InvalidJobError
+from scatterfit.protocol.inputs import read_input_range
+from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.records import wait_until_visible
+from scatterfit.protocol.run import Run
+from scatterfit.protocol.scoring import (
+    OWNER_NAME,
+    SUCCESS_NAME,
+    OutputIndex,
+    ScoringSpec,
+    list_output,
+)
+from scatterfit.protocol.visibility import wait_briefly
+from scatterfit.service.outputs import translate_output_errors
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+
+DOWNLOAD_CONCURRENCY = 8
+
+
+def locate_output(output: OutputPath) -> Location | None:
+    """Return the prefix of the objects at the URL `output`, or None for a directory."""
+    if not (url := parse_output_url(output)):
+        return None
+    return Location(url[0], url[1] and f"{url[1]}/")
+
+
+async def check_output(client: StoreClient, output: str) -> None:
+    """Raise `InvalidJobError` if `output` has files, or is a directory that cannot be written."""
+    with translate_output_errors(output):
+        if prefix := locate_output(output):
+            _check_empty(output, await list_output(client, prefix))
+            return
+        path = Path(output)
+        parent = next(filter(os.path.lexists, (path, *path.parents)))
+        tempfile.TemporaryFile(dir=parent).close()
+        _check_empty(output, _list_visible_names(path))
+
+
+async def reserve_output(client: StoreClient, keys: KeyLayout, run_id: str, output: str) -> Location:
+    """Return the prefix that the workers write to. Of two runs with one URL, one is refused."""
+    if (prefix := locate_output(output)) is None:
+        return keys.list_striped_prefixes("staged")[0]
+    marker = Location(prefix.bucket, prefix.key + OWNER_NAME)
+    with translate_output_errors(output):
+        if not await client.create(marker, run_id.encode()):
+            owner = await _read_object(client, marker)
+            _check_empty(output, [OWNER_NAME] * (bytes(owner or b"") != run_id.encode()))
+    return prefix
+
+
+async def finish_output(run: Run, scoring: ScoringSpec, directory: OutputPath | None) -> None:
+    """Move the parts of a run that has succeeded to its directory, or else to `directory`."""
+    client = run.client
+    marker = scoring.locate_file(SUCCESS_NAME)
+    if directory is not None and (locate_output(scoring.output) or locate_output(directory)):
+        raise InvalidJobError(f"the output is {scoring.output}, and cannot move to {directory}")
+    if locate_output(scoring.output):
+        await wait_briefly(lambda: client.head(marker))
+        return
+    path = Path(directory or scoring.output)
+    with translate_output_errors(path):
+        path.mkdir(parents=True, exist_ok=True)
+        with lock_directory(path):
+            if _read_run_id(path) != run.spec.run_id:
+                await _download_parts(client, scoring, path)
+    await client.delete(map(scoring.locate_file, await list_output(client, scoring.prefix)))
+
+
+async def _download_parts(client: StoreClient, scoring: ScoringSpec, directory: Path) -> None:
+    """The files have hidden names until all are on disk."""
+
+    async def download_file(name: str) -> Path:
+        if (content := await _read_object(client, scoring.locate_file(name))) is None:
+            raise InvalidJobError(
+                f"the store no longer has {name}: the scores were deleted, or already moved to a "
+                "directory"
+            )
+        path = directory / f".{name}.tmp"
+        await asyncio.to_thread(_write_file, path, content)
+        return path
+
+    index_path = await download_file(SUCCESS_NAME)
+    names = list(msgspec.json.decode(index_path.read_bytes(), type=OutputIndex).files)
+    _check_empty(directory, _list_visible_names(directory).difference(names))
+    paths = await map_concurrently(download_file, names, DOWNLOAD_CONCURRENCY)
+    for path, name in zip([*paths, index_path], [*names, SUCCESS_NAME], strict=True):
+        path.replace(directory / name)
+
+
+async def _read_object(client: StoreClient, location: Location) -> Buffer | None:
+    if (info := await wait_briefly(lambda: client.head_confirmed(location))) is None:
+        return None
+    name = f"s3://{location.bucket}/{location.key}"
+    file = InputFile(name, info.size, location.bucket, etag=info.etag)
+    return await read_input_range(client, file, 0, file.size) if file.size else b""
+
+
+def _write_file(path: Path, content: Buffer) -> None:
+    with path.open("wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _read_run_id(directory: Path) -> str | None:
+    with suppress(FileNotFoundError, msgspec.DecodeError):
+        return msgspec.json.decode((directory / SUCCESS_NAME).read_bytes(), type=OutputIndex).run_id
+    return None
+
+
+def _list_visible_names(directory: Path) -> set[str]:
+    return {path.name for path in directory.glob("[!.]*")}
+
+
+def _check_empty(output: OutputPath, names: Iterable[str]) -> None:
+    if name := min(names, default=None):
+        raise InvalidJobError(f"the output {output} must be empty, but has {name}")

@@ -1,0 +1,159 @@
+"""Samples the input of a scoring run, and chooses its workers, shards and parts."""
+
+import math
+from bisect import bisect_left
+from collections.abc import Sequence
+from itertools import accumulate
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.job import Job, PlannedJob, ResolvedJob, assign_workers
+from scatterfit.config.model import MAX_SHARD_COUNT, ResolvedTraining
+from scatterfit.config.section import extend_section
+from scatterfit.core.input_files import FileRange, InputFile
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import create_empty_batch
+from scatterfit.data.dataset import Dataset, describe_files
+from scatterfit.data.features.columns import get_columns, get_features
+from scatterfit.data.features.profile_checks import ShiftDetector
+from scatterfit.data.formats.interface import Layout, RowRequest
+from scatterfit.data.reader import RangeReader
+from scatterfit.data.schema import list_job_steps
+from scatterfit.data.sources.reading import map_ahead
+from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.models.interface.family import get_row_options, load_family
+from scatterfit.models.serving.export import ModelDescription
+from scatterfit.models.serving.score_parts import create_schema, list_kept_batches
+from scatterfit.models.serving.serving_input import ListedFiles
+from scatterfit.planner.choice import MEMORY_STEPS_MB
+from scatterfit.planner.environment import Environment
+from scatterfit.service.serving.store_access import StoredExport
+
+SAMPLED_FILE_COUNT = 8
+SAMPLE_ROW_COUNT = 1000
+PART_SIZE = 48 << 20
+"""Before compression."""
+MAX_DEFAULT_WORKER_COUNT = 300
+TASK_SECONDS = 20.0
+"""The work that a failure loses. Each task also costs about three writes."""
+DEADLINE_FRACTION = 0.4
+"""The estimates below are rough, so the plan aims at this part of `limits.deadline_seconds`."""
+PARSED_BYTES_PER_SECOND = 200e6
+MEMORY_MB_PER_CPU = 1769
+BASE_MEMORY_MB = 640
+"""The libraries, the downloads, the smallest prefetch buffer and one part."""
+EXPRESSION_MEMORY_MB = 150
+PYTORCH_MEMORY_MB = 800
+
+
+class InputSample(NamedTuple):
+    dataset: Dataset
+    schema: bytes
+    part_row_count: int
+
+
+def sample_input(
+    description: ModelDescription, config: DataConfig, listed: ListedFiles
+) -> InputSample:
+    """Read the first rows of a few files, which refuses most unusable inputs before the run."""
+    files = tuple(file for file in listed.files if file.size)
+    if not files:
+        raise InvalidInputError(f"{describe_files(listed.files)}: the input is empty (no rows)")
+    config = replace(config, table_schemas=listed.table_schemas)
+    columns = get_columns(config, get_row_options(description.model))
+    reader = RangeReader(files, RowRequest(config, columns, True, reads_heads=True), listed.source)
+
+    def sample_file(index: int) -> tuple[int, Layout, RowBatch]:
+        cursor = reader.open_cursor(FileRange(index, 0, 0))
+        layout = cursor.describe_layout()
+        end = min(files[index].size, math.ceil(SAMPLE_ROW_COUNT * layout.row_size))
+        batches = (batch for batch in cursor.read_rows(0, end) if batch.row_count)
+        return files[index].size, layout, next(batches, create_empty_batch(columns))
+
+    count = SAMPLED_FILE_COUNT
+    indices = sorted({step * (len(files) - 1) // (count - 1) for step in range(count)})
+    sizes, layouts, batches = zip(*map_ahead(sample_file, indices), strict=True)
+    list(ShiftDetector(columns.features).observe_batches(batches))
+    layout = layouts[sizes.index(max(sizes))].copy_memory_sizes(layouts)
+    row_count = round(sum(file.size for file in files) / layout.row_size)
+    dataset = Dataset(
+        files=files,
+        config=config,
+        options=columns.options,
+        summary=replace(description.summary, row_count=row_count),
+        is_exact=False,
+        layout=replace(layout, unit_offsets=()),
+    )
+    kept = [part for batch in batches for part in list_kept_batches(batch)]
+    schema = create_schema(description, get_features(config).kept_names, kept)
+    row_size = sum(part.nbytes for part in kept) / max(1, sum(map(len, kept)))
+    row_size += 8 * len(config.label_names)
+    return InputSample(dataset, schema.serialize().to_pybytes(), math.ceil(PART_SIZE / row_size))
+
+
+def plan_scoring(
+    job: Job, export: StoredExport, dataset: Dataset, environment: Environment
+) -> tuple[PlannedJob, tuple[int, ...]]:
+    """Return `job` with the export's tables and its workers, and `ScoringSpec.shard_offsets`.
+
+    The tasks share nothing, so the cheapest fleet has the fewest and smallest workers in time.
+    """
+    description = export.description
+    training = extend_section(description.training, ResolvedTraining, shard_count=1, round_count=1)
+    memory_mb = _choose_memory(job, export, dataset, environment)
+    profile = load_family(description.model).profile_model(
+        description.model, training, description.summary
+    )
+    read_size = dataset.size * dataset.layout.read_fraction
+    cpu_seconds = read_size * dataset.layout.expansion / PARSED_BYTES_PER_SECOND
+    cpu_seconds += dataset.summary.row_count * profile.evaluation_seconds_per_row
+    cpu_seconds *= environment.cpu_time_factor * max(1, MEMORY_MB_PER_CPU / memory_mb)
+    seconds = max(cpu_seconds, read_size / environment.bytes_per_second)
+    load_seconds = sum(file.size for file in export.files) / environment.bytes_per_second
+    worker_seconds = max(DEADLINE_FRACTION * job.limits.deadline_seconds - load_seconds, 1)
+    max_count = min(MAX_DEFAULT_WORKER_COUNT, max(1, environment.machine_memory_mb / memory_mb))
+    count = job.workers.count or int(min(math.ceil(seconds / worker_seconds), max_count))
+    task_seconds = min(TASK_SECONDS, job.workers.lifetime_seconds / 8)
+    shard_count = min(count * math.ceil(seconds / count / task_seconds), MAX_SHARD_COUNT)
+    offsets = divide_files(dataset.files, shard_count)
+    training = replace(training, shard_count=len(offsets) - 1, tuned=None)
+    data = replace(dataset.config, train=job.data.train)
+    resolved = extend_section(
+        job, ResolvedJob, data=data, model=description.model, training=training
+    )
+    return assign_workers(resolved, min(count, training.shard_count), memory_mb), offsets
+
+
+def divide_files(files: Sequence[InputFile], shard_count: int) -> tuple[int, ...]:
+    """Return the bounds of at most `shard_count` shards. One near the end of a file moves there."""
+    ends = list(accumulate((file.size for file in files), initial=0))
+    size = ends[-1]
+
+    def align_offset(offset: int) -> int:
+        index = bisect_left(ends, offset, lo=1)
+        end = min(ends[index - 1 : index + 1], key=lambda end: abs(end - offset))
+        return end if 4 * shard_count * abs(end - offset) < size else offset
+
+    offsets = {align_offset(size * index // shard_count) for index in range(shard_count + 1)}
+    return tuple(sorted(offsets))
+
+
+def _choose_memory(
+    job: Job, export: StoredExport, dataset: Dataset, environment: Environment
+) -> int:
+    """Each worker holds the whole export, and for a moment a second copy of its tensor file."""
+    model_size = sum(file.size for file in export.files)
+    size = model_size + export.files[0].size + dataset.layout.decoded_size
+    required_mb = BASE_MEMORY_MB + math.ceil(size / 2**20)
+    required_mb += EXPRESSION_MEMORY_MB * bool(list_job_steps(dataset.config, has_label=False))
+    required_mb += PYTORCH_MEMORY_MB * (not load_family(export.description.model).has_fast_import)
+    sizes = sorted(environment.memory_sizes_mb) or MEMORY_STEPS_MB
+    memory_mb = job.workers.memory_mb or next((mb for mb in sizes if mb >= required_mb), sizes[-1])
+    if memory_mb < required_mb - BASE_MEMORY_MB / 3:
+        raise InvalidJobError(
+            f"each worker holds the export of {model_size / 2**20:,.0f} MB, so it needs about "
+            f"{required_mb} MB, but workers.memory_mb is {memory_mb}"
+        )
+    return memory_mb

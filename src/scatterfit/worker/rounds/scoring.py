@@ -1,0 +1,120 @@
+"""The only round of a scoring run. Its model is an export, so it has no replica."""
+
+import asyncio
+from collections.abc import Iterable
+from functools import partial
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.metrics import Metrics
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.statistics import Statistics
+from scatterfit.data.dataset import describe_files
+from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.protocol.inputs import StoreFileSource
+from scatterfit.protocol.manifest import Evaluation
+from scatterfit.protocol.scoring import (
+    SUCCESS_NAME,
+    OutputIndex,
+    format_part_name,
+    list_foreign_names,
+    list_output,
+)
+from scatterfit.protocol.topology import Step, Task
+from scatterfit.protocol.visibility import wait_briefly
+from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.exceptions import RoundCorrupted
+from scatterfit.worker.rounds.evaluation import EvaluationRound
+from scatterfit.worker.rounds.scheduler import TaskRunner
+from scatterfit.worker.rounds.tasks import RowFunction
+
+if TYPE_CHECKING:
+    from scatterfit.models.serving.export import TrainedModel
+
+RowCounts = dict[str, int]
+"""By the name of a part."""
+
+
+class ScoringRound(EvaluationRound):
+    """Each task creates its parts, and then an output that lists them.
+
+    All attempts of a task give the same rows the same key, so a repetition adds no row.
+    """
+
+    def __init__(self, worker: WorkerContext) -> None:
+        super().__init__(worker)
+        assert worker.run.spec.scoring is not None
+        self._scoring = worker.run.spec.scoring
+        self._inputs = worker.run.get_inputs(self._stage)
+        self._model: TrainedModel | None = None
+
+    async def _load_parent_version(self) -> None:
+        """The first task loads the export."""
+
+    async def _serve_shard(self, run_task: TaskRunner) -> None:
+        await run_task(Step.EVALUATION, self._score_shard)
+        await run_task(Step.MANIFEST, self._commit_output)
+
+    async def _score_shard(self, task: Task) -> None:
+        async def get_function() -> RowFunction[RowBatch, RowCounts]:
+            return partial(self._write_parts, bridge, task.shard_index)
+
+        row_counts: RowCounts
+        with ThreadBridge() as bridge:
+            row_counts, _ = await self._operations.scan_rows(task, get_function)
+        sections = [msgspec.json.encode(row_counts)]
+        await self._operations.write_shard_output(task, sections, Statistics())
+
+    def _write_parts(
+        self, bridge: ThreadBridge, shard_index: int, batches: Iterable[RowBatch]
+    ) -> RowCounts:
+        from scatterfit.models.serving.score_parts import iterate_parts  # Both load Numba.
+        from scatterfit.models.serving.stored_export import load_stored_export
+
+        run, scoring = self._worker.run, self._scoring
+        if self._model is None:
+            source = StoreFileSource(run.client, bridge, run.keys)
+            self._model = load_stored_export(self._inputs.model_files, source)
+        parts = iterate_parts(self._model, batches, scoring.schema, scoring.part_row_count)
+        row_counts: RowCounts = {}
+        for content, row_count in parts:
+            name = format_part_name(run.spec.run_id, shard_index, len(row_counts))
+            bridge.run(self._create_file(name, content))
+            row_counts[name] = row_count
+            del content
+        return row_counts
+
+    async def _create_file(self, name: str, content: Buffer) -> None:
+        with self._operations.record_work("write scores"), self._worker.progress.mark_uploading():
+            await self._worker.run.client.create(self._scoring.locate_file(name), content)
+
+    async def _commit_output(self, task: Task) -> None:
+        operations = self._operations
+        headers, sections = await operations.read_inputs(task)
+        operations.sum_complete_coverage(headers)
+        shards = (msgspec.json.decode(section, type=RowCounts) for section in sections)
+        files = {name: count for row_counts in shards for name, count in row_counts.items()}
+        if not files:
+            name = describe_files(self._inputs.train.files)
+            raise InvalidInputError(f"{name}: the input is empty (no rows)")
+        digest = self._scoring.model_digest
+        index = OutputIndex(self._worker.run.spec.run_id, digest, sum(files.values()), files)
+        if not await wait_briefly(lambda: self._find_all_parts(index)):
+            raise RoundCorrupted(f"a part of {self._scoring.output} was deleted")
+        await self._create_file(SUCCESS_NAME, msgspec.json.encode(index))
+        manifest = operations.create_manifest(
+            0, evaluation=Evaluation(digest, Metrics()), scored_row_count=index.row_count
+        )
+        await operations.write_manifest(manifest)
+
+    async def _find_all_parts(self, index: OutputIndex) -> OutputIndex | None:
+        """Return `index` if the store has all its parts. Raises if it has any other file too."""
+        objects = await list_output(self._worker.run.client, self._scoring.prefix)
+        if names := list_foreign_names(objects, index):
+            raise InvalidJobError(
+                f"{self._scoring.output} has {names[0]}, which this run did not write: delete it"
+            )
+        return index if index.files.keys() <= objects.keys() else None
