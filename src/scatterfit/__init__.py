@@ -40,6 +40,8 @@ if TYPE_CHECKING:
     from scatterfit.service.scheduling.operations import unschedule as unschedule
     from scatterfit.service.serving.evaluation import evaluate as evaluate
     from scatterfit.service.serving.loading import load_model as load_model
+    from scatterfit.service.serving.scoring import score as score
+    from scatterfit.service.serving.server import serve as serve
     from scatterfit.service.status import RunResult as RunResult
     from scatterfit.synthetic.logs import generate_logs as generate_logs
     from scatterfit.synthetic.retail_workload import RetailWorkload as RetailWorkload
@@ -57,6 +59,8 @@ _NAMES_BY_MODULE = {
     "models.serving.exact_metrics": ["EvaluationResult"],
     "service.serving.evaluation": ["evaluate"],
     "service.serving.loading": ["load_model"],
+    "service.serving.scoring": ["score"],
+    "service.serving.server": ["serve"],
     "platforms.aws.operations": ["remove_deployment"],
     "service.api.deployment": ["deploy"],
     "platforms.aws.settings": ["Deployment"],

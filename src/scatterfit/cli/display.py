@@ -46,6 +46,7 @@ def display_progress() -> Iterator[ProgressCallback]:
             console.print(f"round {version}/{status.round_count}: {text}")
         printed_version = status.version
         description = "evaluating" if status.version == status.round_count else "training"
+        description = "scoring" if status.output else description
         bar.update(
             task, description=description, completed=status.version, total=status.round_count
         )
@@ -147,8 +148,9 @@ def format_result(result: RunResult) -> str:
     immature_count = next((label.immature_row_count for label in (result.labels or {}).values()), 0)
     duplicate_count = result.duplicate_row_count
     qualifier = "at least " if result.is_version_lower_bound else ""
+    version = f"{qualifier}{result.version} of {result.round_count}"
     rows += [
-        ("version", f"{qualifier}{result.version} of {result.round_count}"),
+        ("output", result.output) if result.output else ("version", version),
         ("model digest", result.model_digest),
         ("rows", _describe_rows(result)),
         ("skipped rows", _describe_skipped_rows(result)),

@@ -13,6 +13,8 @@ SUCCESS_NAME = "_SUCCESS"
 """Written last. An output without it is incomplete."""
 OWNER_NAME = "_RUN"
 """Has the id of the only run that may write to an output URL."""
+ROW_COUNT_KEY = "scored_row_count"
+"""In the profile of the run's result."""
 
 
 class ScoringSpec(msgspec.Struct, frozen=True, kw_only=True):

@@ -5,6 +5,7 @@ import msgspec
 from scatterfit.config.job import PlannedJob
 from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.core.versions import LAYOUT_VERSION
+from scatterfit.protocol.scoring import ScoringSpec
 from scatterfit.protocol.stages import StageKind, StageSpec, list_training_stages
 
 
@@ -34,6 +35,8 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     """That of the registry before the submission chose its base."""
     larger_memory_sizes_mb: tuple[int, ...] = ()
     """What the run may raise a planned `workers.memory_mb` to, in ascending order."""
+    scoring: ScoringSpec | None = None
+    """Only for a run that predicts with an export, instead of training."""
 
     def list_stages(self) -> tuple[StageSpec, ...]:
         return self.stages or list_training_stages(self.round_count)
@@ -56,6 +59,8 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
 
 def describe_layout_conflict(spec: RunSpec) -> str | None:
     """Return why this release cannot interpret the slices of a run, or None if it can."""
+    if spec.scoring is not None:
+        return "it only scores rows with an export"
     if spec.layout_version == LAYOUT_VERSION:
         return None
     return f"it has layout version {spec.layout_version}, and this release reads {LAYOUT_VERSION}"

@@ -32,6 +32,8 @@ class StageKind(StrEnum):
     """Takes the place of `INITIAL`. Its answers are part of version 0."""
     TRAINING = "training"
     EVALUATION = "evaluation"
+    SCORING = "scoring"
+    """The only stage of its run, which has no versions."""
 
 
 GRAPH_CLASSES: dict[StageKind, type[TaskGraph]] = {
@@ -39,6 +41,7 @@ GRAPH_CLASSES: dict[StageKind, type[TaskGraph]] = {
     StageKind.KEYED_EXCHANGE: KeyedExchangeGraph,
     StageKind.TRAINING: TrainingGraph,
     StageKind.EVALUATION: EvaluationGraph,
+    StageKind.SCORING: EvaluationGraph,
 }
 WORKING_SET_GRAPH_CLASSES: dict[StageKind, type[TaskGraph]] = {
     StageKind.TRAINING: WorkingSetTrainingGraph,

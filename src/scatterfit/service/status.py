@@ -30,6 +30,7 @@ from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.progress import read_clock_offset, read_stall_time
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.scoring import ROW_COUNT_KEY
 
 MAX_SPEC_DELAY_SECONDS = 10.0
 
@@ -96,6 +97,8 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     """The id of the run whose model this run continued from."""
     promotion: Promotion | None = None
     """The gate's outcome for a job with a registry or, unless `is_final`, why it is open."""
+    output: str | None = None
+    """Only for `score`: where its files go. `row_count` counts their rows once it has succeeded."""
     settings: dict[str, Any] | None = None
     """The tables of the job, with every default filled in."""
     exit_status: int
@@ -210,6 +213,7 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
         metrics=evaluation and evaluation.metrics,
         intercept=evaluation and evaluation.intercept,
         segment_metrics=evaluation.segments if evaluation else (),
+        output=run.spec.scoring and run.spec.scoring.output,
         settings=describe_settings(run.spec.job),
         holdout_skipped_row_count=evaluation.skipped_row_count if evaluation else 0,
         wall_seconds=round(
@@ -218,6 +222,9 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
     )
     if manifest is None or evaluation is None:
         return result
+    if run.spec.scoring is not None:
+        row_count = evaluation.profile[ROW_COUNT_KEY]
+        return msgspec.structs.replace(result, row_count=row_count, metrics=None)
     names = run.spec.job.data.label_names
     return add_labels(
         result, names, evaluation.further_heads, evaluation.profile, manifest.revision

@@ -13,7 +13,7 @@ from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
 from random import Random
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import msgspec
 import uvloop
@@ -165,4 +165,6 @@ def _create_model(run: Run, summary: InputSummary) -> Model:
 
     spec = run.spec
     compile_kernels()
+    if spec.scoring is not None:  # Its round loads the export, and never uses this.
+        return cast(Model, None)
     return create_model(spec.job.model, spec.job.training, summary, run.topology.grid)

@@ -19,6 +19,7 @@ from scatterfit.protocol.join import open_joined_source
 from scatterfit.protocol.replay import ReplayRun
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.stages import Stage, StageKind
+from scatterfit.worker.scored_rows import iterate_scored_rows
 
 MIN_BATCH_SIZE = 5 << 19
 """Smaller batches are joined, because each costs four handoffs between threads."""
@@ -76,6 +77,8 @@ class StoreRowSource:
             await self._has_kernels.wait()
         if stage.kind is StageKind.KEYED_EXCHANGE:
             batches = self._read_keys(stage, shard_index)
+        elif scoring := self._run.spec.scoring:
+            batches = iterate_scored_rows(scoring, train, shard_index, self._files)
         else:
             if self._joined_files is None:
                 files = await open_joined_source(self._run, self._files, self._bridge)

@@ -24,6 +24,7 @@ from scatterfit.service.runs.liveness import (
     add_platform_failures,
     wait_for_workers,
 )
+from scatterfit.service.runs.score_output import finish_output
 from scatterfit.service.status import (
     RunResult,
 )
@@ -56,7 +57,7 @@ async def finish_run(
         on_progress(status)
 
     async with TaskScope() as scope:
-        if output_directory is not None:
+        if output_directory is not None and run.spec.scoring is None:
             preload = scope.start(preload_final_version(run, connection.client))
         result = await follow_run(launcher, run, report_progress, watcher)
         stall_time = max(version_times.values()) + run.client.retry_timeout_seconds
@@ -77,7 +78,10 @@ async def finish_run(
                 result = replace(result, promotion=outcome)
             # The gate may have started a replay, whose invocations belong to the bill.
             exits = scope.start(wait_for_workers(connection.platform, run))
-        if result.state == "succeeded" and output_directory is not None:
+        if result.state == "succeeded" and run.spec.scoring is not None:
+            with _add_run_note(run, "the download of its output"):
+                await finish_output(run, run.spec.scoring, output_directory)
+        elif result.state == "succeeded" and output_directory is not None:
             if _may_export(run, result):
                 with _add_run_note(run, "its export"):
                     async with open_output(connection, output_directory) as directory:

@@ -14,6 +14,7 @@ from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.rounds.evaluation import EvaluationRound
 from scatterfit.worker.rounds.join import JoinRound
 from scatterfit.worker.rounds.round import Round
+from scatterfit.worker.rounds.scoring import ScoringRound
 from scatterfit.worker.rounds.training import TrainingRound
 from scatterfit.worker.rounds.working_sets import WorkingSetEvaluationRound, WorkingSetTrainingRound
 
@@ -22,6 +23,7 @@ ROUND_CLASSES: dict[StageKind, type[Round]] = {
     StageKind.KEYED_EXCHANGE: JoinRound,
     StageKind.TRAINING: TrainingRound,
     StageKind.EVALUATION: EvaluationRound,
+    StageKind.SCORING: ScoringRound,
 }
 WORKING_SET_ROUND_CLASSES: dict[StageKind, type[Round]] = {
     StageKind.TRAINING: WorkingSetTrainingRound,

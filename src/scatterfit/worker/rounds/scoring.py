@@ -17,6 +17,7 @@ from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.protocol.inputs import StoreFileSource
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.scoring import (
+    ROW_COUNT_KEY,
     SUCCESS_NAME,
     OutputIndex,
     format_part_name,
@@ -105,10 +106,8 @@ class ScoringRound(EvaluationRound):
         if not await wait_briefly(lambda: self._find_all_parts(index)):
             raise RoundCorrupted(f"a part of {self._scoring.output} was deleted")
         await self._create_file(SUCCESS_NAME, msgspec.json.encode(index))
-        manifest = operations.create_manifest(
-            0, evaluation=Evaluation(digest, Metrics()), scored_row_count=index.row_count
-        )
-        await operations.write_manifest(manifest)
+        result = Evaluation(digest, Metrics(), profile={ROW_COUNT_KEY: index.row_count})
+        await operations.write_manifest(operations.create_manifest(0, evaluation=result))
 
     async def _find_all_parts(self, index: OutputIndex) -> OutputIndex | None:
         """Return `index` if the store has all its parts. Raises if it has any other file too."""
