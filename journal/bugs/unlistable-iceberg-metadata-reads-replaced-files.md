@@ -4,13 +4,25 @@
 
 **Symptom:** With credentials for only `clicks/data/`, replaced files are trained on.
 
-**Cause:** A refused listing counts only if the files have the names of an Iceberg writer.
+**Cause:** A refused listing counted only if the files had the names of an Iceberg writer.
 
-**Status:** a limit. The names that Trino and Athena write are refused too, but `add_files` can register any name.
-Refusing every Parquet file in `data/` and its `key=value` directories was built, and stopped this case. It was
-undone, because it also refused plain logs such as `data/dt=DAY/part-0.parquet` under a policy for `data/`, which is
-far more common. The two inputs give these credentials the same responses.
+**Fix:** After a refused listing of `metadata/`, the client reads up to 64 footers in the sibling `data/`. The Iceberg
+specification requires a field id on each column, so the job is refused whatever the files' names. The Protobuf and Thrift
+writers of parquet-java store field ids too, but declare their object model, and are accepted.
 
-**Test:** `test_iceberg_file_is_refused_if_the_metadata_cannot_be_listed` and
-`test_plain_file_needs_no_listing_of_the_metadata` in
-`tests/service/submission/test_table_selection.py`.
+**Status:** fixed for files that an Iceberg writer wrote. A limit for files that `add_files` registered.
+
+No fix exists for those. Take two stores:
+
+| Store | Content | Right result |
+| --- | --- | --- |
+| A | Three files that pyarrow wrote to `clicks/data/` | 3,000 rows |
+| B | The same, after `add_files` registered each file and `delete` removed two from the table | 1,000 rows, or a refusal |
+
+Neither operation writes to a data file, so keys, sizes, ETags and bytes under `clicks/data/` are equal. B's other objects are all in
+`clicks/metadata/`. Each has a random UUID in its key, and a catalog's table has no `version-hint.text`, so no key can be derived for a GET.
+Every LIST outside `clicks/data/` is refused in both stores. The client therefore gets equal responses, and must act alike.
+Refusing both was built and undone, because it refused plain logs such as `data/dt=DAY/part-0.parquet` under a policy for
+`data/`, which are far more common. A wider pattern of names closes nothing, because `add_files` registers any name.
+
+**Test:** the tests that call `list_restricted_prefix` in `tests/service/submission/test_table_selection.py`.

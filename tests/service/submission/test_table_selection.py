@@ -334,7 +334,26 @@ def test_plain_file_needs_no_listing_of_the_metadata(name):
     assert len(list_restricted_prefix(name, "")) == 1
 
 
-def list_restricted_prefix(name, pattern):
+@pytest.mark.parametrize("name", ["batch.parquet", "dt=1/part-0.parquet"])
+def test_footer_of_an_iceberg_writer_is_refused_if_the_metadata_cannot_be_listed(name):
+    create_iceberg_table("table", create_row(0).schema).append(create_row(0))
+    content = next(Path("table/data").iterdir()).read_bytes()
+    with pytest.raises(InvalidInputError, match="may not list s3://logs/table/metadata/"):
+        list_restricted_prefix(name, "", content)
+    assert len(list_restricted_prefix(name, name, content)) == 1
+
+
+@pytest.mark.parametrize("model_name", [None, "protobuf", "thrift"])
+def test_footer_of_another_writer_needs_no_listing_of_the_metadata(model_name):
+    rows = create_row(0)
+    if model_name:
+        field = rows.field(0).with_metadata({"PARQUET:field_id": "1"})
+        rows = rows.cast(pa.schema([field], {"writer.model.name": model_name}))
+    pq.write_table(rows, "rows.parquet")
+    assert len(list_restricted_prefix("a.parquet", "", Path("rows.parquet").read_bytes())) == 1
+
+
+def list_restricted_prefix(name, pattern, content=b"content"):
     class RestrictedStore(MemoryStore):
         async def list_objects(self, prefix):
             if not prefix.key.startswith("table/data/"):
@@ -343,7 +362,7 @@ def list_restricted_prefix(name, pattern):
 
     client = StoreClient(RestrictedStore(), random.Random(0))
     for key in ("metadata/v1.metadata.json", f"data/{name}"):
-        asyncio.run(client.put(Location("logs", f"table/{key}"), b"content"))
+        asyncio.run(client.put(Location("logs", f"table/{key}"), content))
     return asyncio.run(list_input_files([f"s3://logs/table/data/{pattern}"], client))
 
 

@@ -87,11 +87,17 @@ def check_unlisted_marker(directory: str, names: Iterable[str]) -> None:
         for name in filter(
             re.compile(re.escape(root) + table_format.file_pattern).fullmatch, names
         ):
-            raise InvalidInputError(
-                f"{name} may be a replaced file of a table in the {table_format.name} format, and "
-                f"the credentials may not list {directory}; allow s3:ListBucket for that prefix, "
-                "even if it is empty"
-            )
+            raise create_unlisted_error(name, table_format, directory)
+
+
+def create_unlisted_error(
+    name: str, table_format: TableFormat, directory: str
+) -> InvalidInputError:
+    return InvalidInputError(
+        f"{name} may be a replaced file of a table in the {table_format.name} format, and the "
+        f"credentials may not list {directory}; allow s3:ListBucket for that prefix, even if it "
+        "is empty"
+    )
 
 
 def check_plain_names(names: Iterable[str]) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache, partial
 from itertools import chain, compress
@@ -11,7 +11,7 @@ from itertools import chain, compress
 from scatterfit.config.job import CATALOG_URL
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
-from scatterfit.core.input_files import InputFile
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.sources.listing import list_local_patterns
 from scatterfit.data.sources.patterns import get_listing_prefix, has_wildcard, select_keys
 from scatterfit.data.sources.selection import (
@@ -34,6 +34,7 @@ from scatterfit.errors import (
 )
 from scatterfit.platforms.selection import PLATFORM_VARIABLE
 from scatterfit.protocol.inputs import StoreFileSource
+from scatterfit.service.submission.compilation import wait_for_imports
 from scatterfit.service.submission.frames import FRAME_PREFIX, describe_frame_file
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import CONFIRMS_LISTING_END, Location, ObjectInfo
@@ -109,8 +110,25 @@ async def _list_urls(
         file_system = _StoreFileSystem(client, bridge)
         selector = FileSelector(file_system, listed_urls, table_schemas, live_files)
         selections = await asyncio.to_thread(lambda: list(map(selector.select_files, listings)))
+        for directory in sorted(lister.unlisted_directories):
+            matches = chain(*compress(selections, (not item.is_single_file for item in listings)))
+            await asyncio.to_thread(_check_unlisted_metadata, directory, matches, file_system)
     files = {url: [file] for url, file in lister.siblings.items()}
     return files | dict(zip(others, selections, strict=True))
+
+
+def _check_unlisted_metadata(
+    directory: str, files: Iterable[InputFile], source: FileSource
+) -> None:
+    if not directory.endswith("/metadata/"):
+        return
+    prefix = directory.removesuffix("metadata/") + "data/"
+    files = [f for f in files if f.name.startswith(prefix) and f.name.endswith(".parquet")]
+    if files := [file for file in files if not file.table_key]:
+        wait_for_imports()
+        from scatterfit.service.submission.unlisted_tables import check_iceberg_footers
+
+        check_iceberg_footers(directory, files, source)
 
 
 class _ObjectLister:
@@ -121,6 +139,7 @@ class _ObjectLister:
         self._listed_urls: list[str] = []
         self._listed_prefixes: set[str] = set()
         self.siblings: dict[str, InputFile] = {}
+        self.unlisted_directories: list[str] = []
 
     async def list_siblings(self, urls: Sequence[str]) -> None:
         """List the directories that have many of `urls`. `list_pattern` requests what is missed."""
@@ -216,6 +235,7 @@ class _ObjectLister:
             files = await _list_directory(self._client, url)
         except InvalidInputError:  # The credentials may allow listing only the prefix of the logs.
             check_unlisted_marker(url, names)
+            self.unlisted_directories.append(url)
         else:
             self._listed_urls += (file.name for file in files)
 
