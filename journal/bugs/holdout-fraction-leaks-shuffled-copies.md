@@ -11,7 +11,8 @@ changes. Hashing the features alone gives an AUC of 0.499 (`journal/holdout-frac
 Independent rows never have such counts, so their holdout is unchanged. The run above reports 0.763 for 0.762
 (measured). A warm start does this only if its base did, because another hash would move rows to the other side.
 
-**Status:** fixed by `data.row_id`. Without that key, no fix exists above 64 MiB, where a sample does not show the counts,
+**Status:** fixed by `data.row_id`. A job without that key is refused if an unused column reveals the copies
+(`tuning-overfits-copies-of-frequent-rows.md`). Otherwise no fix exists above 64 MiB, where a sample does not show the counts,
 or if the number of copies varies. Five
 rows of one user with a click may then be one event that was delivered five times, which belongs on one side, or
 five events, which must be divided.

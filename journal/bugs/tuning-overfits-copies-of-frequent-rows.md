@@ -28,8 +28,19 @@ too, and lose on ordinary logs. Normalized entropy on new generated rows, measur
 The models of Criteo, Frappe, MovieLens-1M and iPinYou keep their digests. The search takes about 0.3 s for each
 million rows that inspection has read (measured).
 
-**Status:** fixed by `data.row_id`.
-Without that key, no fix exists for shuffled copies whose number varies, whose input is above 64 MiB, or that differ in a random
+**Status:** fixed by `data.row_id`. Without that key, `data/inspection/row_ids.py` refuses the job and names the key if a
+column that the job does not read determines the features and the label, and over a tenth of the rows repeat its value.
+The limit follows from the damage on 25,000 distinct rows with geometric numbers of copies (3 seeds, measured):
+
+| Share of copies | 0 | 5% | 10% | 20% | 33% | 50% |
+| --- | --- | --- | --- | --- | --- | --- |
+| Tuned gain on new rows | 0.063 | 0.062 | 0.062 | 0.062 | 0.052 | -0.045 |
+| AUC that `holdout_fraction` reports | 0.774 | 0.790 | 0.788 | 0.805 | 0.832 | 0.857 |
+
+A sample of a large input contains few scattered copies, so their pairs are extrapolated. It needs enough pairs to expect 32
+label conflicts, which ends at about 30M rows with 4.5 copies each and a click rate of 5% (projected).
+
+Without such a column, no fix exists for shuffled copies whose number varies, whose input is above 64 MiB, or that differ in a random
 field. A third attempt would have rejected settings that lose on held-out combinations. It cannot separate these
 two inputs with the same 2,744 combinations (summed log loss gain over a constant on a tenth of the rows):
 
@@ -49,6 +60,6 @@ opposite settings, and the reported metrics are about right for the visitors (no
 
 Training also takes each copy as a row, so 160 copies act as 160 epochs, and give 1.08 with or without tuning.
 
-**Test:** `tests/data/holdout/test_copies.py` and
+**Test:** `tests/data/inspection/test_row_ids.py`, `tests/data/holdout/test_copies.py` and
 `tests/models/test_default_quality.py::test_copies_of_rows_with_frequent_features_give_a_better_model_than_a_constant`,
 and the next test, which has the key.

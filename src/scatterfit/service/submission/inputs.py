@@ -125,6 +125,7 @@ def _inspect_selection(
     from scatterfit.data.inspection.files import inspect_samples
     from scatterfit.data.inspection.partition_copies import has_partition_copies
     from scatterfit.data.inspection.profiling import add_profiles
+    from scatterfit.data.inspection.row_ids import check_undeclared_ids
     from scatterfit.data.sampling.sampler import Sampler
     from scatterfit.data.times.fit_times import request_times
     from scatterfit.service.submission.joining import Labelling, prepare_labels
@@ -148,6 +149,8 @@ def _inspect_selection(
     if train.is_exact and labelling.is_exact:
         summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
+    if not config.row_id and (may_tune or config.holdout_fraction):
+        check_undeclared_ids(train, rows, sampler)
     has_factors = job.model.type in ("fm", "deepfm")
     if has_factors and not (base or config.row_id) and has_partition_copies(train, sampler.source):
         train = replace(train, summary=replace(train.summary, has_partition_copies=True))
