@@ -1,6 +1,8 @@
 import re
 
 import pytest
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from scatterfit.data.row_order import RowOrder
@@ -151,3 +153,25 @@ def test_lifetime_must_cover_the_opening_of_each_shuffled_block(is_shuffled):
         workers={"lifetime_seconds": 15},
     )
     assert any("workers.lifetime_seconds is 15" in text for text in plan.refusals) == is_shuffled
+
+
+@settings(max_examples=30, deadline=None, derandomize=True)
+@given(
+    st.integers(3, 10).map(lambda exponent: 10**exponent),
+    st.sampled_from([1, 100, 20_000]),
+    st.sampled_from(["fm", "linear", "deepfm"]),
+    st.sampled_from([None, 10**8, 2 * 10**9]),
+    st.sampled_from([1, 300, 10**6]),
+)
+@example(300_000, 300_000, "fm", None, 300)
+@example(100_000, 1, "fm", 4 * 10**9, 300)
+@example(10**10, 100, "deepfm", 10**9, 1)
+def test_planner_never_refuses_its_own_choice(
+    row_count, file_count, model_type, parameter_count, deadline_seconds
+):
+    plan = plan_logs(
+        describe_logs(row_count, min(file_count, row_count)),
+        model={"type": model_type, "parameter_count": parameter_count},
+        limits={"deadline_seconds": deadline_seconds},
+    )
+    assert not plan.refusals

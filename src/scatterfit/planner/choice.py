@@ -8,7 +8,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from scatterfit.config.job import PlannedJob, ResolvedJob, WorkersConfig, assign_workers
+from scatterfit.config.job import (
+    LimitsConfig,
+    PlannedJob,
+    ResolvedJob,
+    WorkersConfig,
+    assign_workers,
+)
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import load_family
@@ -49,6 +55,11 @@ class Candidate(NamedTuple):
         """The dollars that the choice minimizes: the bill and the wait."""
         return self.prediction.cost.total + WAITING_USD_PER_SECOND * self.prediction.wall_seconds
 
+    @property
+    def fits_function(self) -> bool:
+        """Whether the memory and the lifetime suffice."""
+        return max(self.list_utilizations(LAMBDA_ENVIRONMENT)[:2]) <= 1
+
     def list_utilizations(self, environment: Environment) -> list[float]:
         """Return the used fraction of each limit, the most important first."""
         job, prediction = self
@@ -64,21 +75,30 @@ class Candidate(NamedTuple):
 def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputProfile) -> int:
     """Return the shard count with the lowest price on Lambda, with one worker for each shard.
 
-    The price rises with the gain that a network loses on these shards.
-    `resolve_job` returns the job for a shard count. Its `[workers]` and cost limit play no part.
+    The price rises with the gain that a network loses on these shards. Shards get fewer than
+    `MIN_ROWS_PER_SHARD` rows only if no function could run larger ones.
+    `resolve_job` returns the job for a shard count.
     """
     max_count = max(1, math.ceil(inputs.summary.row_count / MIN_ROWS_PER_SHARD))
     candidates: list[Candidate] = []
     for count in (count for count in SHARD_COUNTS if count <= max_count):
-        job = resolve_job(count)
-        limits = replace(job.limits, max_cost_usd=math.inf)
-        job = replace(job, workers=WorkersConfig(), limits=limits)
-        candidates += predict_memory_sizes(job, count, inputs, LAMBDA_ENVIRONMENT)
+        candidates += _predict_on_lambda(resolve_job(count), inputs)
         best = min(_filter_by_limits(candidates, LAMBDA_ENVIRONMENT), key=_get_adjusted_price)
         is_within_limits = max(best.list_utilizations(LAMBDA_ENVIRONMENT)) <= 1
         if count > best.job.training.shard_count * (1 if is_within_limits else MAX_SHARD_RATIO):
             break  # Further shards only add requests and waiting.
+    for larger_count in () if best.fits_function else SHARD_COUNTS[SHARD_COUNTS.index(count) + 1 :]:
+        if any(c.fits_function for c in _predict_on_lambda(resolve_job(larger_count), inputs)):
+            return larger_count
     return best.job.training.shard_count
+
+
+def _predict_on_lambda(job: ResolvedJob, inputs: InputProfile) -> list[Candidate]:
+    """Ignore `[workers]` and a cost limit below the default, which must not change the bits."""
+    max_cost_usd = max(job.limits.max_cost_usd, LimitsConfig().max_cost_usd)
+    limits = replace(job.limits, max_cost_usd=max_cost_usd)
+    job = replace(job, workers=WorkersConfig(), limits=limits)
+    return predict_memory_sizes(job, job.training.shard_count, inputs, LAMBDA_ENVIRONMENT)
 
 
 def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environment) -> PlannedJob:
