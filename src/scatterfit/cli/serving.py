@@ -143,6 +143,41 @@ def score_files(
     exit_with_result(result, is_json)
 
 
+@app.command("serve")
+def serve_model(
+    model_path: Annotated[
+        str,
+        typer.Argument(
+            metavar="MODEL", help="The directory or s3:// URL of an export, or registry:NAME."
+        ),
+    ],
+    host: Annotated[str, typer.Option(help="The address to listen on.")] = "127.0.0.1",
+    port: Annotated[int, typer.Option(min=0, max=65535, help="0 selects a free one.")] = 8000,
+    name: Annotated[
+        str | None, typer.Option(help="The model's name in request paths. Default: any name.")
+    ] = None,
+    poll_seconds: Annotated[
+        float | None,
+        typer.Option(help="Between checks for a new model. Default: 1, or 10 in the store."),
+    ] = None,
+    max_request_mb: Annotated[float, typer.Option(help="A larger body gets status 413.")] = 8,
+    trust_code: TrustOption = False,
+    platform: PlatformOption = None,
+) -> None:
+    """Answer HTTP requests of the Open Inference Protocol, always with the newest model."""
+    scatterfit.serve(
+        model_path,
+        host=host,
+        port=port,
+        name=name,
+        poll_seconds=poll_seconds,
+        max_request_mb=max_request_mb,
+        trust_code=trust_code,
+        platform=platform,
+        on_ready=lambda url: print(url, flush=True),
+    )
+
+
 def _parse_streams(assignments: list[str]) -> dict[str, list[str]]:
     events: dict[str, list[str]] = {}
     for assignment in assignments:

@@ -77,14 +77,6 @@ def test_list_of_records_is_refused_with_the_accepted_types():
         list(iterate_input_batches([{"I1": 1}], CONFIG))
 
 
-@pytest.mark.parametrize(
-    ("source", "message"),
-    [
-        ({"x": 1.0}, "is one value"),
-        ({"x": "ab"}, "is one value"),
-        ("s3://a/b", "load_model reads URLs"),
-    ],
-)
-def test_single_values_and_urls_are_refused(source, message):
-    with pytest.raises(InvalidInputError, match=message):
-        list(iterate_input_batches(source, replace(CONFIG, categorical=("x",))))
+def test_url_is_refused_without_a_store():
+    with pytest.raises(InvalidInputError, match="load_model reads URLs"):
+        list(iterate_input_batches("s3://a/b", CONFIG))

@@ -5,7 +5,7 @@ an export. A large table is in the shards that it names. `model.json` is a copy 
 """
 
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -28,6 +28,7 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.profile.observed_values import apply_profile
+from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 from scatterfit.kernels.digests import TABLE_NAME, compute_checksum_digest, sum_row_hashes
@@ -83,6 +84,11 @@ class ModelDescription(ExportHeader, frozen=True):
     """What the workers counted in all training rows. Empty in the exports of earlier releases."""
     table_shards: tuple[TableShard, ...] = ()
     """If there are any, `checksum` covers all other tensors, and their names cover the table."""
+
+    def list_prediction_names(self) -> list[str]:
+        """Return what `score` and `serve` call the prediction of each label."""
+        labels = self.data.label_names
+        return [f"prediction_{label}" for label in labels] if len(labels) > 1 else ["prediction"]
 
 
 @runtime_checkable
@@ -186,6 +192,15 @@ def predict_batches(
     indices = model._list_label_indices(label)
     parts = list(model._predict_batches(batches, indices))
     return np.concatenate(parts or [np.empty((0, len(indices)) if len(indices) > 1 else 0)])
+
+
+def warm_up_model(model: TrainedModel) -> None:
+    """Build the predictors and load the kernels, which would delay the first requests."""
+    assert model.predictor is not None
+    names = list_source_names(model.description.data, has_label=False)
+    for value in (None, 1, "1"):
+        with suppress(InvalidInputError):
+            model.predict(dict.fromkeys(names, value))
 
 
 def describe_model(

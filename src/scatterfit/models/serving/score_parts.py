@@ -27,8 +27,7 @@ def create_schema(
     description: ModelDescription, kept_names: Sequence[str], samples: Sequence[pa.RecordBatch]
 ) -> pa.Schema:
     """Return the schema of the output. A kept column gets a type that fits all `samples`."""
-    labels = description.data.label_names
-    names = [f"prediction_{label}" for label in labels] if len(labels) > 1 else ["prediction"]
+    names = description.list_prediction_names()
     if repeated_names := set(names).intersection(kept_names):
         raise InvalidJobError(f"cannot keep {min(repeated_names)!r}: a prediction has that name")
     schemas = [pa.schema((name, pa.null()) for name in kept_names)]

@@ -13,6 +13,7 @@ from scatterfit.config.data import DataConfig, Quoting
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns, get_features
+from scatterfit.data.formats.frames.requests import convert_rows
 from scatterfit.data.formats.interface import RowRequest, open_cursor
 from scatterfit.data.sources.content import (
     FIRST_READ_SIZE,
@@ -32,7 +33,7 @@ class ArrowStream(Protocol):
 
 
 PathLike = str | os.PathLike[str]
-PredictionInput = PathLike | Iterable[PathLike] | ArrowStream | Mapping[str, Any]
+PredictionInput = PathLike | Iterable[PathLike] | ArrowStream | Mapping[str, Any] | Sequence[Mapping[str, Any]]
 
 URL_SCHEMES = ("s3:", "iceberg:")
 
@@ -68,6 +69,7 @@ def iterate_input_batches(
     """
     config = prepare_config(config)
     columns = get_columns(config, options)
+    source = convert_rows(source, config)
     if is_table(source):
         from scatterfit.data.formats.tables import iterate_table_batches
 

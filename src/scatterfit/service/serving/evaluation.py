@@ -16,6 +16,7 @@ from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.formats.frames.conversion import TABLE_NAME, write_frame
+from scatterfit.data.formats.frames.requests import convert_rows
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.join.creation import create_join
 from scatterfit.data.join.local import run_join
@@ -68,7 +69,7 @@ def evaluate(
     config = _select_segments(apply_quoting(config, quoting), segments)
     config = config if apply_filter else replace(config, filter=None)
     with tempfile.NamedTemporaryFile(prefix="scatterfit-table-") as table_file:
-        if is_table(source):
+        if is_table(source := convert_rows(source, config)):
             optional_names = (*config.optional_columns, *list_time_sources(config))
             table_config = replace(config, optional_columns=optional_names)
             write_frame(source, table_file.name, TABLE_NAME, table_config)

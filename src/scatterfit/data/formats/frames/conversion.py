@@ -23,6 +23,7 @@ from scatterfit.data.formats.frames.json_objects import (
     list_object_keys,
     select_members,
 )
+from scatterfit.data.formats.frames.requests import broadcast_column, consume_iterators, count_rows
 from scatterfit.data.json_paths import check_renamed_key, split_sibling_keys
 from scatterfit.data.schema import (
     ColumnFinder,
@@ -74,12 +75,22 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
         return pa.RecordBatchReader.from_batches(schema, (batch.select(names) for batch in reader))
     # Other columns may hold objects that Arrow cannot convert.
     names = select_names(list(map(str, frame)))
+    if isinstance(frame, Mapping):
+        frame = _broadcast_columns(frame, names)
     arrays: dict[str, pa.Array] = {}
     for key in frame:
         if str(key) in names:
             members = _convert_members(frame[key], str(key), names, config, has_label)
             arrays |= members or {str(key): _convert_column(frame[key], _select_paths(paths, key))}
     return pa.table(arrays).to_reader()
+
+
+def _broadcast_columns(frame: Mapping[Any, Any], names: list[str]) -> dict[Any, Any]:
+    """Other columns than `names` give the row count only if none of those does."""
+    columns = {key: consume_iterators(frame[key]) for key in frame if str(key) in names}
+    row_count = count_rows([*columns.values(), *frame.values()])
+    row_count = 1 if row_count is None else row_count
+    return {key: broadcast_column(column, row_count) for key, column in columns.items()}
 
 
 def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
@@ -164,8 +175,6 @@ def _convert_column(values: Any, paths: list[str]) -> pa.Array:
     if isinstance(values, Mapping):  # The columns of a struct.
         fields = [_convert_column(values[key], _select_paths(paths, key)) for key in values]
         return pa.table(fields, list(map(str, values))).to_struct_array()
-    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
-        raise pa.ArrowTypeError(f"{values!r:.40} is one value, expected a list with one per row")
     is_typed = isinstance(values, pa.Array | pa.ChunkedArray) or (
         getattr(values, "dtype", object) != np.dtype(object)
     )
