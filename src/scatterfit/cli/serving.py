@@ -8,7 +8,13 @@ import typer
 
 import scatterfit
 from scatterfit.cli.application import JsonOption, PlatformOption, app, parse_overrides
-from scatterfit.cli.display import allow_closed_output, display_run, exit_with_result, print_json, print_table
+from scatterfit.cli.display import (
+    allow_closed_output,
+    display_run,
+    exit_with_result,
+    print_json,
+    print_table,
+)
 from scatterfit.config.data import Quoting
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.segments import SegmentMetrics, tabulate_segments

@@ -64,7 +64,9 @@ class Run:
         """The slices of the final version that other invocations have handled for this gate."""
         self.topology = _create_topology(spec)
         self._first_result_index = next(
-            stage.rounds[0] for stage in self.topology.stages if stage.kind in (StageKind.EVALUATION, StageKind.SCORING)
+            stage.rounds[0]
+            for stage in self.topology.stages
+            if stage.kind in (StageKind.EVALUATION, StageKind.SCORING)
         )
         self.latest: Commit | None = None
         """The newest commit that this object has seen or assumed. It never moves backwards."""

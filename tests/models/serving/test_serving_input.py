@@ -3,7 +3,6 @@ from itertools import repeat
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.batches import concatenate_batches

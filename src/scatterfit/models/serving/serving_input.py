@@ -33,7 +33,9 @@ class ArrowStream(Protocol):
 
 
 PathLike = str | os.PathLike[str]
-PredictionInput = PathLike | Iterable[PathLike] | ArrowStream | Mapping[str, Any] | Sequence[Mapping[str, Any]]
+PredictionInput = (
+    PathLike | Iterable[PathLike] | ArrowStream | Mapping[str, Any] | Sequence[Mapping[str, Any]]
+)
 
 URL_SCHEMES = ("s3:", "iceberg:")
 

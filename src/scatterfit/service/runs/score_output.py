@@ -17,7 +17,6 @@ from scatterfit.core.output_paths import OutputPath, parse_output_url
 from scatterfit.errors import InvalidJobError
 from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.keys import KeyLayout
-from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.scoring import (
     OWNER_NAME,
@@ -53,7 +52,9 @@ async def check_output(client: StoreClient, output: str) -> None:
         _check_empty(output, _list_visible_names(path))
 
 
-async def reserve_output(client: StoreClient, keys: KeyLayout, run_id: str, output: str) -> Location:
+async def reserve_output(
+    client: StoreClient, keys: KeyLayout, run_id: str, output: str
+) -> Location:
     """Return the prefix that the workers write to. Of two runs with one URL, one is refused."""
     if (prefix := locate_output(output)) is None:
         return keys.list_striped_prefixes("staged")[0]

@@ -97,7 +97,9 @@ class _Endpoints:
         return response
 
     def _predict_rows(self, served: ServedModel, request: Request, body: bytes) -> Response:
-        message, columns = decode_request(body, request.headers.get(HEADER_LENGTH), served.signature)
+        message, columns = decode_request(
+            body, request.headers.get(HEADER_LENGTH), served.signature
+        )
         predictions = served.model.predict(columns)
         self._rows.inc(len(predictions))
         names = served.signature.outputs

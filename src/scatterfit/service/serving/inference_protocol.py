@@ -18,6 +18,7 @@ HEADER_LENGTH = "Inference-Header-Content-Length"
 """The bytes of JSON that precede the binary tensors of a body."""
 MAX_VALUE_COUNT = 1 << 22
 """Of a request, after the tensors with one row are repeated."""
+VALUE_SIZE = 16
 
 _DTYPES = {
     "BOOL": "?",
@@ -124,12 +125,21 @@ def _count_rows(tensors: list[_Input]) -> int:
     if len(counts) > 1:
         raise InvalidInputError(f"the inputs have {sorted(counts)} rows, expected one count or 1")
     row_count = max(counts, default=1)
-    value_count = row_count * sum(max(1, *tensor.shape[1:], 1) for tensor in tensors)
+    value_count = row_count * sum(map(_count_row_values, tensors))
     if value_count > MAX_VALUE_COUNT:
         raise InvalidInputError(
             f"the request has {value_count} values, more than the limit of {MAX_VALUE_COUNT}"
         )
     return row_count
+
+
+def _count_row_values(tensor: _Input) -> int:
+    """A long string or nested value that is repeated counts as several values."""
+    size = 0
+    if tensor.shape[:1] in ([], [1]):
+        size = (tensor.parameters or _NO_PARAMETERS).binary_data_size or 0
+        size += len(msgspec.json.encode(tensor.data))
+    return max(1, size // VALUE_SIZE, *tensor.shape[1:])
 
 
 def _decode_values(tensor: _Input, content: bytes | None) -> Any:
@@ -180,7 +190,7 @@ def _arrange_rows(values: Any, shape: list[int], row_count: int, is_list: bool) 
 def encode_response(
     request: InferenceRequest, fields: dict[str, Any], outputs: Mapping[str, NDArray[np.float64]]
 ) -> tuple[bytes, dict[str, str]]:
-    """Return the body and the HTTP headers of a response with `fields` and the requested outputs."""
+    """Return the body and the headers of a response with `fields` and the requested outputs."""
     tensors = []
     contents = []
     for output in {item.name: item for item in request.outputs or map(_Output, outputs)}.values():

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig, Quoting
-from scatterfit.config.job import Job, PlannedJob, convert_table
+from scatterfit.config.job import Job, convert_table
 from scatterfit.config.overrides import Overrides, apply_overrides
 from scatterfit.config.platform import check_function_exists
 from scatterfit.core.concurrency import ThreadBridge, run_coroutine

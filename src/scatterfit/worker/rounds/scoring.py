@@ -1,6 +1,5 @@
 """The only round of a scoring run. Its model is an export, so it has no replica."""
 
-import asyncio
 from collections.abc import Iterable
 from functools import partial
 from typing import TYPE_CHECKING

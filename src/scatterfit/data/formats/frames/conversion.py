@@ -1,7 +1,7 @@
 """Converts data frames to Arrow. Only imported for such input."""
 
 import sys
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from datetime import date, time, timedelta
 from functools import cache
