@@ -151,3 +151,25 @@ def test_the_checker_imports_nothing_from_the_product():
 @pytest.mark.parametrize("seed", [9031059, 9031807])
 def test_history_that_once_had_a_late_stall(seed):
     check_seed(seed)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(304480, id="a frozen watchdog fills the quota"),
+        pytest.param(314355, id="a replaced worker wakes when its handover is due"),
+    ],
+)
+def test_history_with_working_sets_that_once_had_a_late_stall(seed, monkeypatch):
+    probabilities = {
+        "chaos.RESTART": 0.15,
+        "chaos.EXCHANGE": 0.25,
+        "chaos.CHECKPOINT": 0.5,
+        "chaos.WORKING_SET": 1,
+        "jobs.TIME": 0.4,
+        "jobs.DEEPFM": 0.25,
+        "jobs.JOIN": 0.25,
+    }
+    for draw, probability in probabilities.items():
+        monkeypatch.setattr(f"simulation.{draw}_PROBABILITY", probability)
+    check_seed(seed)

@@ -112,3 +112,23 @@ def test_queued_successor_of_a_detached_run_records_no_stall(monkeypatch):
     assert run.get_status().is_overdue
     run.world.loop.run_until(lambda: False, 2000)
     assert run.get_status().state == "succeeded"
+
+
+def start_watchdog_first(monkeypatch):
+    enqueue_event = FunctionPlatform._enqueue_event
+
+    def enqueue_after_watchdog(platform, invocation):
+        if not platform.started:
+            enqueue_event(platform, None)
+        enqueue_event(platform, invocation)
+
+    monkeypatch.setattr(FunctionPlatform, "_enqueue_event", enqueue_after_watchdog)
+
+
+@pytest.mark.parametrize("key", ["spec.json", "liveness/", "reports/"])
+def test_a_run_behind_a_frozen_watchdog_stalls_on_time(monkeypatch, key):
+    start_watchdog_first(monkeypatch)
+    fault = Fault("pause", key, READS, seconds=280)
+    world = simulate(replace(SCENARIO, faults=(fault,), concurrency_quota=1))
+    assert (world.history.final_state, world.history.limit_violations) == ("stalled", [])
+    assert "concurrency quota" in world.history.final_reason

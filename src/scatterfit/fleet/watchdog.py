@@ -12,12 +12,12 @@ from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.launch import Invoke, relaunch_fleet
 from scatterfit.fleet.meter import add_unrecorded_cost, describe_cost_limit, is_budget_spent
-from scatterfit.fleet.quota import is_waiting_for_quota
+from scatterfit.fleet.quota import is_alone_with_watchdog, is_waiting_for_quota, mark_watchdog
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
 from scatterfit.protocol.control import Control, append_control, find_latest_control, read_control
 from scatterfit.protocol.failures import Failure, write_failure
 from scatterfit.protocol.garbage import remove_active_markers, sweep_finished_run
-from scatterfit.protocol.keys import ACTIVE_RUN_PREFIX
+from scatterfit.protocol.keys import ACTIVE_RUN_PREFIX, WATCHDOG_MARKER_KEY
 from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.progress import (
     MAX_CLOCK_ERROR_SECONDS,
@@ -111,7 +111,11 @@ async def check_run(
     if has_worker:
         await run.client.put(run.keys.silent_worker_marker, b"")
     # An observer that uses the quota may fill it alone, so only a restart tells it the cause.
-    elif not uses_quota and await is_waiting_for_quota(launcher, run, control):
+    elif (
+        not uses_quota
+        and not await is_alone_with_watchdog(run, launcher.get_wall_time())
+        and await is_waiting_for_quota(launcher, run, control)
+    ):
         await run.client.put(run.keys.queue_marker, b"")
         return
     invoke = partial(_invoke_and_store_failure, launcher, run, control.get_inactivity_timeout())
@@ -208,7 +212,7 @@ async def _invoke_and_store_failure(
 
 async def list_active_runs(client: StoreClient, buckets: Sequence[str]) -> list[str]:
     markers = await client.list_objects(Location(buckets[0], ACTIVE_RUN_PREFIX))
-    return sorted({info.key.split("/")[1] for info in markers})
+    return sorted({info.key.split("/")[1] for info in markers if info.key != WATCHDOG_MARKER_KEY})
 
 
 async def check_active_runs(
@@ -224,6 +228,8 @@ async def check_active_runs(
             return error
         return None
 
-    for error in await map_concurrently(check_run_id, await list_active_runs(client, buckets), 64):
-        if error is not None:
+    if run_ids := await list_active_runs(client, buckets):
+        async with mark_watchdog(client, buckets[0]):
+            errors = await map_concurrently(check_run_id, run_ids, 64)
+        for error in filter(None, errors):
             raise error

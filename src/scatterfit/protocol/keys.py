@@ -13,6 +13,8 @@ from scatterfit.storage.interface import Location
 
 RUN_INDEX_PREFIX = "index/"
 ACTIVE_RUN_PREFIX = "active/"
+WATCHDOG_MARKER_KEY = f"{ACTIVE_RUN_PREFIX}watchdog"
+"""Exists while the watchdog checks the active runs, and so occupies the concurrency quota."""
 RUN_ROOT = "runs/"
 MODEL_ROOT = "models/"
 FRAME_COPY_PREFIX = "frame-"

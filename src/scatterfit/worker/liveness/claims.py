@@ -212,7 +212,7 @@ class ClaimManager:
         start_time = get_monotonic_time()
         latest = await self.claims.find_latest(worker_index)
         while latest is not None and latest.invocation_id != self._runtime.launcher_id:
-            if worker_index == self.own_index and not self._is_handing_over:
+            if worker_index == self.own_index and not self._is_own_successor(latest):
                 # What has begun since the last check may repeat the other holder's work.
                 run = self._run
                 await run.find_latest_commit()
@@ -229,6 +229,11 @@ class ClaimManager:
         if worker_index == self.own_index:
             self._confirmation_times[self._run.get_unconfirmed_round_index()] = start_time
         return True
+
+    def _is_own_successor(self, claim: Claim) -> bool:
+        own_claim = self.held.get(claim.worker_index)
+        is_next = own_claim is not None and claim.attempt == own_claim.attempt + 1
+        return self._is_handing_over and claim.kind == "handover" and is_next
 
     async def _claim_and_replace(
         self, worker_index: int, previous: Claim | None, is_eviction: bool
