@@ -115,7 +115,7 @@ def run_documented_scorer(model_directory, rows):
         [
             "import sys; sys.modules['scatterfit'] = None",
             read_python_block("reference/feature-hashing.md", "Specification"),
-            read_python_block("guides/serving.md", "A scorer in NumPy"),
+            read_python_block("reference/scorer.md", "A scorer in NumPy"),
             "print(*Scorer(sys.argv[1]).score_rows(json.load(sys.stdin)))",
         ]
     )

@@ -43,6 +43,7 @@ from scatterfit.models.serving.export_files import (
 )
 from scatterfit.models.serving.heads import HeadsPredictor, select_head_tensors
 from scatterfit.models.serving.replacement import ExportWriter, open_export_writer
+from scatterfit.models.serving.scorer_vectors import ScorerVector, create_vectors
 from scatterfit.models.serving.serving_input import (
     FileOpener,
     PathLike,
@@ -84,6 +85,8 @@ class ModelDescription(ExportHeader, frozen=True):
     """What the workers counted in all training rows. Empty in the exports of earlier releases."""
     table_shards: tuple[TableShard, ...] = ()
     """If there are any, `checksum` covers all other tensors, and their names cover the table."""
+    test_vectors: tuple[ScorerVector, ...] = ()
+    """For users' own scorers. Empty in the exports of earlier releases."""
 
     def list_prediction_names(self) -> list[str]:
         """Return what `score` and `serve` call the prediction of each label."""
@@ -271,9 +274,20 @@ def commit_model(
     """Complete an export whose `shards`, if it has any, have been added to `writer`."""
     description = msgspec.structs.replace(description, table_shards=shards)
     tensors = {name: np.require(array, requirements="C") for name, array in tensors.items()}
-    text = _encode_description(description, tensors)
+    table = map_table(writer.directory, shards) if shards else None
+    vectors = _compute_vectors(TrainedModel(description, tensors, table))
+    text = _encode_description(msgspec.structs.replace(description, test_vectors=vectors), tensors)
     content = safetensors.numpy.save(tensors, {METADATA_KEY: text.decode()})
     writer.commit_export(content, text, {shard.file_name for shard in shards})
+
+
+def _compute_vectors(model: TrainedModel) -> tuple[ScorerVector, ...]:
+    vectors, batch = create_vectors(get_features(model.description.data))
+    if not load_family(model.description.model).has_hashed_table:
+        return tuple(vectors)
+    rows = predict_batches(model, [batch]).reshape(len(vectors), -1).tolist()
+    pairs = zip(vectors, rows, strict=True)
+    return tuple(msgspec.structs.replace(vector, predictions=row) for vector, row in pairs)
 
 
 def load_model(path: PathLike, *, trust_code: bool = False) -> TrainedModel:

@@ -23,14 +23,14 @@ class ExportWriter:
     """Shards are named after their content, so those of two exports can coexist."""
 
     def __init__(self, directory: Path, stack: ExitStack) -> None:
-        self._directory = directory
+        self.directory = directory
         self._stack = stack
         self._is_locked = False
         self._uncommitted_paths: list[Path] = []
 
     def add_shard(self, name: str, content: bytes) -> None:
         self._lock_directory()
-        path = self._directory / name
+        path = self.directory / name
         if not path.exists():
             self._uncommitted_paths.append(path)
         with _stage_file(path, content) as staged_path:
@@ -42,8 +42,8 @@ class ExportWriter:
         """No system call replaces two files, so the description is absent in between, not stale."""
         if self._list_shard_files():
             self._lock_directory()
-        tensor_path = self._directory / TENSOR_FILE_NAME
-        description_path = self._directory / DESCRIPTION_FILE_NAME
+        tensor_path = self.directory / TENSOR_FILE_NAME
+        description_path = self.directory / DESCRIPTION_FILE_NAME
         with (
             _defer_termination(),
             _stage_file(tensor_path, tensor_content) as staged_tensors,
@@ -66,13 +66,13 @@ class ExportWriter:
 
     def _list_shard_files(self) -> list[Path]:
         """Includes the temporary files of a killed export."""
-        paths = self._directory.iterdir()
+        paths = self.directory.iterdir()
         return [path for path in paths if SHARD_FILE_PATTERN.fullmatch(_get_final_name(path))]
 
     def _lock_directory(self) -> None:
         """Prevent another export from deleting the shards of this one."""
         if not self._is_locked:
-            self._stack.enter_context(lock_directory(self._directory))
+            self._stack.enter_context(lock_directory(self.directory))
             self._is_locked = True
 
 

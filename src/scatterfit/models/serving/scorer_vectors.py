@@ -1,0 +1,103 @@
+"""The test vectors of an export. Their values are constants, so they reveal nothing of the logs."""
+
+from collections.abc import Mapping
+
+import msgspec
+import numpy as np
+
+from scatterfit.config.features import FeatureSpec, Field
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.features.bins import hash_numeric_field
+from scatterfit.data.features.lists import (
+    SHARED_HASH_KEY,
+    HashLists,
+    cross_hashes,
+    cross_lists,
+    interleave_lists,
+    sort_members,
+    wrap_in_lists,
+)
+from scatterfit.data.features.notations import get_value_mask
+from scatterfit.data.features.profiles import hash_text
+from scatterfit.data.schema import MAX_LIST_LENGTH
+
+TEXTS = ("", "x1", "a-longer-example", "42", "007", "1.50", "True", "Exämple")
+NUMBERS = (np.nan, 0, 1, 0.25, -3, 12.5, 640, 1e6)
+FIRST_INSTANT_SECONDS = 2_000_000_000
+"""A column of instants has `NUMBERS` as the hours after this."""
+
+Row = dict[str, str | list[str]]
+
+
+class ScorerVector(msgspec.Struct, frozen=True):
+    row: Row
+    """The text of each column that a field reads, also of a derived one."""
+    hashes: list[list[int]]
+    """For each field. Only a list can have more or less than one."""
+    predictions: list[float] = []
+    """One per label. Empty for a model without a hashed table."""
+
+
+def create_vectors(features: FeatureSpec) -> tuple[list[ScorerVector], RowBatch]:
+    """Return vectors without predictions, and their rows."""
+    columns = _create_columns(features)
+    fields = [_hash_field(field, features, columns) for field in features.fields]
+    vectors = [
+        ScorerVector(
+            {name: column[row] for name, column in columns.items()},
+            [hashes[offsets[row] : offsets[row + 1]].tolist() for offsets, hashes in fields],
+        )
+        for row in range(len(TEXTS))
+    ]
+    count = len(features.scalar_fields)
+    hashes = np.array([field.hashes for field in fields[:count]], np.uint32)
+    lengths, elements = interleave_lists(fields[count:]) if fields[count:] else (None, None)
+    labels = np.zeros(len(TEXTS), np.float32)
+    hashes = hashes.reshape(count, len(TEXTS)).T.copy()
+    return vectors, RowBatch(labels, hashes, list_lengths=lengths, list_hashes=elements)
+
+
+def _create_columns(features: FeatureSpec) -> dict[str, list[str | list[str]]]:
+    numeric_fields = {field.name: field for field in features.fields if field.kind == "numeric"}
+    names = [name for field in features.fields for name in field.members or [field.name]]
+    list_names = {field.name for field in features.list_fields}
+
+    def create_value(name: str, index: int) -> str | list[str]:
+        if name not in numeric_fields:
+            return list(TEXTS[index : index + index % 4]) if name in list_names else TEXTS[index]
+        number = NUMBERS[index]
+        if unit := features.get_value_rules(name).time_unit:
+            number = unit * (FIRST_INSTANT_SECONDS + 3600 * number)
+        return "" if np.isnan(number) else f"{number:.15g}"
+
+    return {
+        name: [create_value(name, (index + row) % len(TEXTS)) for row in range(len(TEXTS))]
+        for index, name in enumerate(dict.fromkeys(names))
+    }
+
+
+def _hash_field(
+    field: Field, features: FeatureSpec, columns: Mapping[str, list[str | list[str]]]
+) -> HashLists:
+    if field.kind == "numeric":
+        numbers = np.array([text or "nan" for text in columns[field.name]], np.float64)
+        return wrap_in_lists(hash_numeric_field(field, numbers))
+    if field.kind == "cross":
+        members = [
+            _hash_field(_describe_member(name, field, features), features, columns)
+            for name in sort_members(field)
+        ]
+        if field.is_list:
+            return cross_lists(field.hash_key, members, MAX_LIST_LENGTH)
+        return wrap_in_lists(cross_hashes(field.hash_key, [member.hashes for member in members]))
+    mask = get_value_mask(features, field.name, refuses_lists=False)
+    rows = [[value] if isinstance(value, str) else value for value in columns[field.name]]
+    hashes = [hash_text(field.hash_key, text.encode(), mask) for row in rows for text in row]
+    offsets = np.cumsum([0, *map(len, rows)])
+    lists = HashLists(offsets, np.array(hashes, np.uint64).astype(np.uint32))
+    return lists.remove_hash(hash_text(field.hash_key, b"")) if field.is_list else lists
+
+
+def _describe_member(name: str, cross: Field, features: FeatureSpec) -> Field:
+    default = Field(name=name, kind="categorical", hash_key=SHARED_HASH_KEY, is_list=cross.is_list)
+    return next((f for f in features.fields if (f.name, f.kind) == (name, "numeric")), default)

@@ -1,0 +1,55 @@
+"""Scalars, lists of dicts and matrices give the predictions of the file with the same rows."""
+
+import numpy as np
+import pytest
+
+from scatterfit.errors import InvalidInputError
+from tests.service.serving.logs import export_model, generate_rows
+
+
+def predict_file(model, rows):
+    rows.to_parquet("rows.parquet")
+    return model.predict("rows.parquet").tolist()
+
+
+def test_rows_matrices_and_scalars():
+    model = export_model("model", {"serving_values": {"ad": 3}})
+    rows = generate_rows(20, 1).assign(site="b.org")
+    expected = predict_file(model, rows)
+    columns = rows.to_dict("list")
+    for request in (
+        rows.to_dict("records"),
+        rows[["price", "ad", "site"]].to_numpy(),
+        columns | {"site": "b.org"},
+        columns | {"site": np.str_("b.org"), "ad": iter(columns["ad"])},
+    ):
+        assert model.predict(request).tolist() == expected
+    first, second = rows.to_dict("records")[:2]
+    assert model.predict(first).tolist() == expected[:1]
+    assert model.predict(first | {"id": [1, 2]}).tolist() == expected[:1] * 2
+    sparse_rows = rows[:2].assign(ad=[3, second["ad"]], price=[first["price"], None])
+    del first["ad"], second["price"]
+    assert model.predict([first, second]).tolist() == predict_file(model, sparse_rows)
+    for request, message in [
+        (np.zeros((5, 2)), "has 2 columns, expected 3"),
+        ([first, 7], "expected a dict"),
+        ([second], "no column is named 'price'"),
+        (columns | {"site": ["b.org"]}, "length"),
+    ]:
+        with pytest.raises(InvalidInputError, match=message):
+            model.predict(request)
+
+
+def test_context_of_a_struct_a_list_and_an_embedding():
+    random = np.random.default_rng(0)
+    rows = generate_rows(2000)
+    users, items = random.normal(size=(2, len(rows), 4)).astype(np.float32)
+    rows = rows.assign(user=list(users), item=list(items), viewed=[[ad, 1] for ad in rows.ad])
+    rows["device"] = [{"os": site} for site in rows.site]
+    data = {"train": rows, "numeric": ["similarity"], "categorical": ["ad", "viewed", "device.os"]}
+    data["derived"] = {"similarity": 'list_dot_product("user", item)'}
+    model = export_model("model", data)
+    context = {"user": users[:1], "viewed": [[4, 9]], "device": {"os": "a.com"}}
+    rows = rows[:5].assign(user=[users[0]] * 5, viewed=[[4, 9]] * 5, device=[{"os": "a.com"}] * 5)
+    request = context | {"item": items[:5], "ad": rows.ad.to_numpy()}
+    assert model.predict(request).tolist() == predict_file(model, rows)
