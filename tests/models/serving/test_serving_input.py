@@ -71,9 +71,9 @@ def test_criteo_value_that_equals_a_column_name_is_not_a_header(tmp_path):
     assert sum(len(batch.labels) for batch in iterate_input_batches(tmp_path, CONFIG)) == 2
 
 
-def test_list_of_records_is_refused_with_the_accepted_types():
+def test_list_of_numbers_is_refused_with_the_accepted_types():
     with pytest.raises(InvalidInputError, match="a mapping from column names"):
-        list(iterate_input_batches([{"I1": 1}], CONFIG))
+        list(iterate_input_batches([1], CONFIG))
 
 
 def test_url_is_refused_without_a_store():

@@ -137,8 +137,8 @@ def resolve_patterns(source: Any) -> list[str]:
         return list(map(_resolve_pattern, names))
     except TypeError as error:
         raise InvalidInputError(
-            "the rows must be paths, a data frame, an Arrow table, or a mapping from column names "
-            f"to columns: {error}"
+            "the rows must be paths, dicts, a data frame or a table, or a mapping from column names"
+            f" to columns: {error}"
         ) from None
 
 
