@@ -53,6 +53,7 @@ class ClickStream:
     def __init__(self, truth_name: str, row_count: int, cache_directory: Path) -> None:
         self.row_count = row_count
         self.truth = truth = TRUTHS[truth_name]
+        self.field_count = truth.field_count
         self._truth_name = truth_name
         # Most fields are small, as in real logs.
         exponents = np.linspace(0, 1, truth.field_count) ** 2

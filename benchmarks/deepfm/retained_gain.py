@@ -1,4 +1,4 @@
-"""Trains models on a `ClickStream`, and prints the share of the deep gain that shards retain.
+"""Trains models on generated rows, and prints the share of the deep gain that shards retain.
 
     python -m benchmarks.deepfm.retained_gain DIRECTORY --common truth=cubic,seed=0+1+2 \\
         type=fm,factor_scale=0.7+1+1.4 shard_count=1+32
@@ -6,12 +6,14 @@
 An experiment overrides fields of `Experiment` or keys of `[training]`, and `+` separates the values
 of a grid. `DIRECTORY` keeps the labels and all results, so later calls can add seeds or baselines.
 A loss is the expected holdout log loss above that of the true probabilities, in millinats. Each
-baseline is the sequential setting with the lowest mean loss over its seeds.
+baseline is the sequential setting with the lowest mean loss over its seeds. The truth `streams` is
+the click label of `StreamWorkload`, and the others are those of `ClickStream`.
 """
 
 import argparse
 import contextlib
 import json
+import resource
 import time
 from collections import defaultdict
 from collections.abc import Iterator
@@ -25,6 +27,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from benchmarks.deepfm.click_stream import ClickStream
+from benchmarks.deepfm.labelled_stream import LabelledStream
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
@@ -52,11 +55,17 @@ class Experiment(NamedTuple):
     """Each scale multiplies the default of a learning rate."""
 
 
+def open_stream(truth: str, row_count: int, directory: Path) -> ClickStream | LabelledStream:
+    if truth == "streams":
+        return LabelledStream(row_count, directory)
+    return ClickStream(truth, row_count, directory)
+
+
 def measure_loss(directory: Path, settings: dict[str, Any]) -> float:
     keys = {key: value for key, value in settings.items() if key not in Experiment._fields}
     experiment = Experiment(**{key: settings[key] for key in settings.keys() - keys.keys()})
-    stream = ClickStream(experiment.truth, experiment.row_count, directory)
-    summary = InputSummary(stream.truth.field_count, 0, stream.row_count, stream.positive_rate)
+    stream = open_stream(experiment.truth, experiment.row_count, directory)
+    summary = InputSummary(stream.field_count, 0, stream.row_count, stream.positive_rate)
     config = ModelConfig(type=experiment.type, parameter_count=experiment.parameter_count)
     keys |= {"shard_count": experiment.shard_count, "seed": experiment.seed}
     _, defaults = resolve_model(config, TrainingConfig(**keys), summary)
@@ -90,7 +99,8 @@ def run_experiment(directory: Path, settings: dict[str, Any]) -> None:
     line = json.dumps(settings | {"loss": loss, "seconds": round(time.process_time() - start_time)})
     with (directory / "results.jsonl").open("a") as file:
         print(line, file=file)
-    print(line, flush=True)
+    peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
+    print(line, f"peak memory {peak_mb} MB", flush=True)
 
 
 def expand_grid(text: str) -> list[dict[str, Any]]:
@@ -137,7 +147,7 @@ def main() -> None:
     arguments.directory.mkdir(parents=True, exist_ok=True)
     for settings in experiments:  # The processes only read the labels.
         settings = Experiment()._asdict() | settings
-        ClickStream(settings["truth"], settings["row_count"], arguments.directory)
+        open_stream(settings["truth"], settings["row_count"], arguments.directory)
     with ProcessPoolExecutor(arguments.process_count) as executor:
         list(executor.map(partial(run_experiment, arguments.directory), experiments))
     print_summary(arguments.directory)
