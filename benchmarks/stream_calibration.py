@@ -86,6 +86,7 @@ def main():
                 "holdout_calibration": round(result.metrics.calibration, 3),
                 "basis": result.intercept.basis,
             }
+            assert result.promotion and result.promotion.is_promoted, night
             print(json.dumps(night | measure_calibration(workload, day)), flush=True)
 
 

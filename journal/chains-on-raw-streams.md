@@ -51,6 +51,34 @@ square error of 6.2%. A night fits its intercept to one day, and that day's own 
 feature does not help, since it is constant within a night: without it, seed 0 gives 0.977, 0.964 and 1.072.
 
 A week's rate would have 3.5%. Pooling the raw rates of seven nights was rejected, because it would undo for a week any
-change that the features explain, such as a new campaign. The right version pools the changes of the level relative to the
-model, as `nightly/levels.py` does for the first label. It takes those from the gate's holdout, which has no closed
-conversions, so it first needs the base's predictions on each night's closed rows.
+change that the features explain, such as a new campaign.
+
+## A history of daily levels
+
+The gate's [changes of the level](chain-level.md) could be extended to conversions, but they need three weeks of nights, and they
+miss the larger error. The model from scratch of seed 1 has a calibration of 1.03, 0.97, 0.92, 0.96, 0.95, 1.02 and 1.10 on the
+seven weekdays of its own training rows, and the same a week later. A weekday's embedding is trained for one day, and then
+the other parameters move for six. Only the final model's predictions on rows of the serving weekday show that.
+
+So each run passes on 512 sampled rows per weekday and label, the *probes*, and each day's level as the mean prediction on them
+of a model that fits the day. A later run scores the probes, which gives the offset with which its own model would fit each of
+the last 35 days. The probes' sampling noise cancels, except in the difference between two models. A change that the features
+explain moves no offset. Gaussian processes with a weekday effect, a random walk and independent days forecast the serving day.
+
+Root mean square errors with 3% noise a day, in the second and the fourth week of closed days
+(`benchmarks/order/delayed_level_rules.py`, simulated):
+
+| Levels | Last day | Last week | Forecast |
+| --- | --- | --- | --- |
+| Constant | 2.9%, 2.9% | 1.1%, 1.2% | 1.4%, 1.1% |
+| Weekday effects of 3.5% | 6.0%, 5.9% | 3.7%, 3.6% | 2.6%, 1.7% |
+| Weekends of 25% | 13.6%, 14.0% | 11.3%, 11.4% | 4.2%, 1.8% |
+| A daily fall of 1% | 8.7%, 8.1% | 11.2%, 10.8% | 11.0%, 8.6% |
+| A step of 25% in the second week | 20.2%, 3.0% | 22.2%, 1.2% | 20.8%, 2.3% |
+| Independent days of 10% | 14.1%, 14.9% | 10.4%, 11.5% | 11.9%, 11.1% |
+
+No rule sees a change within the open week, and none extrapolates a trend. The first prior allowed weekday effects of only
+0.15, and so took a first weekend of 30% partly for noise (1.07 in `tests/nightly/test_level_history.py`, now 1.01).
+
+The benchmark also found that the gate refused these chains. It compared the rows of the largest head with the new time of all
+heads together, which is two days a night.

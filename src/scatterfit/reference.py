@@ -22,6 +22,7 @@ from scatterfit.core.input_files import FileSource
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.labels import HeadEvaluation
+from scatterfit.core.level_history import LevelHistory
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Contribution, Model, Replica, SliceState, WorkingSet
 from scatterfit.core.profile import InputProfile
@@ -101,6 +102,7 @@ def run_reference(
     base: BaseVersion | None = None,
     join: LabelJoin | None = None,
     on_round: RoundCallback = lambda *_: None,
+    level_histories: tuple[LevelHistory, ...] = (),
 ) -> ReferenceResult:
     """Train and evaluate with resolved tables. The result does not depend on `thread_count`.
 
@@ -109,7 +111,9 @@ def run_reference(
     """
     grid = create_grid(training.shard_count)
     join_revision = None
-    plan = plan_set_aside(train.config, training, summary, train.parsed_row_size, bool(holdout))
+    plan = plan_set_aside(
+        train.config, training, summary, train.parsed_row_size, bool(holdout), level_histories
+    )
     if join is not None:
         from scatterfit.data.join.local import run_join
 

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.level_history import LevelHistory
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 
 POSITIVE = 1
@@ -42,6 +43,7 @@ class HeadEvaluation(msgspec.Struct, frozen=True):
     metrics: Metrics
     reliability: tuple[ReliabilityBin, ...] = ()
     intercept: InterceptFit | None = None
+    level_history: LevelHistory | None = None
 
 
 class LabelResult(msgspec.Struct, frozen=True, kw_only=True):

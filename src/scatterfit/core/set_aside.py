@@ -6,6 +6,7 @@ import msgspec
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
+from scatterfit.core.level_history import LevelHistory
 from scatterfit.core.rows import HeadSummary, InputSummary
 from scatterfit.core.schedule import count_rounds, get_pilot_fraction
 
@@ -46,6 +47,8 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     heads: tuple[HeadSummary, ...] = ()
     is_warm_start: bool = False
     """Like `heads`, that of the `InputSummary`."""
+    level_histories: tuple[LevelHistory, ...] = ()
+    """Those of a warm start's base, by label. The first task sets their probes aside."""
 
     def get_head_stride(self, label_index: int) -> int:
         """Return a `sample_stride` with which a head of few rows still gets a large sample."""
@@ -64,6 +67,7 @@ def plan_set_aside(
     summary: InputSummary,
     row_size: int,
     has_separate_holdout: bool,
+    level_histories: tuple[LevelHistory, ...] = (),
 ) -> SetAsidePlan:
     """Return the plan for parsed rows of `row_size` bytes."""
     row_count = max(summary.row_count, 1)
@@ -89,4 +93,5 @@ def plan_set_aside(
         forecast_ratio=summary.forecast_ratio,
         heads=summary.heads,
         is_warm_start=summary.is_warm_start,
+        level_histories=level_histories,
     )

@@ -167,15 +167,15 @@ def unite_instants(files: Iterable[TrainedFile]) -> Intervals:
 
 
 def measure_new_duration(chain: Chain, inputs: Inputs) -> float:
-    """Return the closed microseconds of `data.train_range` that a head lacks, or else 0."""
+    """Return the most closed microseconds of `data.train_range` that one head lacks, or else 0."""
     config = inputs.train.config
     closed_times = list_closed_times(config, inputs.estimated_cutoffs)
     unseen_times = (
         subtract_intervals(closed, chain.intervals.get(name, ()))
         for name, closed in zip(config.label_names, closed_times, strict=True)
     )
-    times = intersect_intervals(_get_range_times(config), merge_intervals(*unseen_times))
-    return float(sum(end - start for start, end in times))
+    heads = (intersect_intervals(_get_range_times(config), times) for times in unseen_times)
+    return float(max(sum(end - start for start, end in times) for times in heads))
 
 
 def describe_file(job: Job, file: InputFile, rows: Sequence[TrainedRows]) -> TrainedFile:

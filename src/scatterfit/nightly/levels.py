@@ -1,7 +1,8 @@
 """Carries a chain's daily changes of the level from the gate to the next run's intercept.
 
 A click rate would count a weekend twice if a feature has the weekday. Two models' predictions for
-the same rows differ only by what the features do not explain.
+the same rows differ only by what the features do not explain. Delayed labels may have no holdout,
+so their runs pass on a `LevelHistory`, whose forecast takes precedence.
 """
 
 import datetime
@@ -10,10 +11,14 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
+from scatterfit.config.data import DataConfig
+from scatterfit.config.job import Job
 from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant
 from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.level_history import MAX_LAG_DAY_COUNT, LevelHistory, has_level_histories
 from scatterfit.core.metrics import Metrics
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.labels.maturity import get_open_start
 from scatterfit.errors import CorruptObjectError
 from scatterfit.nightly.gate import Comparison
@@ -24,16 +29,14 @@ from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.model_copies import read_model
-from scatterfit.protocol.outcome import read_evaluation
+from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
-
-MAX_LAG_DAY_COUNT = 3
-"""Logs that are older than this and their label delay are unrelated to the run's date."""
 
 
 async def add_level_forecast(inputs: Inputs, date: datetime.date | None, base: Run) -> Inputs:
     """Return the input of a warm start from `base` with its chain's changes and its forecast."""
     inputs = await _add_base_offsets(inputs, base)
+    inputs = await _add_level_histories(inputs, base)
     base_date = base.spec.job.date
     if date is None or base_date is None:
         return inputs
@@ -47,15 +50,32 @@ async def add_level_forecast(inputs: Inputs, date: datetime.date | None, base: R
     return replace(inputs, train=train, level_changes=changes)
 
 
+def add_serving_day(inputs: Inputs, job: Job) -> Inputs:
+    """Let a run with a registry or a base calibrate its delayed labels for its date."""
+    if not (job.date and (job.registry or job.warm_start_run) and has_level_histories(job.data)):
+        return inputs
+    day = parse_instant(str(job.date)) // MICROSECONDS_PER_DAY
+    histories = inputs.level_histories or [LevelHistory()] * len(job.data.label_names)
+    return replace(inputs, level_histories=tuple(replace(h, serving_day=day) for h in histories))
+
+
 async def compare_levels(
     run: Run, incumbent: Run, comparison: Comparison
 ) -> tuple[Comparison, float | None]:
     """Return `comparison` without the incumbent's forecast, and `Promotion.level_change`."""
     fit = (await read_evaluation(run)).intercept
-    incumbent_fit = (await read_model(incumbent, read_evaluation)).intercept
+    heads = (await read_model(incumbent, read_evaluation)).heads
+    incumbent_fit = heads[0].intercept
+    names = incumbent.spec.job.data.label_names
+    fits = {name: head.intercept for name, head in zip(names, heads, strict=True)}
+    further_labels = zip(run.spec.job.data.label_names[1:], comparison.further_labels, strict=True)
     new, old = comparison.candidate.calibration, comparison.incumbent.calibration
     comparison = comparison._replace(
-        incumbent=_remove_forecast(comparison.incumbent, incumbent_fit)
+        incumbent=_remove_forecast(comparison.incumbent, incumbent_fit),
+        further_labels=tuple(
+            item and item._replace(incumbent=_remove_forecast(item.incumbent, fits.get(name)))
+            for name, item in further_labels
+        ),
     )
     date = run.spec.job.date
     is_next_date = date and incumbent.spec.job.date == date - datetime.timedelta(1)
@@ -66,7 +86,28 @@ async def compare_levels(
 
 def remove_forecast(evaluation: Evaluation) -> Evaluation:
     """Return what the gate judges, because the holdout need not be of the forecast day."""
-    return replace(evaluation, metrics=_remove_forecast(evaluation.metrics, evaluation.intercept))
+    first, *others = (
+        replace(head, metrics=_remove_forecast(head.metrics, head.intercept))
+        for head in evaluation.heads
+    )
+    return replace(evaluation, metrics=first.metrics, further_heads=tuple(others))
+
+
+async def _add_level_histories(inputs: Inputs, base: Run) -> Inputs:
+    """The histories restart if the job has other fields or labels than `base`."""
+    data = inputs.train.config
+    if not has_level_histories(data) or _describe_rows(data) != _describe_rows(base.spec.job.data):
+        return inputs
+    if not (base.is_copy or await read_success(base)):
+        return inputs
+    heads = (await read_model(base, read_evaluation)).heads
+    histories = (head.level_history or LevelHistory() for head in heads)
+    return replace(inputs, level_histories=tuple(histories))
+
+
+def _describe_rows(data: DataConfig) -> tuple[object, ...]:
+    fields = [(field.hash_key, field.kind, field.is_list) for field in get_features(data).fields]
+    return data.label_names, fields
 
 
 async def _add_base_offsets(inputs: Inputs, base: Run) -> Inputs:

@@ -14,6 +14,7 @@ from scatterfit.config.model import TunedSettings
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.level_history import LevelHistory
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.errors import (
@@ -39,12 +40,16 @@ class Inputs(msgspec.Struct, frozen=True):
     tuned: TunedSettings | None = None
     """What inspection has tuned. The job of a stored run has it as `training.tuned`."""
     new_duration: float = 0.0
-    """The microseconds of `data.train_range` that no ancestor has trained on."""
+    """The microseconds of `data.train_range` that no ancestor has trained one head on."""
     level_changes: dict[datetime.date, float] = {}
     """The `Promotion.level_change` of the ancestors of the last weeks, by their date."""
     join: LabelJoin | None = None
     estimated_cutoffs: dict[str, int] = {}
     """By event stream. The join commits the exact ones."""
+    level_histories: tuple[LevelHistory, ...] = ()
+    """Those of a warm start's base. A spec stores them only in its `SetAsidePlan`."""
+    model_files: tuple[InputFile, ...] = ()
+    """Only in a scoring run: the tensor file of its export, and then the shards."""
 
     def list_datasets(self) -> list[Dataset]:
         return [self.train, *filter(None, [self.holdout])]
@@ -53,6 +58,7 @@ class Inputs(msgspec.Struct, frozen=True):
         """Return the files of each input by a name for its role. Inputs can share files."""
         streams = enumerate(self.join.list_inputs() if self.join else ())
         files = {"train": self.train.files, "holdout": self.holdout.files if self.holdout else ()}
+        files |= {"model": self.model_files} if self.model_files else {}
         return files | {f"stream{index}": stream.files for index, stream in streams}
 
     def list_files(self) -> list[InputFile]:
@@ -70,7 +76,7 @@ class Inputs(msgspec.Struct, frozen=True):
             events = {name: convert_input(stream) for name, stream in join.events.items()}
             join = replace(join, rows=convert_input(join.rows), events=events)
         holdout = self.holdout and convert_input(self.holdout)
-        return replace(self, train=convert_input(self.train), holdout=holdout, join=join)
+        return replace(self, train=convert_input(self.train), holdout=holdout, join=join, model_files=tuple(map(convert_file, self.model_files)))
 
 
 async def read_input_range(client: StoreClient, file: InputFile, start: int, end: int) -> Buffer:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.labels import HeadEvaluation
+from scatterfit.core.level_history import LevelHistory
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.segments import SegmentMetrics
@@ -29,11 +30,13 @@ class Evaluation(msgspec.Struct, frozen=True):
     profile: InputProfile = {}
     """Of the training input."""
     further_heads: tuple[HeadEvaluation, ...] = ()
+    level_history: LevelHistory | None = None
 
     @property
     def heads(self) -> tuple[HeadEvaluation, ...]:
         """One per label."""
-        return HeadEvaluation(self.metrics, self.reliability, self.intercept), *self.further_heads
+        first = HeadEvaluation(self.metrics, self.reliability, self.intercept, self.level_history)
+        return first, *self.further_heads
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

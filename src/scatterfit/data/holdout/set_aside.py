@@ -35,6 +35,7 @@ class _EncodedRows(msgspec.Struct, array_like=True):
     holdout: _EncodedBatch
     overlap_sample: EncodedSample
     profile: InputProfile
+    probes: list[dict[int, bytes]] = []
 
 
 @dataclasses.dataclass(frozen=True)
@@ -49,10 +50,13 @@ class SetAsideRows:
     overlap_sample: EncodedSample
     """Training rows for the comparison with a separate holdout."""
     profile: InputProfile
+    probes: Sequence[dict[int, RowBatch]] = ()
+    """Only of a run's first task: the `LevelHistory.probes` of each label."""
 
     def list_batches(self) -> list[RowBatch]:
         """Return all rows that the evaluation scores."""
-        return list(filter(None, (*(head.rows for head in self.samples), self.holdout)))
+        probes = (rows for head in self.probes for rows in head.values())
+        return list(filter(None, (*(head.rows for head in self.samples), self.holdout, *probes)))
 
 
 class RowSplitter:
@@ -106,6 +110,8 @@ class RowSplitter:
         holdout = _encode_batch(concatenate_batches(self._holdout) if self._holdout else None)
         profile = self._profiler.get_profile()
         rows = _EncodedRows(self._round_index, samples, holdout, overlap_sample, profile)
+        if (self._round_index, self._shard_index) == (1, 0):
+            rows.probes = [history.probes for history in self._plan.level_histories]
         return msgspec.msgpack.encode(rows)
 
 
@@ -117,7 +123,23 @@ def decode_set_aside(data: Buffer) -> SetAsideRows:
         _decode_batch(rows.holdout),
         rows.overlap_sample,
         rows.profile,
+        [
+            {weekday: unpack_batch(data, index) for weekday, data in probes.items()}
+            for index, probes in enumerate(rows.probes)
+        ],
     )
+
+
+def pack_batch(batch: RowBatch) -> bytes:
+    """Return the arrays that a model reads, for `unpack_batch`."""
+    batch = dataclasses.replace(batch, times=None, positions=None, row_keys=None)
+    return msgspec.msgpack.encode(_encode_batch(batch))
+
+
+def unpack_batch(data: bytes, label_index: int = 0) -> RowBatch:
+    batch = _decode_batch(msgspec.msgpack.decode(data, type=_EncodedBatch), label_index)
+    assert batch is not None
+    return batch
 
 
 def _append_rows(batches: list[RowBatch], batch: RowBatch, rows: NDArray[np.int64]) -> None:

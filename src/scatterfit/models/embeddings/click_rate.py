@@ -50,7 +50,7 @@ def estimate_click_rate(
             variance = variances[index] + drift_variance * abs(position - previous_position)
             error = observation - means[index]
             error_variance = variance + 1 / (curvature * part.weight_sum)
-            weights[index] *= _compute_likelihood(error, error_variance)
+            weights[index] *= compute_likelihood(error, error_variance)
             means[index] += variance / error_variance * error
             variances[index] = variance - variance * variance / error_variance
         previous_position = position
@@ -64,7 +64,7 @@ def estimate_click_rate(
     return ClickRateEstimate(rate + curvature * shift, stationarity)
 
 
-def _compute_likelihood(error: float, variance: float) -> float:
+def compute_likelihood(error: float, variance: float) -> float:
     """Return the density of `error` up to a constant factor."""
     ratio = 1 + error * error / (DEGREES_OF_FREEDOM * variance)
     return 1 / (math.sqrt(variance) * math.prod([ratio] * ((DEGREES_OF_FREEDOM + 1) // 2)))

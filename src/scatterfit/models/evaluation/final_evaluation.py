@@ -11,6 +11,7 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit, join_fits
 from scatterfit.core.labels import HeadEvaluation
+from scatterfit.core.level_history import LevelHistory
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.model import Model, WorkingSet
 from scatterfit.core.profile import InputProfile
@@ -48,6 +49,7 @@ class FinalEvaluation(NamedTuple):
     intercept: InterceptFit | None
     profile: InputProfile
     further_heads: tuple[HeadEvaluation, ...]
+    level_history: LevelHistory | None
 
 
 @dataclass(frozen=True)
@@ -65,6 +67,7 @@ class Evaluator:
         samples: dict[int, list[HeadSample]] = {}
         train_sample = self._create_overlap_sample(self.training.shard_count)
         holdout_sample = self._create_overlap_sample(self.training.shard_count)
+        probes: dict[int, dict[int, RowBatch]] = {}
         holdout_row_count = 0
         profiles: list[InputProfile] = []
 
@@ -73,6 +76,7 @@ class Evaluator:
                 train_sample.add_encoded(item.overlap_sample)
                 profiles.append(item.profile)
                 samples[item.round_index] = item.samples
+                probes.update(enumerate(item.probes))
                 return item.holdout
             holdout_sample.add_rows(item, features)
             return item
@@ -90,7 +94,7 @@ class Evaluator:
             train_sample.encode_sample(),
             holdout_sample.encode_sample(),
             merge_profiles(profiles),
-            [head.score_shard(replica, samples) for head in self._list_heads()],
+            [head.score_shard(replica, samples, probes) for head in self._list_heads()],
         )
         return msgspec.msgpack.encode(evaluation)
 
@@ -123,6 +127,7 @@ class Evaluator:
             join_fits(first.intercept, [head.intercept for head in further_heads]),
             profile,
             tuple(further_heads),
+            first.level_history,
         )
 
     def _list_heads(self) -> list[HeadEvaluator]:

@@ -10,8 +10,10 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.intercept import InterceptFit, create_inherited_fit
 from scatterfit.core.labels import HeadEvaluation
+from scatterfit.core.level_history import LevelHistory, get_label_delay_seconds, has_level_histories
 from scatterfit.core.model import Model, ProbabilisticModel, WorkingSet
 from scatterfit.core.profile import InputProfile
+from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.core.statistics import Statistics
@@ -20,6 +22,7 @@ from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.labels.maturity import has_window
 from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.errors import InvalidInputError, ModelError
+from scatterfit.models.evaluation.daily_levels import DailyLevels, ShardProbes, score_probes
 from scatterfit.models.evaluation.final_divergence import check_final_model
 from scatterfit.models.evaluation.intercept import LogFacts, fit_intercept
 from scatterfit.models.evaluation.logit_sums import LogitTotals, select_head_sums, sum_totals
@@ -36,6 +39,7 @@ from scatterfit.models.evaluation.scored_rows import (
     score_samples,
     sort_by_time,
 )
+from scatterfit.models.interface.composite import get_intercept_learner
 
 
 class HeadScores(NamedTuple):
@@ -46,6 +50,7 @@ class HeadScores(NamedTuple):
     """The `SCORED_ROW` rows of each round, if the model has an intercept."""
     sample_times: dict[int, bytes]
     """The `RowBatch.times` of those rows, if they have any."""
+    probes: ShardProbes | None = None
 
 
 class HeadEvaluator:
@@ -64,17 +69,30 @@ class HeadEvaluator:
         self._index = label_index
         self._history, self._training = select_checked_head(history, training, label_index)
         self._totals = sum_first_epoch(self._history, training)
+        histories = plan.level_histories if plan else ()
+        self._base_levels = histories[label_index] if histories else None
 
-    def score_shard(self, replica: WorkingSet, rounds: dict[int, list[HeadSample]]) -> HeadScores:
-        """`rounds` has the samples of all heads by round index."""
+    def score_shard(
+        self,
+        replica: WorkingSet,
+        rounds: dict[int, list[HeadSample]],
+        probes: dict[int, dict[int, RowBatch]],
+    ) -> HeadScores:
+        """`rounds` has the samples of all heads by round index, and `probes` is by label index."""
         samples = {index: heads[self._index] for index, heads in rounds.items()}
         batches = {index: sample.rows for index, sample in samples.items() if sample.rows}
         first_index = find_first_checked_round(self._history, self._training)
         checked = [batch for index, batch in batches.items() if index >= first_index]
+        scored_probes = None
+        if has_level_histories(self._data) and (learner := get_intercept_learner(replica)):
+            inherited = probes.get(self._index, {})
+            shard_count = self._training.shard_count
+            scored_probes = score_probes(learner, inherited, list(batches.values()), shard_count)
         return HeadScores(
             measure_sample_loss(replica, checked) if checked else None,
             score_samples(replica, samples),
             {index: b.times.tobytes() for index, b in batches.items() if b.times is not None},
+            scored_probes,
         )
 
     def combine_shards(
@@ -102,7 +120,8 @@ class HeadEvaluator:
         profile: InputProfile,
     ) -> HeadEvaluation:
         holdout = sum_totals(sums) if any(shard.scored_rows for shard in shards) else None
-        fit = self._fit_intercept(shards, holdout, profile) if holdout else None
+        fit, levels = self._fit_intercept(shards, holdout, profile) if holdout else (None, None)
+        levels = levels or self._base_levels
         if fit is None and self._plan and self._plan.heads:
             holdout = sum_totals(sums)
             fit = create_inherited_fit(self._plan.heads[self._index].base_offset)
@@ -111,7 +130,7 @@ class HeadEvaluator:
         check_final_model(losses, self._history, self._training, offset)
         if holdout:
             holdout = holdout.shift_logits(offset)
-            return HeadEvaluation(derive_metrics(holdout), derive_reliability(holdout), fit)
+            return HeadEvaluation(derive_metrics(holdout), derive_reliability(holdout), fit, levels)
         bins = model.compute_reliability(sums) if isinstance(model, ProbabilisticModel) else ()
         return HeadEvaluation(model.compute_metrics(sums), bins)
 
@@ -128,22 +147,30 @@ class HeadEvaluator:
 
     def _fit_intercept(
         self, shards: Sequence[HeadScores], holdout: LogitTotals, profile: InputProfile
-    ) -> InterceptFit | None:
-        """A chain forecasts the level of its first label only."""
+    ) -> tuple[InterceptFit | None, LevelHistory | None]:
         data, plan, training = self._data, self._plan, self._training
         assert plan is not None
         rows = np.frombuffer(join_rounds([s.scored_rows for s in shards], training), SCORED_ROW)
         times = None
+        history = None
+        ratio = None if self._index else plan.forecast_ratio
         if encoded_times := join_rounds([shard.sample_times for shard in shards], training):
             labels = PERIOD_LABELS[self._index].get_value(profile)
             rows, times = sort_by_time(rows, np.frombuffer(encoded_times), labels)
+            if probes := [shard.probes for shard in shards if shard.probes]:
+                row_times = np.sort(np.nan_to_num(np.frombuffer(encoded_times)))
+                base = self._base_levels or LevelHistory()
+                levels = DailyLevels(base, probes, rows, row_times, self._totals.positive_count)
+                delay = get_label_delay_seconds(data, data.label_names[self._index])
+                ratio = levels.forecast_ratio(delay) or ratio
+                history = levels.create_history()
         facts = LogFacts(
             has_window(data, data.label_names[self._index]),
             times,
-            None if self._index else plan.forecast_ratio,
+            ratio,
             any(field.cycle_hour_count > 24 for field in get_features(data).fields),
         )
-        return fit_intercept(
+        fit = fit_intercept(
             rows,
             self._totals.positive_count,
             holdout,
@@ -151,3 +178,4 @@ class HeadEvaluator:
             (plan.heads[self._index] if plan.heads else plan).class_weight_ratio,
             facts,
         )
+        return fit, history

@@ -84,7 +84,7 @@ def fit_intercept(
     training rows says nothing about later ones, so only a separate one affects the offset. Raises
     `InvalidInputError` if the result depends on whether the last labels are complete.
     """
-    rate = _compute_click_rate(rows)
+    rate = compute_click_rate(rows)
     if not 0 < rate < 1 or not rows["weight"].any():
         return None
     offset = solve_offset(rows["logit"], rows["weight"], rate)
@@ -97,14 +97,14 @@ def fit_intercept(
             later = HoldoutLevel(1 / ratio - 1, int(holdout.counts[1].sum()))
         if (level := _choose_level(cells, later, facts)) != _Level():
             used_rows = rows[: len(rows) * level.cell_count // CELL_COUNT]
-            later_rate = _compute_click_rate(used_rows) * (1 + level.change)
+            later_rate = compute_click_rate(used_rows) * (1 + level.change)
             offset = solve_offset(used_rows["logit"], used_rows["weight"], later_rate)
             cells = sum_cells(rows, positive_count, offset) or cells
         calibration_range = measure_range(cells, level.cell_count)
     return InterceptFit(
         offset=_add_correction(offset, correction),
         basis=level.basis,
-        training_calibration_before=_predict_rate(rows["logit"], rows["weight"], 0) / rate,
+        training_calibration_before=predict_rate(rows["logit"], rows["weight"], 0) / rate,
         holdout_calibration_before=_compute_calibration(holdout, 0),
         calibration_range=calibration_range,
         level_ratio=1 + level.change,
@@ -199,7 +199,7 @@ def _add_correction(offset: float, correction: float) -> float:
 
 def _compute_calibration(holdout: LogitTotals, offset: float) -> float | None:
     logits, weights, rate = _list_bins(holdout)
-    return _predict_rate(logits, weights, offset) / rate if rate else None
+    return predict_rate(logits, weights, offset) / rate if rate else None
 
 
 def _list_bins(holdout: LogitTotals) -> tuple[Reals, Reals, float]:
@@ -209,11 +209,11 @@ def _list_bins(holdout: LogitTotals) -> tuple[Reals, Reals, float]:
     return logits, weights, sum_values(positives) / (sum_values(weights) or 1)
 
 
-def _compute_click_rate(rows: NDArray[Any]) -> float:
+def compute_click_rate(rows: NDArray[Any]) -> float:
     weight = sum_values(rows["stratum_weight"])
     return sum_values(rows["stratum_positive_weight"]) / weight if weight else 0.0
 
 
-def _predict_rate(logits: NDArray[Any], weights: NDArray[Any], offset: float) -> float:
+def predict_rate(logits: NDArray[Any], weights: NDArray[Any], offset: float) -> float:
     probabilities = compute_probabilities(logits + np.float32(offset))
     return sum_values(weights * probabilities) / sum_values(weights)

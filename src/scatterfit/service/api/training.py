@@ -229,6 +229,7 @@ async def _compute_reference(
             base=base,
             on_round=report_round,
             join=inputs.join,
+            level_histories=inputs.level_histories,
         )
     is_restarted = False
     if revision := reference.revision:

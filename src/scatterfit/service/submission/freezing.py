@@ -12,7 +12,7 @@ from scatterfit.core.input_files import FileSource
 from scatterfit.data.order.times import get_time_kind
 from scatterfit.nightly.chain import Chain, measure_new_duration
 from scatterfit.nightly.chain_storage import read_chain
-from scatterfit.nightly.levels import add_level_forecast
+from scatterfit.nightly.levels import add_level_forecast, add_serving_day
 from scatterfit.nightly.warm_start import (
     adopt_base,
     inherit_tuned_settings,
@@ -65,7 +65,8 @@ async def freeze_job(job: Job, connection: Connection | None) -> FrozenJob:
     train = frozen.inputs.train
     has_row_counts = job.registry is not None and get_time_kind(train.files) == "instant"
     train = replace(train, has_row_counts=has_row_counts)
-    return frozen._replace(inputs=replace(frozen.inputs, train=train, new_duration=duration))
+    inputs = replace(frozen.inputs, train=train, new_duration=duration)
+    return frozen._replace(inputs=add_serving_day(inputs, frozen.job))
 
 
 async def _freeze_warm_start(

@@ -53,10 +53,17 @@ def create_spec(
         shard_count=job.training.shard_count,
         round_count=job.training.round_count,
         max_one_level_shard_count=MAX_ONE_LEVEL_SHARD_COUNT,
-        inputs=msgspec.Raw(msgspec.json.encode(inputs)),
+        inputs=msgspec.Raw(
+            msgspec.json.encode(msgspec.structs.replace(inputs, level_histories=()))
+        ),
         stages=stages,
         set_aside=plan_set_aside(
-            job.data, job.training, train.summary, train.parsed_row_size, bool(inputs.holdout)
+            job.data,
+            job.training,
+            train.summary,
+            train.parsed_row_size,
+            bool(inputs.holdout),
+            inputs.level_histories,
         ),
     )
 
