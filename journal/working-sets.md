@@ -76,9 +76,8 @@ so they do not validate it. Its first version was 8% to 54% too high, because it
 | `fm` 400M, 16 | 24.1/28.5 | 0.021/0.025 | 1,075/824 |
 | `linear` 30M, 16 | 14.0/17.7 | 0.014/0.017 | 687/564 |
 
-The planner leaves room for one slice that a worker takes over. A job that sets `workers.memory_mb` can lack that
-room. At 4B parameters on 32 workers of 3,008 MB, two invocations exceeded their memory, probably in a takeover,
-and their replacements finished the run.
+At 4B parameters on 32 workers of 3,008 MB, two invocations exceeded their memory, as a
+[takeover](bugs/takeover-loads-second-slice.md) then could.
 
 ## What the fault histories found
 

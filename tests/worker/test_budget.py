@@ -1,6 +1,7 @@
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from scatterfit.config.job import load_job
 from scatterfit.core.grid import create_grid
@@ -76,3 +77,16 @@ def test_sizes_match_the_model(model_type, shard_count, encoding):
     state, _ = model.merge_slice(0, None, [], [replica.train_shard([], 0, []).statistics])
     expected = replica.learner.arrays[0].nbytes, len(state.parameters) + len(state.optimizer_state)
     assert budget.estimate_model_sizes(job)[:2] == expected
+
+
+@settings(derandomize=True)
+@given(st.integers(1, 40), st.integers(1, 4), st.integers(1024, 10_240))
+def test_slices_of_other_workers_get_only_spare_memory(size_factor, owned_count, memory_mb):
+    job = create_job(32, "deepfm", size_factor * 100_000_000)
+    job = replace(job, workers=replace(job.workers, update="working-sets"))
+    plan = budget.plan_memory_budget(job, owned_count, memory_mb)
+    _, slice_bytes, merge_bytes = budget.estimate_model_sizes(job)
+    size = plan.max_slice_count * slice_bytes + plan.merge_count * merge_bytes
+    share = budget.OWNER_FRACTION * ((memory_mb << 20) - budget.RESERVED_BYTES)
+    assert plan.merge_count <= plan.max_slice_count
+    assert plan.max_slice_count == 1 or size + plan.retained_bytes <= share

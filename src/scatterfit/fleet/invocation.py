@@ -30,6 +30,8 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     has_predecessor_progressed: bool = False
     is_predecessor_starved: bool = False
     """Such a successor continues however little CPU time it gets, since a third would too."""
+    is_predecessor_waiting: bool = False
+    """Whether that invocation has taken the index over, but leaves its tasks to this one."""
     store_timeout_seconds: float | None = None
     """For how long a successor that starts during an outage retries its first requests."""
     is_quota_probe: bool = False
@@ -41,6 +43,11 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     def is_first_launch(self) -> bool:
         """Whether the submission started it, so that it probably finds no trained version."""
         return self.launch_epoch == 0 and self.elapsed_seconds == 0
+
+    @property
+    def claims_at_once(self) -> bool:
+        """Whether no predecessor runs the tasks of the index while this invocation gets ready."""
+        return self.is_predecessor_starved or self.is_predecessor_waiting
 
 
 class WorkerLauncher(Protocol):

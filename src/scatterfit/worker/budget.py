@@ -40,6 +40,8 @@ class MemoryBudget(NamedTuple):
     """How many slices of other workers fit in addition."""
     retained_bytes: int = 0
     """The parsed rows that are kept after their keys were listed. Others are read twice."""
+    max_slice_count: int = 1
+    """The most slices that are in memory at a time, however many the worker has taken over."""
 
 
 def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> MemoryBudget:
@@ -73,9 +75,18 @@ def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> Me
     unused_bytes -= retained_bytes
     prefetch_bytes = min(share_bytes, max_bytes, min(share_bytes, max_bytes // 2) + unused_bytes)
     unused_bytes -= max(0, prefetch_bytes - max_bytes // 2)
-    takeover_count = max(unused_bytes, 0) // slice_bytes
-    prefetch_bytes = max(prefetch_bytes, MIN_BUFFER_BYTES)
-    return MemoryBudget(prefetch_bytes, merge_count, cached_count, takeover_count, retained_bytes)
+    unused_bytes = max(unused_bytes, 0)
+    own_merge_count = min(merge_count, max(owned_count, 1))
+    added_count = min(merge_count - own_merge_count, unused_bytes // (slice_bytes + merge_bytes))
+    takeover_count = (unused_bytes - added_count * merge_bytes) // slice_bytes
+    return MemoryBudget(
+        prefetch_bytes=max(prefetch_bytes, MIN_BUFFER_BYTES),
+        merge_count=own_merge_count + added_count,
+        cached_count=cached_count,
+        takeover_cached_count=takeover_count,
+        retained_bytes=retained_bytes,
+        max_slice_count=min(cached_count + own_merge_count, max(owned_count, 1)) + takeover_count,
+    )
 
 
 def estimate_model_sizes(job: ResolvedJob) -> tuple[int, int, int]:

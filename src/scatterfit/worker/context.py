@@ -69,6 +69,10 @@ class WorkerContext:
     last_set_aside: dict[RowKey, bytes] = field(default_factory=dict)
     """What the last round set aside and did not store. With one round, it is the whole sample."""
 
+    def __post_init__(self) -> None:
+        self.slice_slots = asyncio.Semaphore(self.budget.merge_count)
+        """Held by each task that loads, merges or reads a slice."""
+
     async def wait_for_confirmation(self) -> None:
         """Return once the version that this worker computes on is known to be committed."""
         if self.confirmation is not None:

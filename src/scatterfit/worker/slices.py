@@ -24,14 +24,31 @@ def list_cached_indices(worker: WorkerContext) -> list[int]:
 
 @asynccontextmanager
 async def lock_slice(worker: WorkerContext, slice_index: int) -> AsyncIterator[None]:
-    """Give the caller exclusive use of a slice's cache entry, and then free the unused entries."""
-    try:
-        async with worker.slice_locks[slice_index]:
-            yield
-    finally:
-        for index in worker.slice_states.keys() - list_cached_indices(worker):
-            if not worker.slice_locks[index].locked():
-                del worker.slice_states[index]
+    """Give the caller exclusive use of a slice's cache entry, and the memory for it.
+
+    The caller must not wait for a task that locks a slice, and keeps no state after the block.
+    """
+    async with worker.slice_slots:
+        try:
+            async with worker.slice_locks[slice_index]:
+                _evict_slices(worker)
+                yield
+        finally:
+            _evict_slices(worker)
+
+
+def _evict_slices(worker: WorkerContext) -> None:
+    """Keep the locked slices, and as many of `list_cached_indices` as fit beside them."""
+    states = worker.slice_states
+    locked_indices = [index for index, lock in worker.slice_locks.items() if lock.locked()]
+    idle_indices = [
+        index
+        for index in list_cached_indices(worker)
+        if index in states and index not in locked_indices
+    ]
+    kept_indices = [*locked_indices, *idle_indices][: worker.budget.max_slice_count]
+    for index in states.keys() - kept_indices:
+        del states[index]
 
 
 @asynccontextmanager

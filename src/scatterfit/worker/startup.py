@@ -162,8 +162,8 @@ class Startup:
             self.scope.start(
                 free_quota_when_blocked(self.client, self.progress, supervisor, claim_manager)
             )
-        # A starved predecessor has exited, and only a holder can show a sign of life.
-        await claim_manager.join(is_ready=invocation.is_predecessor_starved)
+        # Only a holder can show a sign of life.
+        await claim_manager.join(is_ready=invocation.claims_at_once)
         self.scope.start(supervisor.enforce_idle_timeouts())
         if not invocation.is_predecessor_starved:
             memory_mb = invocation.fleet.memory_mb

@@ -26,6 +26,9 @@ MAX_UNANSWERED_TAKEOVER_COUNT = 8
 """More replacements that do not start indicate a quota, whose queue repetitions would lengthen."""
 MAX_QUOTA_FAILURE_AGE_SECONDS = 60.0
 """For this long after an invocation was queued, a takeover omits its first invocation."""
+REPLACEMENT_TIMEOUT_SECONDS = 3.0
+"""For a cold start and a claim. The waiting holder is silent, so this must precede a takeover."""
+REPLACEMENT_POLL_SECONDS = 0.25
 
 
 class ClaimManager:
@@ -62,6 +65,7 @@ class ClaimManager:
         self._confirmation_times: dict[int, float] = {}
         self._retry_start_times: dict[int, float] = {}
         self._superseded_indices: set[int] = set()
+        self._replacement_waits: dict[int, asyncio.Task[None]] = {}
         self._is_handing_over = False
         self._won_round_index = -1
         self._runtime = runtime
@@ -99,6 +103,12 @@ class ClaimManager:
         return await asyncio.shield(
             self._scope.start(self._claim_and_replace(worker_index, previous, is_eviction))
         )
+
+    async def wait_for_replacement(self, worker_index: int) -> bool:
+        """Return whether a replacement has claimed an index that this invocation took over."""
+        if wait := self._replacement_waits.get(worker_index):
+            await asyncio.shield(wait)
+        return worker_index in self._superseded_indices
 
     async def take_over_failed_children(self, max_attempt_count: int) -> None:
         """Take over the index of each child whose death the platform reports, with no timeout."""
@@ -235,12 +245,30 @@ class ClaimManager:
     ) -> bool:
         if not await self._create_claim(worker_index, previous, "takeover", is_eviction):
             return False
-        invocation = replace(self._create_invocation(), worker_index=worker_index)
+        # With working sets, a worker's memory is planned for its own slices only.
+        is_waiting = self._run.get_open_stage().spec.has_working_sets
+        invocation = replace(
+            self._create_invocation(), worker_index=worker_index, is_predecessor_waiting=is_waiting
+        )
         claim = self.held[worker_index]
+        if is_waiting:
+            self._replacement_waits[worker_index] = self._scope.start(self._poll_next_claim(claim))
         self._scope.start(self._invoke_until_superseded(self._children.invoke, invocation, claim))
         if self.on_takeover is not None:
             self.on_takeover(worker_index)
         return True
+
+    async def _poll_next_claim(self, claim: Claim) -> None:
+        """Return once `claim` has a successor, or if no replacement is likely to start soon."""
+        index = claim.worker_index
+        deadline = get_monotonic_time() + REPLACEMENT_TIMEOUT_SECONDS
+        queued_count = self._children.queued_count
+        if await self._is_quota_reached(waited_seconds=0.0):
+            return
+        while get_monotonic_time() < deadline and self._children.queued_count == queued_count:
+            await asyncio.sleep(REPLACEMENT_POLL_SECONDS)
+            if self.held.get(index) != claim or not await self.refresh_index(index):
+                return
 
     async def _create_claim(
         self, worker_index: int, previous: Claim | None, kind: ClaimKind, is_eviction: bool = False
@@ -319,6 +347,7 @@ class ClaimManager:
                 delay = REINVOCATION_DELAYS_SECONDS[0]
             await asyncio.sleep(delay)
             waited_seconds += delay
+            invocation = replace(invocation, is_predecessor_waiting=False)
             if self.held.get(index) != claim or index in self._superseded_indices:
                 return
 

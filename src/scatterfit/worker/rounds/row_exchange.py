@@ -135,8 +135,8 @@ class RowExchange:
             payloads = await operations.compute_in_thread(
                 task, partial(self.create_responses, index, "", parameters, sections)
             )
-        coverage = operations.sum_complete_coverage(headers)
-        await operations.write_output(task, payloads, coverage, get_max_payload_sizes(headers))
+            coverage = operations.sum_complete_coverage(headers)
+            await operations.write_output(task, payloads, coverage, get_max_payload_sizes(headers))
 
     async def _read_parent_sections(self, task: Task) -> list[Buffer]:
         worker = self._worker

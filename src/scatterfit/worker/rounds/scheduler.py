@@ -40,9 +40,7 @@ class ShardScheduler:
         self._round_index = outputs.round_index
         control = worker.supervisor.control
         is_relaunched = control.launch_epoch > 0 and control.launch_round_index == self._round_index
-        has_joined_early = (
-            worker.invocation.is_predecessor_starved and not worker.progress.has_started_task
-        )
+        has_joined_early = worker.invocation.claims_at_once and not worker.progress.has_started_task
         self.is_repeat = is_relaunched or has_joined_early or not worker.claim_manager.has_joined
         """Whether another invocation may be doing the same tasks, or have done them."""
         self._start_time = get_monotonic_time()
@@ -105,6 +103,12 @@ class ShardScheduler:
     ) -> None:
         self._served_indices.add(worker_index)
         shards = self._worker.get_shards(worker_index)
+        claim_manager = self._worker.claim_manager
+        is_taken_over = worker_index != claim_manager.own_index
+        if is_taken_over and await claim_manager.wait_for_replacement(worker_index):
+            self._served_indices.remove(worker_index)  # The replacement may die in this round too.
+            self._remove_unread_shards(shards)
+            return
         await gather(serve_shard(partial(self._run_task, shard, is_repeat)) for shard in shards)
 
     async def _run_task(

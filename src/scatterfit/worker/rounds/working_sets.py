@@ -118,14 +118,15 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
 
     async def _merge_slice(self, task: Task) -> None:
         operations = self._operations
-        async with merge_slice(self._worker, operations, task) as merged:
+        has_pull = self._exchange.graph.has_pull
+        async with merge_slice(self._worker, operations, task, has_pull) as merged:
             arguments = (task.shard_index, merged.digest, merged.state.parameters, merged.inputs)
             payloads = await operations.compute_in_thread(
                 task, partial(self._exchange.create_responses, *arguments)
             )
             merged.inputs.clear()
-        sizes = replace(merged.sizes, delta=get_max_size(payloads.views))
-        await operations.write_output(task, payloads, merged.coverage, sizes)
+            sizes = replace(merged.sizes, delta=get_max_size(payloads.views))
+            await operations.write_output(task, payloads, merged.coverage, sizes)
 
     def _list_update_inputs(self) -> list[Task]:
         """The responses to any one shard name all slices."""
