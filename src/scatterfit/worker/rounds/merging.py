@@ -11,7 +11,7 @@ from scatterfit.core.concurrency import TaskScope
 from scatterfit.core.model import SliceState, WorkingSetModel
 from scatterfit.protocol.coverage import get_max_payload_sizes
 from scatterfit.protocol.restoration import create_slice_payloads
-from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes
+from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import CachedSlice, SliceIdentity, WorkerContext
 from scatterfit.worker.rounds.tasks import TaskOperations, get_max_size
@@ -36,17 +36,15 @@ class MergedSlice(NamedTuple):
 
 @asynccontextmanager
 async def merge_slice(
-    worker: WorkerContext, operations: TaskOperations, task: Task, has_pull: bool = False
+    worker: WorkerContext, operations: TaskOperations, task: Task
 ) -> AsyncIterator[MergedSlice]:
     """Yield the next version of the slice of `task`, whose state the block may read.
 
     The slice is stored before, if the version is a checkpoint or if it is the output of `task`.
     """
     version, _, index = task
-    # The inputs may depend on a pull, whose owners need the memory that a locked slice occupies.
-    inputs = await operations.read_inputs(task) if has_pull else None
     async with lock_slice(worker, index):
-        merged = await _compute_slice(worker, operations, task, inputs)
+        merged = await _compute_slice(worker, operations, task)
         parent = await worker.run.get_commit(version - 1)
         contribution_hash = merged.coverage.contribution_hash
         identity = SliceIdentity(version, parent.digest, contribution_hash, merged.digest)
@@ -65,15 +63,12 @@ async def merge_slice(
 
 
 async def _compute_slice(
-    worker: WorkerContext,
-    operations: TaskOperations,
-    task: Task,
-    inputs: tuple[list[Header], list[Buffer]] | None,
+    worker: WorkerContext, operations: TaskOperations, task: Task
 ) -> MergedSlice:
     version, _, index = task
     async with TaskScope() as scope:
         parent_load = scope.start(load_state(worker, index, version - 1))
-        headers, sections = inputs or await operations.read_inputs(task)
+        headers, sections = await operations.read_inputs(task)
         parent = await parent_load
     coverage = operations.sum_complete_coverage(headers)
     history = (*(await worker.run.get_commit(version - 1)).manifest.history, coverage.statistics)

@@ -59,6 +59,7 @@ class TaskOperations:
         self._waiter = waiter
         self._own_sections: dict[Task, Section] = {}
         """What the only shard of a job has stored for its next task, which needs no download."""
+        self._prefetched_inputs: dict[Task, tuple[list[Header], list[Buffer]]] = {}
 
     async def scan_rows(
         self,
@@ -111,6 +112,8 @@ class TaskOperations:
 
         `check_size` is called with the bytes so far, after each section.
         """
+        if inputs := self._prefetched_inputs.pop(task, None):
+            return inputs
         size = 0
         graph = self._outputs.graph
         section_index = graph.get_node(task).input_section_index
@@ -128,6 +131,10 @@ class TaskOperations:
             inputs = graph.list_inputs(task)
             sections = await self._waiter.read_all(activity, inputs, read_section)
         return [section.header for section in sections], [section.payload for section in sections]
+
+    async def prefetch_inputs(self, task: Task) -> None:
+        """Wait for the inputs of `task`, and keep them for its next `read_inputs`."""
+        self._prefetched_inputs[task] = await self.read_inputs(task)
 
     def sum_complete_coverage(self, headers: list[Header]) -> Coverage:
         """Return the sum of the coverages in `headers`, which must count each shard once."""
