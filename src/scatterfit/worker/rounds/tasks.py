@@ -112,8 +112,8 @@ class TaskOperations:
 
         `check_size` is called with the bytes so far, after each section.
         """
-        if inputs := self._prefetched_inputs.pop(task, None):
-            return inputs
+        if task in self._prefetched_inputs:
+            return self._prefetched_inputs.pop(task)
         size = 0
         graph = self._outputs.graph
         section_index = graph.get_node(task).input_section_index
