@@ -154,18 +154,21 @@ def test_history_that_once_had_a_late_stall(seed):
 
 
 @pytest.mark.parametrize(
-    "seed",
+    ("seed", "working_set_probability"),
     [
-        pytest.param(304480, id="a frozen watchdog fills the quota"),
-        pytest.param(314355, id="a replaced worker wakes when its handover is due"),
+        pytest.param(401128, 0.4, id="a follower's first listing hangs"),
+        pytest.param(304480, 1, id="a frozen watchdog fills the quota"),
+        pytest.param(314355, 1, id="a replaced worker wakes when its handover is due"),
     ],
 )
-def test_history_with_working_sets_that_once_had_a_late_stall(seed, monkeypatch):
+def test_history_with_further_draws_that_once_had_a_late_stall(
+    seed, working_set_probability, monkeypatch
+):
     probabilities = {
         "chaos.RESTART": 0.15,
         "chaos.EXCHANGE": 0.25,
         "chaos.CHECKPOINT": 0.5,
-        "chaos.WORKING_SET": 1,
+        "chaos.WORKING_SET": working_set_probability,
         "jobs.TIME": 0.4,
         "jobs.DEEPFM": 0.25,
         "jobs.JOIN": 0.25,

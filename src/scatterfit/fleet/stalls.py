@@ -21,6 +21,8 @@ OBSERVER_MARGIN_SECONDS = 15.0
 CHECK_TIMEOUT_SECONDS = 8.0
 CLOCK_RETRY_SECONDS = 4.0
 MAX_START_SECONDS = 10.0
+MAX_SEARCH_SECONDS = 2.0
+"""An observer that needs longer to find the latest commit reads the age of the open round."""
 TICK_SECONDS = 0.5
 
 _OpenRound = tuple[int, int]
@@ -66,9 +68,16 @@ async def wait_for_stall(
                 return
             await asyncio.sleep(CLOCK_RETRY_SECONDS)
 
+    async def date_round_after_slow_search() -> None:
+        await asyncio.sleep(MAX_SEARCH_SECONDS)
+        if run.latest is None:
+            await date_first_round()
+
     async with TaskScope() as scope:
         if max_round_age_seconds:
             scope.start(date_first_round())
+        elif refresh_seconds < math.inf:
+            scope.start(date_round_after_slow_search())
         if refresh_seconds == math.inf and get_control().launch_epoch > get_control().start_epoch:
             scope.start(_date_blocked_restart(run, get_control, start_times))
         polling = _poll_for_stall(
