@@ -119,18 +119,22 @@ def test_malformed_row_leaves_no_complete_output(platform, model_directory):
     assert not Path("scores").exists() and "_SUCCESS" not in read_objects(platform, "failed")
 
 
-def test_resume_completes_the_directory_of_a_stalled_run(platform, model_directory):
+def test_resume_completes_the_directory_of_a_cancelled_run(platform, model_directory):
     rows = generate_rows(500)
     rows.to_parquet("rows.parquet")
-    overrides = {"limits.max_cost_usd": 1e-6}
-    result = scatterfit.score(
-        model_directory, "rows.parquet", "scores", overrides=overrides, platform=platform
-    )
-    assert result.state == "stalled" and not Path("scores").exists()
-    changes = scatterfit.RunChanges(max_cost_usd=1)
+
+    def interrupt_client(status):
+        raise InterruptedError(status.run_id)
+
+    with pytest.raises(InterruptedError) as interruption:
+        arguments = model_directory, "rows.parquet", "scores"
+        scatterfit.score(*arguments, platform=platform, on_progress=interrupt_client)
+    run_id = str(interruption.value)
+    scatterfit.cancel(run_id, platform=platform)
+    assert not Path("scores").exists()
     expected = scatterfit.load_model(model_directory).predict(rows).tolist()
     for _ in range(2):
-        assert scatterfit.resume(result.run_id, changes=changes, platform=platform).row_count == 500
+        assert scatterfit.resume(run_id, platform=platform).row_count == 500
         assert pq.read_table("scores").to_pydict() == {"prediction": expected}
 
 

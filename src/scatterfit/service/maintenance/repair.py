@@ -34,7 +34,8 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
     last_index = await find_last_round_index(run, control)
     damaged_indices = await _restore_records(run, control, last_index)
     final_version = run.spec.round_count
-    if last_index >= final_version and not {final_version - 1, final_version} & damaged_indices:
+    has_final_version = last_index >= final_version and run.topology.has_version(final_version)
+    if has_final_version and not {final_version - 1, final_version} & damaged_indices:
         problems = await verify_version(run, await open_version(run, final_version))
         damaged_indices |= {final_version} if problems else set()
     if damaged_indices and run.spec.kernel_version != KERNEL_VERSION:

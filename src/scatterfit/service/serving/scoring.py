@@ -42,6 +42,7 @@ from scatterfit.service.runs.score_output import check_output, reserve_output
 from scatterfit.service.serving.score_planning import InputSample, plan_scoring, sample_input
 from scatterfit.service.serving.store_access import StoreAccess, StoredExport
 from scatterfit.service.status import RunResult, add_total_seconds
+from scatterfit.service.submission.compilation import fill_kernel_cache
 from scatterfit.service.submission.start import create_run_id, start_run
 from scatterfit.service.submission.uploads import upload_inputs
 
@@ -120,6 +121,8 @@ async def _prepare_spec(
         keys = KeyLayout(run_id, connection.buckets)
         if copies := await upload_inputs(connection, keys, inputs):
             break
+    if connection.platform.shares_client_disk:
+        fill_kernel_cache(planned.model)
     scoring = ScoringSpec(
         model_digest=export.description.model_digest,
         output=output,
