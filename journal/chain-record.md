@@ -53,10 +53,20 @@ Only the chosen option was built. For each hour, the rewritten files must have t
 
 | The rewritten files have | Meaning |
 | --- | --- |
-| That count and time checksum | A compaction or an update |
-| A subset of files with exactly that sum | The others are late, and are trained. If the times are dates, the checksum of the values must agree too |
-| Fewer rows, and none has late rows in another hour | A deletion. A deletion with fewer late rows gives the same counts, and refusing both would refuse every erasure request |
-| Anything else | Two readings, so `registry.late_rows` decides |
+| That count and time checksum | A compaction or an update. If the times are dates, the checksum of the values must agree too |
+| A subset of files with exactly that sum | The others are late, and are trained |
+| Anything else, or the record has no counts of that time | Two readings, so `registry.late_rows` decides |
+
+The first version took fewer rows for a deletion, so that erasure requests needed no key, and it skipped times without counts.
+Both guesses lost late rows silently. So did equal counts in a partition whose only time is its date.
+
+| Option for a deletion | Result |
+| --- | --- |
+| **`registry.late_rows` decides** | A table with erasures needs the key. With `"skip"`, the record adopts the new counts |
+| An invertible Bloom table for each hour | Would decode a few deletions exactly, at about 30 bytes for each. A table for 100 an hour adds 12 MB to a record of 4,096 hours (computed), and larger erasures still need the key. Not built |
+| The client counts all trained files that lack counts | Downloads the time column of the whole range once, and cannot count files that are already gone. Not built |
+
+No record can tell an update from the deletion of a row plus a late row with the same timestamp, since both give the same file.
 
 A new file is a copy if it has all three values of a trained file, or the new files have those of a trained hour. The client
 reads only files without a new time, unless the whole input is new. A copy of a part of both a file and an hour stays unknown.

@@ -98,7 +98,9 @@ def test_small_overlap_of_an_overwritten_file_is_left_out(run_night):
     write_rows("latest", draw_times(1))
     base = run_night(2, train="latest", time="ts")
     write_rows("latest", draw_times(2).union(sorted(draw_times(1))[-20:]))
-    night = run_night(3, train="latest", time="ts")
+    with pytest.raises(InvalidJobError, match=r"registry\.late_rows"):  # It has part of an hour.
+        run_night(3, train="latest", time="ts")
+    night = run_night(3, train="latest", time="ts", late_rows="skip")
     assert (night.base_run_id, list_days(night)) == (base.run_id, [2])
 
 
@@ -165,14 +167,18 @@ def test_lost_record_is_derived_from_the_ancestors(run_night, platform):
     assert read_record(platform, night) == expected
 
 
-def test_old_files_are_merged_by_day_and_still_count(run_night, platform, monkeypatch):
+@pytest.mark.parametrize("time", ["ts", None])
+def test_old_files_are_merged_by_day_and_still_count(run_night, platform, monkeypatch, time):
     monkeypatch.setattr("scatterfit.nightly.chain.MAX_OLD_FILE_COUNT", 0)
     for day in range(3):
         for seed in (1, 2):
             write_rows(f"logs/dt={get_date(day)}/part{seed}", draw_times(day, 10, seed))
-        night = run_night(day + 1, train=DAY)
+        night = run_night(day + 1, train=DAY, time=time)
     assert len(read_record(platform, night).files) == 2 + 3
-    assert list_days(run_night(4, **RANGE)) == [3]
+    if time is None:
+        with pytest.raises(InvalidJobError, match=r"no row counts.* registry\.late_rows"):
+            run_night(4, **RANGE)
+    assert list_days(run_night(4, **RANGE, late_rows=None if time else "skip")) == [3]
 
 
 def test_many_filters_of_one_file_are_all_evaluated(run_night):

@@ -33,6 +33,11 @@ def replace_day(times):
     write_rows(get_path(0, "compacted"), times)
 
 
+def recompress_file(path):
+    parquet.write_table(parquet.ParquetFile(path).read(), "copy", compression="zstd")
+    Path("copy").replace(path)
+
+
 @pytest.fixture
 def platform():
     return IdlePlatform()
@@ -55,7 +60,7 @@ def test_late_rows_in_a_compacted_file_need_a_decision(run_night, platform, is_r
         asyncio.run(roll_back_registry(Connection(platform).client, platform.buckets, "job", None))
         get_path(0, "late").unlink()
     replace_day(DAYS[0] | LATE_ROWS)
-    with pytest.raises(InvalidJobError, match=r"compacted .* 7 late rows .* registry\.late_rows"):
+    with pytest.raises(InvalidJobError, match=r"compacted .*\+7 in number.* registry\.late_rows"):
         run_night(3)
     rows = get_rows(run_night(3, late_rows="train"))
     assert rows - DAYS[0] == DAYS[1] | DAYS[2] | LATE_ROWS
@@ -64,8 +69,7 @@ def test_late_rows_in_a_compacted_file_need_a_decision(run_night, platform, is_r
             {t // MICROSECONDS_PER_HOUR for t in times} for times in (rows & DAYS[0], LATE_ROWS)
         ]
         assert hours[0] == hours[1]
-    parquet.write_table(parquet.read_table(get_path(0, "compacted")), "copy", compression="zstd")
-    Path("copy").replace(get_path(0, "compacted"))
+    recompress_file(get_path(0, "compacted"))
     assert get_rows(run_night(4)) == DAYS[3]
 
 
@@ -75,17 +79,59 @@ def test_late_rows_can_be_skipped(run_night):
     assert get_rows(run_night(3)) == DAYS[2]
 
 
-@pytest.mark.parametrize("deleted_count", [0, 30])
-def test_compaction_without_late_rows_needs_no_key(run_night, deleted_count):
-    replace_day(list(DAYS[0])[deleted_count:])
+def test_compaction_without_late_rows_needs_no_key(run_night):
+    replace_day(DAYS[0])
+    recompress_file(get_path(0, "compacted"))
     assert get_rows(run_night(2)) == DAYS[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion alone has these counts")
-def test_late_row_beside_a_larger_deletion_in_its_hour_is_trained(run_night):
+def test_compaction_of_an_hour_that_the_range_cuts_needs_no_key(platform):
+    data = {"time": "ts", "train_range": ["{date-2}T10:30:00", "{date}T10:30:00"]}
+    for day, times in enumerate(DAYS):
+        write_rows(get_path(day, "part"), times)
+    first = idle_nights.run_night(platform, 2, **data)
+    recompress_file(get_path(1, "part"))
+    recompress_file(get_path(2, "part"))
+    assert not get_rows(idle_nights.run_night(platform, 3, **data)) & first.trained
+
+
+def test_deletion_needs_a_decision_once(run_night):
+    replace_day(list(DAYS[0])[30:])
+    with pytest.raises(InvalidJobError, match=r"-30 in number.* registry\.late_rows"):
+        run_night(2)
+    assert get_rows(run_night(2, late_rows="skip")) == DAYS[1]
+    recompress_file(get_path(0, "compacted"))
+    assert get_rows(run_night(3)) == DAYS[2]
+
+
+@pytest.mark.parametrize("deleted_count", [1, 2])
+def test_late_row_beside_a_deletion_in_its_hour_is_trained(run_night, deleted_count):
     times = sorted(DAYS[0])
-    replace_day([times[0] + 1, *times[2:]])
+    replace_day([times[0] + 1, *times[deleted_count:]])
+    with pytest.raises(InvalidJobError, match=r"registry\.late_rows"):
+        run_night(2)
     assert times[0] + 1 in get_rows(run_night(2, late_rows="train"))
+
+
+@pytest.mark.parametrize("policy", ["train", "skip"])
+@pytest.mark.parametrize("cause", ["filter", "time", "no counts"])
+def test_rewrite_of_uncounted_rows_needs_a_decision(platform, monkeypatch, cause, policy):
+    for day, times in enumerate(DAYS):
+        write_rows(get_path(day, "part"), times)
+    with monkeypatch.context() as patch:
+        if cause == "no counts":
+            patch.setattr(idle_nights, "count_rows", lambda _: {})
+        idle_nights.run_night(platform, 1, time=None if cause == "time" else "ts", **RANGE)
+    data = {"time": "ts", "filter": "user > 0" if cause == "filter" else None}
+    run_night = partial(idle_nights.run_night, platform, **RANGE, **data)
+    assert get_rows(run_night(2)) == DAYS[1]
+    recompress_file(get_path(1, "part"))
+    assert get_rows(run_night(3)) == DAYS[2]
+    replace_day(DAYS[0] | LATE_ROWS)
+    with pytest.raises(InvalidJobError, match=r"no row counts.* registry\.late_rows"):
+        run_night(4)
+    repeated_rows = DAYS[0] | LATE_ROWS if policy == "train" else set()
+    assert get_rows(run_night(4, late_rows=policy)) == DAYS[3] | repeated_rows
 
 
 @pytest.mark.parametrize("late_count", [7, 400])

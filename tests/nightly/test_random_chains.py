@@ -36,6 +36,7 @@ class Logs:
         self.files = {}
         self.day_count = 0
         self.late_rows = set()
+        self.erased_rows = set()
 
     def add_rows(self, times):
         for day in {get_day(time) for time in times} if self.is_partitioned else [None]:
@@ -56,14 +57,18 @@ class Logs:
         self.add_rows(times)
 
     def rewrite_files(self):
-        """Compact or split some files, and erase a row of a day without late rows."""
+        """Compact or split some files, and sometimes erase a row."""
         paths = self.random.sample(sorted(self.files), self.random.randint(1, len(self.files)))
         times = sorted(set().union(*map(self.files.pop, paths)))
         for path in paths:
             Path(path).unlink()
-        index = self.random.randrange(len(times))
-        if get_day(times[index]) not in set(map(get_day, self.late_rows)):
-            del times[index]
+        if self.random.random() < 0.5:
+            # Late rows often replace trained ones of their hour.
+            index = self.random.randrange(len(times) - 1)
+            self.erased_rows.update(times[index : index + 2])
+            late_times = self.random.choice([[], [times[index] + 1]])
+            times[index : index + 2] = late_times
+            self.late_rows.update(late_times)
         split_index = self.random.choice([0, self.random.randint(0, len(times))])
         for part in filter(None, (times[:split_index], times[split_index:])):
             self.add_rows(part)
@@ -115,7 +120,8 @@ def test_rows_are_trained_once_and_evaluated_before_that(name, seed):
             night = run_night(platform, day, **data, **holdout)
         except InvalidJobError as error:
             assert "registry.late_rows" in str(error)
-            late_periods = {time // period for time in logs.late_rows - base.trained - base.exempt}
+            changed_rows = (logs.late_rows - base.trained - base.exempt) | logs.erased_rows
+            late_periods = {time // period for time in changed_rows}
             assert late_periods
             night = run_night(platform, day, **data, **holdout, late_rows="train")
         assert night.base_run_id == base.run_id

@@ -27,7 +27,7 @@ from scatterfit.nightly.chain import (
     get_file_times,
     unite_instants,
 )
-from scatterfit.nightly.chain_counts import convert_hours
+from scatterfit.nightly.chain_counts import widen_to_hours
 from scatterfit.nightly.chain_matching import (
     ChainMatcher,
     FileMatch,
@@ -70,15 +70,13 @@ class NoUnseenRowsError(UnusableBaseError):
 class LateRowsError(UnusableBaseError):
     """Only `registry.late_rows` decides between repeating trained rows and losing late ones."""
 
-    def __init__(self, files: Sequence[InputFile], late_rows: LateRows) -> None:
-        hours = late_rows.mixed_indices
-        names = describe_files([files[index] for index in sorted(set().union(*hours.values()))])
-        start_time = format_time(convert_hours(hours)[0][0])
+    def __init__(self, files: Sequence[InputFile], times: FileTimes, cause: str) -> None:
+        names = describe_files([files[index] for index in sorted(times)])
+        start_time = format_time(min(intervals[0][0] for intervals in times.values()))
         super().__init__(
-            f"{names} replaced files that its chain has trained on, with at least "
-            f"{late_rows.min_mixed_count:,} late rows among the trained ones since "
-            f"{start_time}: set registry.late_rows "
-            'to "train" to train on the affected hours again, or to "skip" to leave those rows out'
+            f"{names} replaced files that its chain has trained on, and may have late rows among "
+            f"the trained ones since {start_time}, because {cause}: set registry.late_rows to "
+            '"train" to train on the affected hours again, or to "skip" to leave late rows out'
         )
 
 
@@ -241,9 +239,17 @@ class Continuation:
         if not any(rewritten.values()):
             return {}
         recounter = self._create_recounter(base, files)
-        late_rows = recounter.find_late_rows(rewritten, times)
-        if late_rows.mixed_indices and not policy:
-            raise LateRowsError(files, late_rows)
+        late_rows = self._compare_whole_hours(base, rewritten, times, policy == "skip")
+        hour_times = recounter.convert_file_hours(late_rows.mixed_indices)
+        mixed = {i: intersect_intervals(hour_times[i], rewritten[i]) for i in hour_times}
+        mixed = {index: intervals for index, intervals in mixed.items() if intervals}
+        uncounted = recounter.select_uncounted_times(rewritten)
+        if mixed and not policy:
+            cause = f"the rows differ ({late_rows.row_count_change:+,} in number)"
+            raise LateRowsError(files, mixed, cause)
+        if uncounted and not policy:
+            cause = "the chain has no row counts with this data.filter and data.time"
+            raise LateRowsError(files, uncounted, cause)
         late_times = recounter.convert_file_hours(late_rows.new_indices)
         for index, new_times in late_times.items():
             self._matches[index] = self._matches[index].remove_times(new_times)
@@ -251,13 +257,26 @@ class Continuation:
             remaining_times = {index: self._get_trained_times(index) for index in late_times}
             for index in recounter.find_empty_files(remaining_times):
                 del self._matches[index]
-        bounds = parse_time_range(self._config.train_range)
-        for hour, count in late_rows.trained_counts.items():
-            is_skipped = hour in late_rows.mixed_indices and policy == "skip"
-            is_cut = bounds and subtract_intervals(convert_hours([hour]), (bounds,))
-            if not (is_skipped or is_cut):
-                self._trained_counts[hour] = count
-        return recounter.convert_file_hours(late_rows.mixed_indices if policy == "train" else {})
+        self._trained_counts = late_rows.trained_counts
+        indices = mixed.keys() | uncounted.keys() if policy == "train" else ()
+        return {i: merge_intervals(mixed.get(i, ()), uncounted.get(i, ())) for i in indices}
+
+    def _compare_whole_hours(
+        self, base: RunSpec, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool
+    ) -> LateRows:
+        """If `data.train_range` starts within an hour, that hour's earlier rows are counted too."""
+        bounds = tuple(filter(None, [parse_time_range(self._config.train_range)]))
+        margin = intersect_intervals(
+            subtract_intervals(widen_to_hours(bounds), bounds),
+            merge_intervals(*self._chain.intervals.values()),
+        )
+        files = [_include_times(file, margin) for file in self._selection.train]
+
+        def add_margin(times: FileTimes) -> FileTimes:
+            return {i: merge_intervals(part, margin) for i, part in times.items() if part}
+
+        recounter = self._create_recounter(base, files)
+        return recounter.find_late_rows(add_margin(rewritten), add_margin(unchanged), is_skipping)
 
     def _get_trained_times(self, index: int, label_index: int | None = None) -> Intervals:
         """Return the times at which a head, or any, has trained on all selected rows of a file."""
@@ -340,3 +359,15 @@ class Continuation:
         counts = get_comparable_counts(self._chain, self._config)
         base_train = msgspec.json.decode(base.inputs, type=Inputs).train
         return Recounter(counts, self._config, base_train, files, self._source)
+
+
+def _include_times(file: InputFile, times: Intervals) -> InputFile:
+    """Undo `exclude_times` for `times`."""
+    if not (included := intersect_intervals(file.excluded_intervals, times)):
+        return file
+    bounds = file.time_range
+    return replace(
+        file,
+        excluded_intervals=subtract_intervals(file.excluded_intervals, included),
+        time_range=bounds and (min(bounds[0], included[0][0]), max(bounds[1], included[-1][1])),
+    )

@@ -38,16 +38,36 @@ FileCounts = dict[int, dict[int, RowCount]]
 
 
 class LateRows(NamedTuple):
-    """The hours in which rewritten files have rows that the chain has not trained on."""
+    """The hours in which rewritten files may have rows that the chain has not trained on."""
 
     new_indices: dict[int, set[int]]
     """By hour, the files whose rows are all new. The other files have only trained ones."""
     mixed_indices: dict[int, set[int]]
-    """By hour, the files in which nothing tells those rows from trained ones."""
-    min_mixed_count: int
-    """A lower bound of the new rows in the hours of `mixed_indices`."""
+    """By hour, the files that differ from the trained rows by late rows, deletions or both."""
+    row_count_change: int
+    """The rows of `mixed_indices`, minus the trained rows that they replace."""
     trained_counts: dict[int, RowCount]
-    """The trained rows that are left after deletions, or outside the files of a mixed hour."""
+    """The rows that count as trained in each hour of `mixed_indices`."""
+
+
+class _Difference(NamedTuple):
+    """The rewritten files of one hour, and the trained rows that the unchanged files lack."""
+
+    counts: dict[int, RowCount]
+    expected: RowCount
+    subsets: list[set[int]]
+    """The sets of files whose `counts` have the sum `expected`."""
+
+    @property
+    def is_coarse(self) -> bool:
+        has_only_dates = self.expected.row_count > 0 and not self.expected.time_checksum
+        return has_only_dates or len(self.subsets) > 1
+
+
+def _compare_counts(counts: dict[int, RowCount], expected: RowCount) -> _Difference:
+    if sum_counts(counts.values()) == expected:
+        return _Difference(counts, expected, [set(counts)])
+    return _Difference(counts, expected, list(iterate_exact_subsets(counts, expected)))
 
 
 class Recounter:
@@ -63,6 +83,13 @@ class Recounter:
     ) -> None:
         keys = {key: getattr(config, key) for key in FORMAT_KEYS}
         self._config = replace(base.config, holdout_fraction=None, label_cutoff=None, **keys)
+        self._job_config = replace(
+            self._config,
+            filter=config.filter,
+            time=config.time,
+            derived=base.config.derived | config.derived,
+            column_types=base.config.column_types | config.column_types,
+        )
         self._options = base.options
         self._counts = counts
         self._counted_times = subtract_intervals(ALL_TIMES, widen_to_hours(counts.uncounted_times))
@@ -87,25 +114,26 @@ class Recounter:
             }
         return dict(times)
 
-    def find_late_rows(self, rewritten: FileTimes, unchanged: FileTimes) -> LateRows:
-        """Compare the rows at the trained times of `rewritten` files with the trained rows."""
-        new_indices: dict[int, set[int]] = {}
-        unexplained: dict[int, tuple[dict[int, RowCount], RowCount]] = {}
-        for has_values in (False, True):
-            coarse_hours = []
-            for hour, (counts, expected) in self._list_differences(
-                rewritten, unchanged, has_values
-            ).items():
-                subsets = list(iterate_exact_subsets(counts, expected))
-                is_coarse = len(subsets) > 1 or (expected.row_count and not expected.time_checksum)
-                if not subsets:
-                    unexplained[hour] = counts, expected
-                elif is_coarse and not has_values:
-                    coarse_hours.append(hour)
-                else:
-                    new_indices[hour] = counts.keys() - set().union(*subsets)
-            rewritten = _select_hours(rewritten, coarse_hours)
-        return self._describe_late_rows(new_indices, unexplained)
+    def find_late_rows(
+        self, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool
+    ) -> LateRows:
+        """Compare the rows at the trained times of `rewritten` files with the trained rows.
+
+        With `is_skipping`, the rows of mixed files count as trained from now on.
+        """
+        differences: dict[int, _Difference] = {}
+        # Dates identify no row, so the values must agree too.
+        for has_values in (False, True) if self._config.time else (True,):
+            differences |= self._list_differences(rewritten, unchanged, has_values)
+            hours = [hour for hour, difference in differences.items() if difference.is_coarse]
+            rewritten = _select_hours(rewritten, hours)
+        return self._describe_late_rows(differences, is_skipping)
+
+    def select_uncounted_times(self, times: FileTimes) -> FileTimes:
+        """Return the parts of `times` that have no comparable counts, but rows of the job."""
+        times = _select_times(times, subtract_intervals(ALL_TIMES, self._counted_times))
+        counts = self._count_times(times, self._job_config, has_values=False)
+        return {index: part for index, part in times.items() if counts.get(index)}
 
     def find_empty_files(self, times: FileTimes) -> set[int]:
         """Return the indices of the files that have no row at their `times`."""
@@ -126,29 +154,26 @@ class Recounter:
         return convert_hours(hours) if self._config.time else ALL_TIMES
 
     def _describe_late_rows(
-        self,
-        new_indices: dict[int, set[int]],
-        unexplained: Mapping[int, tuple[dict[int, RowCount], RowCount]],
+        self, differences: Mapping[int, _Difference], is_skipping: bool
     ) -> LateRows:
-        """Fewer rows count as a deletion, unless a file has new rows in another hour."""
-        late_indices = set[int]().union(*new_indices.values())
+        new_indices = {}
         mixed_indices = {}
         trained_counts = {}
-        min_mixed_count = 0
-        for hour, (counts, expected) in unexplained.items():
+        row_count_change = 0
+        for hour, (counts, expected, subsets) in differences.items():
+            if subsets:
+                new_indices[hour] = counts.keys() - set().union(*subsets)
+                continue
             observed = sum_counts(counts.values())
-            trained_counts[hour] = subtract_count(self._get_trained_count(hour, True), expected)
-            if observed.row_count < expected.row_count and late_indices.isdisjoint(counts):
-                trained_counts[hour] = sum_counts([trained_counts[hour], observed])
-            else:
-                mixed_indices[hour] = set(counts)
-                min_mixed_count += max(0, observed.row_count - max(0, expected.row_count))
-        return LateRows(new_indices, mixed_indices, max(1, min_mixed_count), trained_counts)
+            unchanged = subtract_count(self._get_trained_count(hour, True), expected)
+            trained_counts[hour] = sum_counts([unchanged, observed]) if is_skipping else unchanged
+            mixed_indices[hour] = set(counts)
+            row_count_change += observed.row_count - max(0, expected.row_count)
+        return LateRows(new_indices, mixed_indices, row_count_change, trained_counts)
 
     def _list_differences(
         self, rewritten: FileTimes, unchanged: FileTimes, has_values: bool
-    ) -> dict[int, tuple[dict[int, RowCount], RowCount]]:
-        """Return by hour the counts of the `rewritten` files and their expected sum, if unequal."""
+    ) -> dict[int, _Difference]:
         file_counts = self._count_files(rewritten, has_values)
         hours: dict[int, dict[int, RowCount]] = defaultdict(dict)
         # The output of a compaction has more rows at trained times than a late file.
@@ -160,29 +185,32 @@ class Recounter:
         unchanged = _select_hours(unchanged, [h for h in hours if totals[h] != expected[h]])
         for hour, count in merge_counts(self._count_files(unchanged, has_values).values()).items():
             expected[hour] = subtract_count(expected[hour], count)
-        return {h: (hours[h], expected[h]) for h in sorted(hours) if totals[h] != expected[h]}
+        return {hour: _compare_counts(hours[hour], expected[hour]) for hour in sorted(hours)}
 
     def _get_trained_count(self, hour: int, has_values: bool) -> RowCount:
         return _select_checksums(self._counts.hours.get(hour, RowCount()), has_values)
 
     def _count_files(self, times: FileTimes, has_values: bool) -> FileCounts:
+        times = _select_times(times, self._counted_times)
+        return self._count_times(times, self._config, has_values)
+
+    def _count_times(self, times: FileTimes, config: DataConfig, has_values: bool) -> FileCounts:
         files = {}
         for index, intervals in times.items():
-            counted_times = intersect_intervals(intervals, self._counted_times)
-            file = exclude_times(self._files[index], subtract_intervals(ALL_TIMES, counted_times))
-            if counted_times and file:
+            if file := exclude_times(self._files[index], subtract_intervals(ALL_TIMES, intervals)):
                 files[index] = file
         if files:
             wait_for_imports()
         counts = map_ahead(
-            lambda f: self._count_file(f, has_values), [*files.values()], CONCURRENCY
+            lambda f: self._count_file(f, config, has_values), [*files.values()], CONCURRENCY
         )
         return dict(zip(files, counts, strict=True))
 
-    def _count_file(self, file: InputFile, has_values: bool) -> dict[int, RowCount]:
+    def _count_file(
+        self, file: InputFile, config: DataConfig, has_values: bool
+    ) -> dict[int, RowCount]:
         from scatterfit.data.profile.row_counts import count_hours
 
-        config = self._config
         # The tasks have not counted a row with a malformed feature. Criteo text has no names.
         needs_fields = has_values or config.max_skipped_row_count or not config.has_column_names
         config = config if needs_fields else remove_fields(config)
@@ -198,6 +226,9 @@ def _select_checksums(count: RowCount, has_values: bool) -> RowCount:
 
 
 def _select_hours(times: FileTimes, hours: Collection[int]) -> FileTimes:
-    selected_times = convert_hours(hours)
+    return _select_times(times, convert_hours(hours))
+
+
+def _select_times(times: FileTimes, selected_times: Intervals) -> FileTimes:
     parts = ((i, intersect_intervals(part, selected_times)) for i, part in times.items())
     return {index: part for index, part in parts if part}
