@@ -1,6 +1,5 @@
 """Lists the columns that a file stores, including those that a job does not read."""
 
-
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.formats.interface import FORMATS

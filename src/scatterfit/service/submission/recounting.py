@@ -83,13 +83,7 @@ class Recounter:
     ) -> None:
         keys = {key: getattr(config, key) for key in FORMAT_KEYS}
         self._config = replace(base.config, holdout_fraction=None, label_cutoff=None, **keys)
-        self._job_config = replace(
-            self._config,
-            filter=config.filter,
-            time=config.time,
-            derived=base.config.derived | config.derived,
-            column_types=base.config.column_types | config.column_types,
-        )
+        self._job_config = replace(config, holdout_fraction=None, label_cutoff=None)
         self._options = base.options
         self._counts = counts
         self._counted_times = subtract_intervals(ALL_TIMES, widen_to_hours(counts.uncounted_times))
@@ -132,7 +126,15 @@ class Recounter:
     def select_uncounted_times(self, times: FileTimes) -> FileTimes:
         """Return the parts of `times` that have no comparable counts, but rows of the job."""
         times = _select_times(times, subtract_intervals(ALL_TIMES, self._counted_times))
-        counts = self._count_times(times, self._job_config, has_values=False)
+        if not (times and self._job_config.filter):
+            return times
+        wait_for_imports()
+        from scatterfit.data.sampling.features import inspect_features
+        from scatterfit.data.sampling.sampler import Sampler
+
+        sampler = Sampler(self._files, self._source)
+        config = inspect_features(sampler, self._job_config, self._options, None)[0]
+        counts = self._count_times(times, config, has_values=False)
         return {index: part for index, part in times.items() if counts.get(index)}
 
     def find_empty_files(self, times: FileTimes) -> set[int]:
