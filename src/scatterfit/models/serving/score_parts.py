@@ -41,6 +41,12 @@ def create_schema(
     return pa.schema(fields + [(name, kind) for name in names])
 
 
+def measure_row_size(schema: pa.Schema, samples: Sequence[pa.RecordBatch]) -> float:
+    """Return the bytes of a row's kept columns. A sample may have a far larger dictionary."""
+    arrays = (_cast_column(s[name], schema.field(name)) for s in samples for name in s.column_names)
+    return float(sum(array.nbytes for array in arrays) / max(1, sum(map(len, samples))))
+
+
 def iterate_parts(
     model: TrainedModel, batches: Iterable[RowBatch], encoded_schema: bytes, part_row_count: int
 ) -> Iterator[tuple[Buffer, int]]:

@@ -25,7 +25,7 @@ from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.interface.family import get_row_options, load_family
 from scatterfit.models.serving.export import ModelDescription
-from scatterfit.models.serving.score_parts import create_schema, list_kept_batches
+from scatterfit.models.serving.score_parts import create_schema, list_kept_batches, measure_row_size
 from scatterfit.models.serving.serving_input import ListedFiles
 from scatterfit.planner.choice import MEMORY_STEPS_MB
 from scatterfit.planner.environment import Environment
@@ -88,8 +88,7 @@ def sample_input(
     )
     kept = [part for batch in batches for part in list_kept_batches(batch)]
     schema = create_schema(description, get_features(config).kept_names, kept)
-    row_size = sum(part.nbytes for part in kept) / max(1, sum(map(len, kept)))
-    row_size += 8 * len(config.label_names)
+    row_size = measure_row_size(schema, kept) + 8 * len(config.label_names)
     return InputSample(dataset, schema.serialize().to_pybytes(), math.ceil(PART_SIZE / row_size))
 
 
