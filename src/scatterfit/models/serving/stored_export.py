@@ -1,10 +1,13 @@
 """Reads an export from any `FileSource` into memory, so that it needs no local disk."""
 
-import mmap
 from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import msgspec
-import safetensors.numpy
+import numpy as np
+from numpy.typing import NDArray
+from scatterfit.core.buffers import Buffer
+from scatterfit.kernels.pages import map_pages
 
 from scatterfit.core.advances import report_advance
 from scatterfit.core.input_files import FileSource, InputFile
@@ -27,47 +30,75 @@ LENGTH_SIZE = 8
 MAX_HEADER_SIZE = 100_000_000
 """That format's own limit."""
 
+_KINDS = {"F": "f", "I": "i", "U": "u", "C": "c"}
 
-class _TensorHeader(msgspec.Struct):
-    metadata: dict[str, str] = msgspec.field(name="__metadata__")
+
+class _StoredTensor(msgspec.Struct):
+    dtype: str
+    shape: list[int]
+    data_offsets: tuple[int, int]
+
+    def view_values(self, content: Buffer) -> NDArray[Any]:
+        name = self.dtype
+        dtype = "?" if name == "BOOL" else f"<{_KINDS[name[:1]]}{int(name[1:]) // 8}"
+        return np.frombuffer(content, dtype).reshape(self.shape)
+
+
+class _Header(NamedTuple):
+    description_text: bytes
+    tensors: dict[str, _StoredTensor]
+    size: int
 
 
 def read_description(file: InputFile, source: FileSource) -> ModelDescription:
     """Return the description in the tensor file, without reading or verifying its tensors."""
     with translate_load_errors(file.name, file.name):
-        return decode_description(_read_description_text(file, source))
+        return decode_description(_read_header(file, source).description_text)
 
 
 def load_stored_export(files: Sequence[InputFile], source: FileSource) -> TrainedModel:
-    """Like `load_model` with `trust_code`. `files` are the tensor file and then its shards."""
+    """Like `load_model` with `trust_code`. `files` are the tensor file and then its shards.
+
+    `safetensors.numpy.load` would hold each tensor twice, and neither on huge pages nor aligned.
+    """
     file, *shard_files = files
     with translate_load_errors(file.name, file.name):
-        text = _read_description_text(file, source)
-        tensors = safetensors.numpy.load(_download_file(file, source)[:])
-        description = verify_description(text, tensors)
-        contents = [_download_file(shard_file, source) for shard_file in shard_files]
+        header = _read_header(file, source)
+        ranges = [
+            (file, range(header.size, file.size)[slice(*tensor.data_offsets)])
+            for tensor in header.tensors.values()
+        ]
+        pairs = zip(header.tensors.items(), _download_ranges(ranges, source), strict=True)
+        tensors = {name: tensor.view_values(content) for (name, tensor), content in pairs}
+        description = verify_description(header.description_text, tensors)
+        contents = _download_ranges([(shard, range(shard.size)) for shard in shard_files], source)
         shards = description.table_shards
         model = TrainedModel(description, tensors, view_table(shards, contents) if shards else None)
         check_parameters(model)
     return model
 
 
-def _read_description_text(file: InputFile, source: FileSource) -> bytes:
+def _read_header(file: InputFile, source: FileSource) -> _Header:
     prefix = source.read_file(file, 0, LENGTH_SIZE) if file.size > LENGTH_SIZE else b""
-    size = int.from_bytes(prefix, "little")
-    if not 0 < size <= min(MAX_HEADER_SIZE, file.size - LENGTH_SIZE):
+    end = LENGTH_SIZE + int.from_bytes(prefix, "little")
+    if not LENGTH_SIZE < end <= min(MAX_HEADER_SIZE, file.size):
         raise ValueError("the file has no safetensors header")
-    header = source.read_file(file, LENGTH_SIZE, LENGTH_SIZE + size)
-    return msgspec.json.decode(header, type=_TensorHeader).metadata[METADATA_KEY].encode()
+    entries = msgspec.json.decode(source.read_file(file, LENGTH_SIZE, end), type=dict[str, Any])
+    text = msgspec.convert(entries.pop("__metadata__"), dict[str, str])[METADATA_KEY]
+    return _Header(text.encode(), msgspec.convert(entries, dict[str, _StoredTensor]), end)
 
 
-def _download_file(file: InputFile, source: FileSource) -> mmap.mmap:
-    content = mmap.mmap(-1, file.size, mmap.MAP_PRIVATE)
+def _download_ranges(ranges: Sequence[tuple[InputFile, range]], source: FileSource) -> list[Buffer]:
+    contents = [memoryview(map_pages(len(offsets)))[: len(offsets)] for _, offsets in ranges]
 
-    def copy_range(start: int) -> None:
-        end = min(start + RANGE_SIZE, file.size)
-        content[start:end] = source.read_file(file, start, end)
+    def copy_block(block: tuple[int, int]) -> None:
+        index, start = block
+        file, offsets = ranges[index]
+        part = offsets[start : start + RANGE_SIZE]
+        data = source.read_file(file, part.start, part.stop)
+        contents[index][start : start + len(part)] = memoryview(data).cast("B")
 
-    for _ in map_ahead(copy_range, range(0, file.size, RANGE_SIZE), DOWNLOAD_CONCURRENCY):
+    blocks = [(i, at) for i, view in enumerate(contents) for at in range(0, len(view), RANGE_SIZE)]
+    for _ in map_ahead(copy_block, blocks, DOWNLOAD_CONCURRENCY):
         report_advance()
-    return content
+    return list(contents)

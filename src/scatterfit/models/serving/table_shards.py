@@ -17,6 +17,7 @@ import safetensors.numpy
 import xxhash
 from numpy.typing import NDArray
 
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
 from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.kernels.digests import TABLE_NAME
@@ -147,20 +148,20 @@ def map_table(directory: Path, shards: Sequence[TableShard]) -> MappedTable:
     return view_table(shards, contents)
 
 
-def view_table(shards: Sequence[TableShard], contents: Sequence[mmap.mmap]) -> MappedTable:
+def view_table(shards: Sequence[TableShard], contents: Sequence[Buffer]) -> MappedTable:
     """Like `map_table`, given the bytes of each shard's file."""
     with ThreadPoolExecutor() as executor:
         return MappedTable(list(executor.map(_view_verified_rows, shards, contents)))
 
 
-def _map_file(path: Path) -> mmap.mmap:
+def _map_file(path: Path) -> Buffer:
     if not path.stat().st_size:
         raise ValueError(f"{path.name} is empty")
     with path.open("rb") as file:
-        return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
-def _view_verified_rows(shard: TableShard, content: mmap.mmap) -> NDArray[Any]:
+def _view_verified_rows(shard: TableShard, content: Buffer) -> NDArray[Any]:
     if format_shard_name(xxhash.xxh3_128_hexdigest(content)) != shard.file_name:
         raise ValueError(f"{shard.file_name} does not match the checksum in its name")
     size = shard.row_count * shard.column_count * np.dtype(shard.dtype).itemsize

@@ -40,9 +40,13 @@ TASK_SECONDS = 20.0
 """The work that a failure loses. Each task also costs about three writes."""
 DEADLINE_FRACTION = 0.4
 """The estimates below are rough, so the plan aims at this part of `limits.deadline_seconds`."""
+START_SECONDS = 6.0
+"""What a further worker costs besides its download of the export, in seconds of a worker."""
+FOLLOWING_COST = 0.5
+"""Of the requests that watch a run for a second, in the same unit."""
 PARSED_BYTES_PER_SECOND = 200e6
 MEMORY_MB_PER_CPU = 1769
-BASE_MEMORY_MB = 640
+BASE_MEMORY_MB = 560
 """The libraries, the downloads, the smallest prefetch buffer and one part."""
 EXPRESSION_MEMORY_MB = 150
 PYTORCH_MEMORY_MB = 800
@@ -97,23 +101,18 @@ def plan_scoring(
 ) -> tuple[PlannedJob, tuple[int, ...]]:
     """Return `job` with the export's tables and its workers, and `ScoringSpec.shard_offsets`.
 
-    The tasks share nothing, so the cheapest fleet has the fewest and smallest workers in time.
+    For no deadline does a worker spend more than half of its time on its start.
     """
     description = export.description
     training = extend_section(description.training, ResolvedTraining, shard_count=1, round_count=1)
     memory_mb = _choose_memory(job, export, dataset, environment)
-    profile = load_family(description.model).profile_model(
-        description.model, training, description.summary
-    )
-    read_size = dataset.size * dataset.layout.read_fraction
-    cpu_seconds = read_size * dataset.layout.expansion / PARSED_BYTES_PER_SECOND
-    cpu_seconds += dataset.summary.row_count * profile.evaluation_seconds_per_row
-    cpu_seconds *= environment.cpu_time_factor * max(1, MEMORY_MB_PER_CPU / memory_mb)
-    seconds = max(cpu_seconds, read_size / environment.bytes_per_second)
+    seconds = _estimate_seconds(description, training, dataset, memory_mb, environment)
     load_seconds = sum(file.size for file in export.files) / environment.bytes_per_second
-    worker_seconds = max(DEADLINE_FRACTION * job.limits.deadline_seconds - load_seconds, 1)
+    cheapest_count = math.sqrt(FOLLOWING_COST * seconds / (START_SECONDS + load_seconds))
+    timely_count = seconds / max(DEADLINE_FRACTION * job.limits.deadline_seconds - load_seconds, 1)
+    timely_count = min(timely_count, seconds / (START_SECONDS + load_seconds))
     max_count = min(MAX_DEFAULT_WORKER_COUNT, max(1, environment.machine_memory_mb / memory_mb))
-    count = job.workers.count or int(min(math.ceil(seconds / worker_seconds), max_count))
+    count = job.workers.count or int(min(math.ceil(max(cheapest_count, timely_count)), max_count))
     task_seconds = min(TASK_SECONDS, job.workers.lifetime_seconds / 8)
     shard_count = min(count * math.ceil(seconds / count / task_seconds), MAX_SHARD_COUNT)
     offsets = divide_files(dataset.files, shard_count)
@@ -123,6 +122,23 @@ def plan_scoring(
         job, ResolvedJob, data=data, model=description.model, training=training
     )
     return assign_workers(resolved, min(count, training.shard_count), memory_mb), offsets
+
+
+def _estimate_seconds(
+    description: ModelDescription,
+    training: ResolvedTraining,
+    dataset: Dataset,
+    memory_mb: int,
+    environment: Environment,
+) -> float:
+    """Return the time in which one worker would score all rows."""
+    model = description.model
+    profile = load_family(model).profile_model(model, training, description.summary)
+    read_size = dataset.size * dataset.layout.read_fraction
+    cpu_seconds = read_size * dataset.layout.expansion / PARSED_BYTES_PER_SECOND
+    cpu_seconds += dataset.summary.row_count * profile.evaluation_seconds_per_row
+    cpu_seconds *= environment.cpu_time_factor * max(1, MEMORY_MB_PER_CPU / memory_mb)
+    return max(cpu_seconds, read_size / environment.bytes_per_second)
 
 
 def divide_files(files: Sequence[InputFile], shard_count: int) -> tuple[int, ...]:
@@ -142,9 +158,9 @@ def divide_files(files: Sequence[InputFile], shard_count: int) -> tuple[int, ...
 def _choose_memory(
     job: Job, export: StoredExport, dataset: Dataset, environment: Environment
 ) -> int:
-    """Each worker holds the whole export, and for a moment a second copy of its tensor file."""
+    """Each worker holds the whole export."""
     model_size = sum(file.size for file in export.files)
-    size = model_size + export.files[0].size + dataset.layout.decoded_size
+    size = model_size + dataset.layout.decoded_size
     required_mb = BASE_MEMORY_MB + math.ceil(size / 2**20)
     required_mb += EXPRESSION_MEMORY_MB * bool(list_job_steps(dataset.config, has_label=False))
     required_mb += PYTORCH_MEMORY_MB * (not load_family(export.description.model).has_fast_import)
