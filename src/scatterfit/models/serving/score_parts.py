@@ -57,12 +57,29 @@ def iterate_parts(
     for first_group in groups:
         sink = pa.BufferOutputStream()
         row_count = 0
-        # Ids and predictions seldom repeat, so a dictionary would only take time.
-        with pq.ParquetWriter(sink, schema, use_dictionary=False) as writer:
+        with _open_writer(sink, schema, model.description.list_prediction_names()) as writer:
             for group in chain([first_group], islice(groups, GROUPS_PER_PART - 1)):
                 writer.write_table(group.combine_chunks())
                 row_count += len(group)
         yield memoryview(sink.getvalue()).cast("B"), row_count
+
+
+def _open_writer(
+    sink: pa.NativeFile, schema: pa.Schema, prediction_names: Sequence[str]
+) -> pq.ParquetWriter:
+    """Ids and predictions seldom repeat, so no column has a dictionary.
+
+    No codec shrinks predictions by much, and deltas are both smaller and faster for integers.
+    """
+    integer_names = [field.name for field in schema if pa.types.is_integer(field.type)]
+    plain_names = {*integer_names, *prediction_names}
+    return pq.ParquetWriter(
+        sink,
+        schema,
+        use_dictionary=False,
+        compression={name: "none" if name in plain_names else "snappy" for name in schema.names},
+        column_encoding=dict.fromkeys(integer_names, "DELTA_BINARY_PACKED"),
+    )
 
 
 def _get_plain_type(kind: pa.DataType) -> pa.DataType:
