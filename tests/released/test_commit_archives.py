@@ -3,8 +3,10 @@
 import asyncio
 import datetime
 import json
+from itertools import chain
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
 import scatterfit
@@ -28,15 +30,34 @@ def platform(tmp_path, release):
         yield platform
 
 
-def test_exports_predict_the_released_bits_for_every_input_format(release, expected):
+def extract_members(release):
     for name, content in read_members(release).items():
         Path(name).parent.mkdir(parents=True, exist_ok=True)
         Path(name).write_bytes(content)
+
+
+def test_exports_predict_the_released_bits_for_every_input_format(release, expected):
+    extract_members(release)
     for name, predictions in expected["predictions"].items():
         model = scatterfit.load_model(f"exports/{name}")
         assert model.description.scatterfit_format_version == FORMAT_VERSIONS[release]
         assert f"rows{Path(name).suffix}" in predictions
         assert {path: model.predict(path).tolist() for path in predictions} == predictions, name
+
+
+def test_requests_and_scores_have_the_released_bits(release, expected, platform):
+    extract_members(release)
+    table = pq.read_table("rows.parquet")
+    records = list(map(json.loads, Path("rows.jsonl").read_text().splitlines()))
+    requests = {"rows.parquet": [table, table.to_pydict(), table.to_pylist()]}
+    requests["rows.jsonl"] = [records]
+    for name, predictions in expected["predictions"].items():
+        model = scatterfit.load_model(f"exports/{name}")
+        for path in predictions:
+            for request in requests.get(path, ()):
+                assert model.predict(request).tolist() == predictions[path], (name, path)
+    scatterfit.score(f"exports/{name}", list(predictions), "scores", platform=platform)
+    assert pq.read_table("scores")["prediction"].to_pylist() == [*chain(*predictions.values())]
 
 
 def test_runs_verify_and_promoted_models_export(platform, expected):
