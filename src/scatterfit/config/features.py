@@ -163,7 +163,7 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     ones only for these columns."""
     watched_notations: dict[str, int] = {}
     """By categorical column, the flags of the notations that are rewritten only because a sample
-    has not shown two spellings of a value. A task that finds them fails the run."""
+    has not shown two spellings of a value. A file that has them fails the run."""
     delimiters: tuple[str, ...] = ()
     """If `data.quoting` is `none` or `backslash`, those of the sampled training files. If there
     are any, that key does not apply to a file to score with another delimiter."""

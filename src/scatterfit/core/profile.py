@@ -8,11 +8,8 @@ InputProfile = dict[str, Any]
 
 
 class ObservedValues(NamedTuple):
-    """One of `RowBatch.observations`: texts that belong in a field of the `FeatureSpec`.
+    """One of `RowBatch.observations`: texts that belong in a field of the `FeatureSpec`."""
 
-    The values of `merges` are the names of notations instead.
-    """
-
-    kind: Literal["fractions", "json_keys", "merges", "null_words", "object_paths"]
+    kind: Literal["fractions", "json_keys", "null_words", "object_paths"]
     column_name: str
     values: Collection[str]

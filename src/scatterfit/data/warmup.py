@@ -27,7 +27,7 @@ def compile_other_kernels() -> None:
     from scatterfit.data.features.fractions import observe_fractions
     from scatterfit.data.features.invalid_values import describe_invalid_text
     from scatterfit.data.features.profiles import create_string_column
-    from scatterfit.data.features.spellings import mark_strings
+    from scatterfit.data.features.spellings import SpellingObserver
     from scatterfit.data.formats.delimited.boundaries import RowSearch
     from scatterfit.data.formats.jsonl.json_lines import JsonDecoder
     from scatterfit.data.formats.parquet import parquet_kernels
@@ -56,12 +56,15 @@ def compile_other_kernels() -> None:
     page = np.frombuffer(b"", np.uint8)
     parquet_kernels.parse_header(page, np.zeros((2, parquet_kernels.FIELD_COUNT), np.int64))
     indices = np.zeros(0, np.uint32)
-    parquet_kernels.look_up_rows(page, page, True, indices, np.zeros(4, np.int64), indices)
+    state = np.zeros(4, np.int64)
+    codes = parquet_kernels.NO_CODES
+    parquet_kernels.look_up_rows(page, page, True, indices, state, indices, codes, codes)
     parquet_kernels.split_strings(page, 0)
     parquet_kernels.measure_snappy_elements(page, 0)
     transpose_matrix(*np.zeros((2, 1, 1), np.float32))
     observe_fractions("", *create_string_column(b"2.10"))
-    mark_strings(*create_string_column(b"007"))
+    observer = SpellingObserver(replace(features, watched_notations={"": 0}), "", ())
+    observer.observe_strings("", *create_string_column(b"007"))
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
     column_kernels.hash_bins(

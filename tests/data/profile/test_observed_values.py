@@ -29,6 +29,7 @@ from tests.jobs import INSTANT_EMULATOR
 
 ROW_COUNT = 6000
 UNSAMPLED_ROW = 1500
+SEVERAL_TASKS = {"shard_count": 3, "round_count": 2}
 
 
 @pytest.fixture
@@ -85,11 +86,38 @@ def test_spelling_in_a_filtered_row_is_accepted(small_sample, tmp_path, suffix):
     assert scatterfit.train_reference(job).row_count == ROW_COUNT - 1
 
 
-def test_worker_fails_the_run_on_an_unsampled_spelling(small_sample, tmp_path):
-    path = write_columns(tmp_path / "logs.csv", create_columns(["7", "8"], "007"))
-    result = scatterfit.train(create_job(path) | {"emulator": INSTANT_EMULATOR})
+def create_distant_job(path, pair, other_values=("123",)):
+    """The two spellings are in different rounds and shards."""
+    columns = create_columns(list(other_values), pair[0])
+    columns["value"][-500] = pair[1]
+    return create_job(write_columns(path, columns)) | {"training": SEVERAL_TASKS}
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+@pytest.mark.parametrize("other_values", [["a"], list(map(str, range(1000, 2000)))])
+@pytest.mark.parametrize("pair", [("7", "007"), ("-01", "-1"), ("NA", None), ("NULL", "None")])
+def test_spellings_in_different_tasks_need_a_declaration(
+    small_sample, tmp_path, suffix, other_values, pair
+):
+    job = create_distant_job(tmp_path / f"logs.{suffix}", pair, other_values)
+    with pytest.raises(InvalidInputError, match=rf'logs\.{suffix}: .* data\.spellings\."value"'):
+        scatterfit.train_reference(job)
+
+
+def test_workers_give_the_verdict_of_the_reference(small_sample, tmp_path):
+    job = create_distant_job(tmp_path / "logs.csv", ("7", "007"))
+    result = scatterfit.train(job | {"emulator": INSTANT_EMULATOR})
     assert (result.state, result.exit_status) == ("failed", 2)
     assert "data.spellings" in result.reason
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+@pytest.mark.parametrize("pair", [("7", "007"), ("NA", None)])
+def test_unsampled_spellings_of_two_files_are_one_value(small_sample, tmp_path, suffix, pair):
+    for index, value in enumerate(pair):
+        write_columns(tmp_path / f"logs/{index}.{suffix}", create_columns(["123"], value))
+    first, second = train_model(tmp_path, tmp_path / "logs").predict({"value": list(pair)})
+    assert first == second
 
 
 def test_prices_of_two_writers_need_no_declaration(tmp_path):

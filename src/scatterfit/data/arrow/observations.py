@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -15,7 +16,7 @@ from scatterfit.data.arrow.maps import flatten_map, is_map_type
 from scatterfit.data.arrow.row_hashing import Arrays
 from scatterfit.data.features.fractions import list_watched_names, observe_fractions
 from scatterfit.data.features.notations import NULL_MARKERS
-from scatterfit.data.features.spellings import observe_merges
+from scatterfit.data.features.spellings import ObservedSpellings, SpellingObserver
 from scatterfit.data.schema import fold_name
 
 NULL_MEMBER = "JSON.null"
@@ -54,13 +55,21 @@ def list_null_words(strings: pa.Array) -> list[str]:
 def observe_categories(
     arrays: Arrays, features: FeatureSpec, samples: Sequence[ValueSample]
 ) -> Iterator[ObservedValues]:
-    """Yield the `fractions` and the `merges` of the hashed columns."""
+    """Yield the `fractions` of the hashed columns."""
     for name in filter(arrays.__contains__, list_watched_names(features, samples)):
         if (values := _list_strings(arrays[name])) is not None:
             yield observe_fractions(name, *get_strings(values))
-    for name in filter(arrays.__contains__, features.watched_notations):
+
+
+def observe_spellings(
+    arrays: Arrays, features: FeatureSpec, observer: SpellingObserver
+) -> Iterator[ObservedSpellings]:
+    for name in filter(features.watched_notations.__contains__, arrays):
         if (values := _list_strings(arrays[name])) is not None:
-            yield observe_merges(features, name, *get_strings(values))
+            offsets, data = get_strings(values)
+            if is_list_type(arrays[name].type):  # A missing element merges with an absent one.
+                offsets = np.append(offsets, offsets[-1])
+            yield observer.observe_strings(name, offsets, data)
 
 
 def _list_strings(array: pa.Array) -> pa.Array | None:

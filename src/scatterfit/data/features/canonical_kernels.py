@@ -41,9 +41,9 @@ from scatterfit.kernels.intrinsics import (
     store_byte,
 )
 
-INVALID_TEXT = uint64(2**32)
+INVALID_TEXT = uint64(2**62)
 """Takes the place of the hash of a token that is not UTF-8."""
-REFUSED_VALUE = uint64(2**32 + 1)
+REFUSED_VALUE = uint64(2**62 + 1)
 """Takes the place of the hash of a token whose class is in the column's mask."""
 
 _NULL_WORDS = np.frombuffer(b"".join(m.ljust(8, b"\0") for m in MISSING_NOTATIONS), uint64)
@@ -64,7 +64,7 @@ _UUID_BYTE_OFFSETS = np.array([0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30
 
 
 @inline_kernel
-def _find_non_digits(word: uint64, size: int) -> uint64:
+def find_non_digits(word: uint64, size: int) -> uint64:
     """Return the high bit of each of the first `size` bytes that is no digit, for ASCII text."""
     return uint64((truncate_word(word ^ _ZEROS, size) + uint64(0x7676767676767676)) & _HIGH_BITS)
 
@@ -75,7 +75,7 @@ def hash_short_value(hash_key: int, word: uint64, size: int) -> tuple[uint64, bo
 
     The hash is correct if the token is no longer than that and is evidently canonical.
     """
-    non_digits = _find_non_digits(word, size)
+    non_digits = find_non_digits(word, size)
     word = truncate_word(word, size)
     symbols = ((non_digits & ~(word << uint64(1))) | word) & _HIGH_BITS
     has_symbol = (symbols != 0) & (word != _MINUS_ONE)
@@ -118,7 +118,7 @@ def _is_evidently_canonical(start: int, end: int) -> bool:
     for address in range(start, end, 8):
         word = load_word(min(address, end - 8))
         bits |= word
-        non_digits |= _find_non_digits(word, 8)
+        non_digits |= find_non_digits(word, 8)
         capitals |= (word << uint64(1)) & ~(word << uint64(2))
     if bits & _HIGH_BITS or (size == _UUID_SIZE and capitals & _HIGH_BITS):
         return False
@@ -281,7 +281,7 @@ def hash_value(hash_key: int, mask: int, start: int, end: int) -> uint64:
     size = end - start
     if size <= 8:
         word = load_word(start)
-        if (_find_non_digits(word, size) | truncate_word(word, size) & _HIGH_BITS) == 0:
+        if (find_non_digits(word, size) | truncate_word(word, size) & _HIGH_BITS) == 0:
             # Padded integers are frequent, also among hexadecimal identifiers.
             if not mask & notations.PADDED_INTEGER:
                 start += max(min(count_trailing_zeros(word ^ _ZEROS) >> 3, size - 1), 0)

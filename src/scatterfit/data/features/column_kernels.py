@@ -16,6 +16,7 @@ from scatterfit.data.features.canonical_kernels import (
     write_canonical_text,
 )
 from scatterfit.data.features.notations import CLASS_MASK, FRACTION, HEXADECIMAL, ONE_DECIMAL
+from scatterfit.data.features.spelling_codes import encode_short_spelling, encode_spelling
 from scatterfit.data.features.value_kernels import (
     convert_label,
     get_cycle_hour,
@@ -79,20 +80,26 @@ def hash_numbers(field_index: int, values: NDArray[np.float64], hashes: NDArray[
 def hash_strings(
     hash_key: int, mask: int, offsets: NDArray[np.int64], data: NDArray[np.uint8], is_binary: bool
 ) -> NDArray[uint64]:
-    """Return `hash_value` of each string, or with `is_binary`, `hash_binary_value`."""
+    """Return `hash_value` of each string, or with `is_binary`, `hash_binary_value`.
+
+    The bits from `CODE_SHIFT` on also have the spelling code.
+    """
     base = int(np.int64(data.ctypes.data))
     hashes = np.empty(len(offsets) - 1, uint64)
     for row in range(len(hashes)):
         start = base + offsets[row]
         end = base + offsets[row + 1]
         if end - start <= 8:
-            hashes[row], is_correct = hash_short_value(hash_key, load_word(start), end - start)
+            word = load_word(start)
+            result, is_correct = hash_short_value(hash_key, word, end - start)
             if is_correct:
+                hashes[row] = result | encode_short_spelling(word, end - start)
                 continue
         if is_binary:
             hashes[row] = hash_binary_value(hash_key, mask, start, end)
         else:
             hashes[row] = hash_value(hash_key, mask, start, end)
+        hashes[row] |= encode_spelling(start, end)
     return hashes
 
 
@@ -108,6 +115,7 @@ def _describe_token(start: int, end: int, mask: int) -> tuple[int, uint64, uint6
     first, last, flags = write_canonical_text(start, end, allocate_stack(OUTPUT_SIZE), mask)
     if flags & FRACTION and load_byte(end - 2) == _POINT:
         flags |= ONE_DECIMAL
+    flags |= int(np.int64(encode_spelling(start, end)))
     canonical = hash_token(0, first, last) << uint64(32) | hash_token(1, first, last)
     return flags, canonical, hash_token(0, start, end) << uint64(32) | hash_token(1, start, end)
 

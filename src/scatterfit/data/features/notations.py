@@ -40,9 +40,8 @@ NOTATIONS = {name: 1 << index for index, name in enumerate(_NAMES, CLASS_COUNT)}
 NULL_WORDS = sum(NOTATIONS[marker.decode()] for marker in NULL_MARKERS) - HIVE_NULL
 """The null markers that can also be values."""
 
-WATCHES_PADDING = 1 << 58
-WATCHES_NULL_WORDS = 1 << 59
-"""In a mask, these two stand for `FeatureSpec.watched_notations`."""
+LISTS_INTEGERS = INTEGER
+"""In `FeatureSpec.watched_notations`: tasks report each integer, and not only its spelling code."""
 HEXADECIMAL = 1 << 60
 ONE_DECIMAL = 1 << 61
 """Only samples have these two flags: of a value such as `0x1a`, and of one such as `2.9`."""
@@ -94,7 +93,4 @@ def get_value_mask(features: FeatureSpec, name: str, refuses_lists: bool) -> int
     if rules.kept_notations == VERSION_NOTATIONS[1]:
         return VERSION_1 | PADDED_INTEGER
     mask = sum(map(NOTATIONS.__getitem__, rules.kept_notations)) | REFUSED_CLASSES[rules.kind]
-    watched = features.watched_notations.get(name, 0)
-    mask |= WATCHES_PADDING * bool(watched & PADDED_INTEGER)
-    mask |= WATCHES_NULL_WORDS * bool(watched & NULL_WORDS)
     return mask | LIST if refuses_lists and rules.kind != "text" else mask

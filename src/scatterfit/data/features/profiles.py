@@ -10,6 +10,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.column_kernels import hash_strings
 from scatterfit.data.features.notations import MISSING_NOTATIONS, get_value_mask
+from scatterfit.data.features.spelling_codes import CODE_SHIFT
 
 MAX_FREQUENT_COUNT = 64
 MIN_FREQUENT_OCCURRENCE_COUNT = 5
@@ -26,7 +27,8 @@ def create_string_column(text: bytes) -> tuple[NDArray[np.int64], NDArray[np.uin
 
 def hash_text(hash_key: int, text: bytes, mask: int = 0) -> int:
     """Return the hash of a categorical value. Empty text is the missing value."""
-    return int(hash_strings(hash_key, mask, *create_string_column(text), False)[0])
+    result = hash_strings(hash_key, mask, *create_string_column(text), False)[0]
+    return int(result & ~(np.uint64(0xFFFF) << CODE_SHIFT))
 
 
 def list_missing_hashes(features: FeatureSpec, name: str, hash_key: int) -> list[int]:

@@ -1,78 +1,94 @@
-"""Finds spellings such as `007` and `7`, or `NA` and an empty value, that one file has merged.
+"""Finds spellings such as `007` and `7`, or `NA` and an empty value, that one file has merged."""
 
-Parsers keep a few `Marks` of each column, and its values are compared only if those allow a merge.
-"""
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec
-from scatterfit.core.profile import ObservedValues
+from scatterfit.core.rows import ValueSample
 from scatterfit.data.features import notations
-from scatterfit.data.features.canonical_kernels import hash_short_value, parse_keyword
-from scatterfit.data.features.column_kernels import classify_strings
-from scatterfit.data.features.value_kernels import trim_spaces
-from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.intrinsics import load_byte, load_word
+from scatterfit.data.features.column_kernels import hash_strings
+from scatterfit.data.features.spelling_codes import (
+    CODE_SHIFT,
+    KEY_COLUMN_SHIFT,
+    KEY_HASH_MASK,
+    PART_MASK,
+    Codes,
+    Keys,
+    list_keys,
+)
 
-Marks = NDArray[np.int64]
-"""Two masks: a bit for the size of each token, and the flags of null markers and padded digits."""
-
-_ZERO, _NINE, _MINUS, _PLUS = b"09-+"
-
-
-@inline_kernel
-def get_size_bit(start: int, end: int) -> int:
-    return 1 << min(end - start, 62)
+MAX_SAMPLED_INTEGER_COUNT = 128
 
 
-@inline_kernel_without_refcounts
-def mark_token(marks: Marks, start: int, end: int) -> None:
-    """Add a token that is not evidently canonical."""
-    start, end = trim_spaces(start, end)
-    marks[0] |= get_size_bit(start, end)
-    first = start + int(load_byte(start) in (_MINUS, _PLUS))
-    if end - first > 1 and load_byte(first) == _ZERO and _ZERO <= load_byte(first + 1) <= _NINE:
-        marks[1] |= notations.PADDED_INTEGER
-    elif end - start <= 8:
-        marks[1] |= parse_keyword(start, end)[1]
+class ObservedSpellings(NamedTuple):
+    """One of `RowBatch.observations`. Its keys count the columns in the order of their names."""
+
+    file_name: str
+    keys: Keys
 
 
-@kernel
-def mark_strings(offsets: NDArray[np.int64], data: NDArray[np.uint8]) -> Marks:
-    """Return the marks of a column."""
-    base = int(np.int64(data.ctypes.data))
-    marks = np.zeros(2, np.int64)
-    for row in range(len(offsets) - 1):
-        start = base + offsets[row]
-        end = base + offsets[row + 1]
-        if hash_short_value(0, load_word(start), end - start)[1]:
-            marks[0] |= get_size_bit(start, end)
-        else:
-            mark_token(marks, start, end)
-    return marks
+class SpellingObserver:
+    """Reports the spellings of the columns of `FeatureSpec.watched_notations` in one file."""
+
+    def __init__(self, features: FeatureSpec, file_name: str, coded_names: Collection[str]) -> None:
+        """`coded_names` are the fields whose codes a parser computes."""
+        self._features = features
+        self._file_name = file_name
+        self._templates = {
+            name: index << KEY_COLUMN_SHIFT | KEY_HASH_MASK * bool(mask & notations.LISTS_INTEGERS)
+            for index, (name, mask) in enumerate(sorted(features.watched_notations.items()))
+        }
+        self._hash_keys = {f.name: f.hash_key for f in features.fields if f.kind == "categorical"}
+        names = self._templates.keys() & coded_names
+        self._field_templates = np.array(
+            [
+                self._templates[f.name] if f.kind == "categorical" and f.name in names else -1
+                for f in (features.scalar_fields if names else ())
+            ],
+            np.int64,
+        )
+
+    def observe_codes(self, codes: Codes, hashes: NDArray[np.uint32]) -> list[ObservedSpellings]:
+        """Return the spellings of `coded_names`. `list_keys` describes the arguments."""
+        if not len(self._field_templates):
+            return []
+        return [ObservedSpellings(self._file_name, list_keys(codes, hashes, self._field_templates))]
+
+    def observe_strings(
+        self, name: str, offsets: NDArray[np.int64], data: NDArray[np.uint8]
+    ) -> ObservedSpellings:
+        """Return the spellings of another column."""
+        mask = notations.get_value_mask(self._features, name, refuses_lists=False)
+        results = hash_strings(self._hash_keys.get(name, 0), mask, offsets, data, False)
+        hashes = results.astype(np.uint32).reshape(-1, 1)
+        templates = np.array([self._templates[name]], np.int64)
+        keys = list_keys(extract_codes(results).reshape(1, -1), hashes, templates)
+        return ObservedSpellings(self._file_name, keys)
 
 
-def may_have_merges(marks: Marks, mask: int) -> bool:
-    """Return whether a column with the value mask `mask` may merge two watched spellings."""
-    sizes, flags = marks.tolist()
-    markers = flags & ~mask & notations.NULL_WORDS
-    has_two_nulls = markers.bit_count() + (sizes & 1) > 1 and mask & notations.WATCHES_NULL_WORDS
-    has_two_widths = (sizes >> 1).bit_count() > 1 and mask & notations.WATCHES_PADDING
-    return bool(has_two_nulls or (has_two_widths and flags & notations.PADDED_INTEGER))
+def extract_codes(results: NDArray[uint64]) -> Codes:
+    """Return the spelling codes in results of `hash_strings`, or in the flags of a sample."""
+    return (results >> CODE_SHIFT).astype(np.uint16)
 
 
-def observe_merges(
-    features: FeatureSpec, name: str, offsets: NDArray[np.int64], data: NDArray[np.uint8]
-) -> ObservedValues:
-    """Return the watched notations that a sample of these strings would have kept."""
-    mask = notations.get_value_mask(features, name, refuses_lists=False)
-    merged = 0
-    if may_have_merges(mark_strings(offsets, data), mask):
-        merged = find_merged_notations(classify_strings(offsets, data, len(offsets), mask))
-    merged &= features.watched_notations.get(name, 0)
-    return ObservedValues("merges", name, notations.name_notations([merged]))
+def needs_integer_list(writers: Sequence[ValueSample]) -> bool:
+    """Return whether tasks should report the integers of a column, given its sampled files.
+
+    That is cheap for a few integers, and necessary if codes alone would refuse a sampled file.
+    """
+    spellings: set[int] = set()
+    for writer in writers:
+        records = writer.records[writer.flags & notations.PADDED_INTEGER != 0]
+        codes = set(extract_codes(records[:, 0]).tolist())
+        if len({code & PART_MASK for code in codes}) < len(codes):
+            return True
+        if len(spellings) <= MAX_SAMPLED_INTEGER_COUNT:
+            spellings.update(records[:, 2].tolist())
+    return len(spellings) <= MAX_SAMPLED_INTEGER_COUNT
 
 
 def find_merged_notations(records: NDArray[uint64]) -> int:

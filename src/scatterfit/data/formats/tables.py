@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import starmap
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -14,7 +14,11 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import ColumnTypeError
 from scatterfit.data.arrow.entry_hashes import EntryCache
-from scatterfit.data.arrow.observations import observe_categories, observe_columns
+from scatterfit.data.arrow.observations import (
+    observe_categories,
+    observe_columns,
+    observe_spellings,
+)
 from scatterfit.data.arrow.parquet_projection import list_added_names
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
@@ -29,6 +33,8 @@ from scatterfit.data.arrow.segment_names import name_segment_values
 from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.spelling_codes import Codes
+from scatterfit.data.features.spellings import SpellingObserver
 from scatterfit.data.formats.frames.conversion import (
     TABLE_NAME,
     read_frame,
@@ -44,6 +50,21 @@ BATCH_VALUE_COUNT = 1 << 20
 
 Indices = NDArray[np.int64]
 Hashes = NDArray[np.uint32]
+
+
+class PlainColumns(NamedTuple):
+    """What a decoder has computed of the fields that bypass Arrow."""
+
+    hashes: Hashes
+    """Like `RowBatch.hashes`. `TableConverter` overwrites the other fields."""
+    codes: Codes
+    """By field and row, or empty if no spellings are watched."""
+
+    def select_rows(self, indices: Indices) -> "PlainColumns":
+        """`indices` are ascending and distinct."""
+        if len(indices) == len(self.hashes):
+            return self
+        return PlainColumns(self.hashes.take(indices, axis=0), self.codes.take(indices, axis=1))
 
 
 class TableConverter:
@@ -69,6 +90,7 @@ class TableConverter:
         self._context = HashingContext(
             config, columns, features, has_label, name, self.selector.describe_column, EntryCache()
         )
+        self._spellings = SpellingObserver(features, name, hashed_names)
         self._evaluator = None
         if steps := list_job_steps(config, has_label):
             from scatterfit.data.expressions.evaluation import create_evaluator
@@ -96,16 +118,16 @@ class TableConverter:
             first_row += batch.num_rows
 
     def convert_batch(
-        self, batch: pa.RecordBatch, max_skipped_count: int, hashes: Hashes | None = None
+        self, batch: pa.RecordBatch, max_skipped_count: int, plain: PlainColumns | None = None
     ) -> RowBatch:
         """Return the rows of `batch`. Raises `MalformedRowError` with the index of one of them.
 
-        `hashes` is like `RowBatch.hashes`, and has the fields of `hashed_names`. It is overwritten.
+        `plain` has the fields of `hashed_names`.
         """
-        return concatenate_batches(list(self.iterate_rows(batch, max_skipped_count, hashes)))
+        return concatenate_batches(list(self.iterate_rows(batch, max_skipped_count, plain)))
 
     def iterate_rows(
-        self, batch: pa.RecordBatch, max_skipped_count: int, hashes: Hashes | None = None
+        self, batch: pa.RecordBatch, max_skipped_count: int, plain: PlainColumns | None = None
     ) -> Iterator[RowBatch]:
         """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
         features = self._context.features
@@ -121,15 +143,17 @@ class TableConverter:
             for rows in split_rows(arrays, row_count, self._context.features):
                 indices = source_rows[rows]
                 part = {name: array[rows] for name, array in arrays.items()}
-                kept_hashes = hashes
-                if hashes is not None and len(indices) < len(hashes):
-                    kept_hashes = hashes.take(indices, axis=0)
-                converted, invalid = self._hash_rows(part, indices, kept_hashes)
+                hashes = None
+                if plain is not None:
+                    hashes, codes = plain.select_rows(indices)
+                    observed += self._spellings.observe_codes(codes, hashes)
+                converted, invalid = self._hash_rows(part, indices, hashes)
                 failures += (failure._replace(rows=indices[failure.rows]) for failure in invalid)
                 end = int(source_rows[rows.stop])
                 skipped_count = _count_malformed_rows(failures, offset, end, max_skipped_count)
                 max_skipped_count -= skipped_count
                 observed += observe_categories(part, features, converted.value_samples)
+                observed += observe_spellings(part, features, self._spellings)
                 yield replace(
                     converted,
                     skipped_row_count=skipped_count,

@@ -9,7 +9,7 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.profile.interface import ProfiledRun, ProfiledTask, ProfileMember
 from scatterfit.data.profile.label_counts import LABEL_COUNTS
-from scatterfit.data.profile.merged_spellings import check_merges
+from scatterfit.data.profile.merged_spellings import SPELLINGS
 from scatterfit.data.profile.observed_values import VALUE_MEMBERS
 from scatterfit.data.profile.open_rows import OPEN_ROWS
 from scatterfit.data.profile.period_labels import PERIOD_LABELS
@@ -22,6 +22,7 @@ MEMBERS: list[ProfileMember[Any]] = [
     *PERIOD_LABELS,
     PRESENCE,
     *VALUE_MEMBERS,
+    SPELLINGS,
     LABEL_COUNTS,
     WEIGHTS,
     ROW_COUNTS,
@@ -37,7 +38,6 @@ class TaskProfiler:
 
     def add_rows(self, batch: RowBatch) -> None:
         """See `RowCounter`."""
-        check_merges(batch)
         for counter in self._counters.values():
             counter.add_rows(batch)
 

@@ -41,7 +41,8 @@ def inspect_features(
         features, _join_values(exclude_probes(samples), config), 1 + sampler.has_heads
     )
     if not sampler.is_exact:
-        features = replace(features, watched_notations=list_watched_notations(config, features))
+        watched_notations = list_watched_notations(config, features, batches)
+        features = replace(features, watched_notations=watched_notations)
     if config.quoting in ("none", "backslash"):
         features = replace(features, delimiters=sampler.list_delimiters())
     config = replace(config, features=features)

@@ -14,7 +14,7 @@ from scatterfit.data.features import notations
 from scatterfit.data.features.column_kernels import check_time_units
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.fractions import MAX_FRACTION_COUNT, check_fractions
-from scatterfit.data.features.spellings import find_merged_notations
+from scatterfit.data.features.spellings import find_merged_notations, needs_integer_list
 from scatterfit.data.features.value_kernels import MAX_RECENT_SECONDS, MIN_RECENT_SECONDS
 from scatterfit.errors import InvalidInputError
 
@@ -85,7 +85,9 @@ def choose_value_rules(
     return features, is_affected
 
 
-def list_watched_notations(config: DataConfig, features: FeatureSpec) -> dict[str, int]:
+def list_watched_notations(
+    config: DataConfig, features: FeatureSpec, batches: Iterable[RowBatch]
+) -> dict[str, int]:
     """Return `watched_notations` for the final `features` of the provisional `config`.
 
     Those are the notations that another sample could have kept. Free text has none.
@@ -99,6 +101,9 @@ def list_watched_notations(config: DataConfig, features: FeatureSpec) -> dict[st
             fixed_names = {*rules.kept_notations, *inherited.rewritten_notations.get(name, ())}
             fixed_mask = sum(map(notations.NOTATIONS.__getitem__, fixed_names))
             watched[name] = (notations.PADDED_INTEGER | notations.NULL_WORDS) & ~fixed_mask
+    for writers in _group_samples(batches):
+        if writers[0].name in watched and not writers[0].is_numeric and needs_integer_list(writers):
+            watched[writers[0].name] |= notations.LISTS_INTEGERS
     return watched
 
 

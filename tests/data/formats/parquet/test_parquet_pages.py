@@ -189,7 +189,10 @@ def test_kernels_stay_inside_their_buffers():
         state = np.zeros(4, np.int64)
         table = np.arange(51, dtype=np.uint32)
         is_plain = rng.random() < 0.2
-        if parquet_kernels.look_up_rows(levels, data, is_plain, table, state, indices[:-1]):
+        codes = indices.astype(np.uint16)
+        outputs = (indices[:-1], table.astype(np.uint16), codes[:-1])
+        if parquet_kernels.look_up_rows(levels, data, is_plain, table, state, *outputs):
+            np.testing.assert_array_equal(codes, indices)
             accepted_count += indices[:-1].any()
             assert indices[:-1].max(initial=0) <= 50
         offsets, text = parquet_kernels.split_strings(data, count // 8)

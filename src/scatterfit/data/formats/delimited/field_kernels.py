@@ -15,8 +15,12 @@ from scatterfit.data.features.canonical_kernels import (
     hash_value,
     parse_value,
 )
-from scatterfit.data.features.notations import WATCHES_NULL_WORDS, WATCHES_PADDING
-from scatterfit.data.features.spellings import get_size_bit, mark_token
+from scatterfit.data.features.spelling_codes import (
+    CODE_SHIFT,
+    Codes,
+    encode_short_spelling,
+    encode_spelling,
+)
 from scatterfit.data.features.value_kernels import (
     convert_label,
     get_cycle_hour,
@@ -80,11 +84,9 @@ class Workspace(NamedTuple):
     row_offsets: NDArray[np.int64]
     """The start and the end of each row of a block, and of the row that ended the block."""
     words: NDArray[uint64]
-    """One per field and row of a block: the first word of the token, and then its hash."""
+    """One per field and row of a block: its first word, and then its hash and spelling code."""
     unquoted: NDArray[np.uint8]
     """Space for two rows of the maximum size, and padding."""
-    marks: NDArray[np.int64]
-    """The `spellings.Marks` of each field whose mask watches a notation."""
     header_hash_sum: int
     """Identifies a row that consists of the column names, in any order and letter case, or -1."""
     is_header_initial: NDArray[np.bool_]
@@ -230,19 +232,10 @@ def _hash_short_tokens(
         if is_numeric:
             words[row], is_correct = hash_short_number(hash_key, words[row], end - start)
         else:
-            words[row], is_correct = hash_short_value(hash_key, words[row], end - start)
+            result, is_correct = hash_short_value(hash_key, words[row], end - start)
+            words[row] = result | encode_short_spelling(words[row], end - start)
         pending_rows |= uint64(not is_correct) << uint64(row)
     return pending_rows
-
-
-@inline_kernel_without_refcounts
-def _mark_sizes(workspace: Workspace, field_index: int, row_count: int) -> None:
-    token_index = workspace.token_indices[field_index]
-    sizes = 0
-    for row in range(row_count):
-        start, end = get_token(workspace.separators, token_index, row)
-        sizes |= get_size_bit(start, end)
-    workspace.marks[field_index, 0] |= sizes
 
 
 @inline_kernel_without_refcounts
@@ -258,8 +251,6 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
         pending_rows = ~uint64(0) >> uint64(BLOCK_ROW_COUNT - row_count)
     else:
         pending_rows = _hash_short_tokens(workspace, field_index, is_numeric, row_count)
-    is_watched = not is_numeric and rules & (WATCHES_PADDING | WATCHES_NULL_WORDS) != 0
-    _mark_sizes(workspace, field_index, row_count if is_watched else 0)
     while pending_rows:
         row: int = count_trailing_zeros(pending_rows)
         pending_rows &= pending_rows - uint64(1)
@@ -278,8 +269,7 @@ def _hash_field(workspace: Workspace, field_index: int, is_numeric: bool, row_co
             words[row] = hash_value(hash_key, rules, start, end)
             if words[row] >= INVALID_TEXT:
                 return row
-            if is_watched:
-                mark_token(workspace.marks[field_index], start, end)
+            words[row] |= encode_spelling(start, end)
     return row_count
 
 
@@ -296,8 +286,13 @@ def _store_hashes(workspace: Workspace, hashes: NDArray[np.uint32]) -> None:
 
 
 @inline_kernel_without_refcounts
-def hash_block(workspace: Workspace, hashes: NDArray[np.uint32]) -> tuple[int, int]:
-    """Fill `hashes`. Return the row and the field of the first invalid value, or the row count."""
+def hash_block(
+    workspace: Workspace, hashes: NDArray[np.uint32], codes: Codes, first: int
+) -> tuple[int, int]:
+    """Fill `hashes`, and from column `first` on `codes`, which has a row for each field or none.
+
+    Return the row and the field of the first invalid value, or the row count.
+    """
     row_count = len(hashes)
     invalid_index = 0
     _load_words(workspace, row_count)
@@ -310,4 +305,7 @@ def hash_block(workspace: Workspace, hashes: NDArray[np.uint32]) -> tuple[int, i
             row_count = valid_count
             invalid_index = index
     _store_hashes(workspace, hashes[:row_count])
+    for index in range(workspace.numeric_count, len(codes)):
+        for row in range(row_count):
+            codes[index, uint64(first + row)] = workspace.words[index, row] >> CODE_SHIFT
     return row_count, invalid_index

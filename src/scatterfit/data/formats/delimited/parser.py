@@ -18,7 +18,8 @@ from scatterfit.data.features.column_kernels import MAX_CLASSIFIED_COUNT, classi
 from scatterfit.data.features.fractions import list_watched_names, observe_fractions
 from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
 from scatterfit.data.features.notations import get_value_mask
-from scatterfit.data.features.spellings import may_have_merges, observe_merges
+from scatterfit.data.features.spelling_codes import Codes
+from scatterfit.data.features.spellings import SpellingObserver
 from scatterfit.data.formats.delimited import text_kernels
 from scatterfit.data.formats.delimited.field_kernels import Workspace, hash_column_name
 from scatterfit.data.formats.delimited.row_kernels import TAIL_SIZE, Output, join_blocks, parse_rows
@@ -53,6 +54,8 @@ class DecodedRows(NamedTuple):
 
     row_offsets: NDArray[np.int64]
     hashes: NDArray[np.uint32]
+    codes: Codes
+    """By field and row. It may have further columns."""
     skipped_count: int
     size: int
     """The offset of the next row."""
@@ -135,10 +138,11 @@ class TextParser(Parser):
         address = self._constant_text.ctypes.data
         separators.T[:, : len(tokens) + 1] = list(accumulate(map(len, tokens), initial=address - 1))
         self._constants = constants
-        self._marked_names: set[str] = set()
         header_hash_sum, is_header_initial = _compute_header_signature(schema)
         features = columns.features
         fields = features.scalar_fields
+        self._spellings = SpellingObserver(features, file_name, [field.name for field in fields])
+        self.coded_field_count = len(fields) if features.watched_notations else 0
         sources = schema.fields[: columns.field_count]  # `remove_fields` leaves one unhashed.
         value_rules = [
             features.get_value_rules(field.name).time_unit
@@ -167,7 +171,6 @@ class TextParser(Parser):
             row_offsets=np.empty((BLOCK_ROW_COUNT + 1, 2), np.int64),
             words=_allocate_block(columns.field_count).view(np.uint64),
             unquoted=np.empty(2 * MAX_ROW_SIZE + PADDING_SIZE, np.uint8),
-            marks=np.zeros((columns.field_count, 2), np.int64),
             header_hash_sum=header_hash_sum,
             is_header_initial=is_header_initial,
         )
@@ -179,13 +182,10 @@ class TextParser(Parser):
         pairs = zip(features.fields, self._schema.fields, strict=False)
         columns = {field.name: source for field, source in pairs}
         names = columns if features.is_provisional else features.fractions.keys() & columns.keys()
-        sources = list({columns[name] for name in {*names, *self._marked_names}})
+        sources = list({columns[name] for name in names})
         rows, output, strings = self.decode_text(text, stop, is_final, max_skipped_count, sources)
         if rows.error:
             raise rows.error
-        if not (marked_names := self.take_marked_names()) <= self._marked_names:
-            self._marked_names |= marked_names
-            return self._parse_batch(text, stop, is_final, max_skipped_count)
         count = len(rows.hashes)
         samples = tuple(self._sample_values(strings)) if features.is_provisional else ()
         watched_names = filter(columns.__contains__, list_watched_names(features, samples))
@@ -197,20 +197,10 @@ class TextParser(Parser):
             value_samples=samples,
             observations=(
                 *(observe_fractions(name, *strings[columns[name]]) for name in watched_names),
-                *(observe_merges(features, n, *strings[columns[n]]) for n in sorted(marked_names)),
+                *self._spellings.observe_codes(rows.codes, rows.hashes),
             ),
         )
         return batch, rows.size
-
-    def take_marked_names(self) -> set[str]:
-        """Return the fields that may have merged two spellings since the last call."""
-        marks = self.workspace.marks
-        masks = self.workspace.value_rules
-        fields = self.columns.features.fields
-        indices = np.flatnonzero(marks[:, 1])
-        names = {fields[i].name for i in indices if may_have_merges(marks[i], int(masks[i]))}
-        marks.fill(0)
-        return names
 
     def decode_text(
         self,
@@ -229,6 +219,7 @@ class TextParser(Parser):
             labels=np.empty(capacity, np.float32),
             hashes=np.empty((capacity, self.columns.field_count), np.uint32),
             values=np.empty((capacity, self.columns.value_count), np.float32),
+            codes=np.empty((self.coded_field_count, capacity), np.uint16),
             row_offsets=np.empty(capacity, np.int64),
             token_indices=np.array(list(map(self._get_token_index, sources)), np.int64),
             token_offsets=np.empty((len(sources), capacity + 1), np.int64),
@@ -241,7 +232,9 @@ class TextParser(Parser):
         count = block_starts[-1]
         hashes = output.hashes[:count]
         error = self._create_error(status, detail, size)
-        rows = DecodedRows(output.row_offsets[:count], hashes, skipped_count, size, error)
+        rows = DecodedRows(
+            output.row_offsets[:count], hashes, output.codes, skipped_count, size, error
+        )
         if not sources:
             return rows, output, {}
         offsets = output.token_offsets[:, : count + 1]

@@ -7,6 +7,7 @@ from numpy import uint64
 from numpy.typing import NDArray
 
 from scatterfit.data.features.canonical_kernels import parse_value
+from scatterfit.data.features.spelling_codes import Codes
 from scatterfit.data.formats.delimited import field_kernels, text_kernels
 from scatterfit.data.formats.delimited.field_kernels import Workspace, get_token
 from scatterfit.data.formats.delimited.text_kernels import (
@@ -31,6 +32,7 @@ class Output(NamedTuple):
     labels: NDArray[np.float32]
     hashes: NDArray[np.uint32]
     values: NDArray[np.float32]
+    codes: Codes
     row_offsets: NDArray[np.int64]
     token_indices: NDArray[np.int64]
     """The distinct tokens to copy."""
@@ -85,7 +87,7 @@ def _parse_block(
         status = text_kernels.INVALID_LABEL
         row_count = valid_count
     valid_count, index = field_kernels.hash_block(
-        workspace, output.hashes[first : first + row_count]
+        workspace, output.hashes[first : first + row_count], output.codes, first
     )
     if valid_count < row_count:
         is_numeric = index < workspace.numeric_count

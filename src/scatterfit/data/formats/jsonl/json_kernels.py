@@ -7,6 +7,7 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
+from scatterfit.data.features.spelling_codes import Codes
 from scatterfit.data.features.value_kernels import truncate_word
 from scatterfit.data.formats.delimited.field_kernels import Workspace, hash_block
 from scatterfit.data.formats.delimited.text_kernels import (
@@ -308,9 +309,9 @@ def copy_values(text: Bytes, values: Integers) -> tuple[Bytes, Integers, Bytes, 
 
 @kernel
 def hash_members(
-    text: Bytes, spans: Integers, workspace: Workspace, hashes: NDArray[np.uint32]
+    text: Bytes, spans: Integers, workspace: Workspace, hashes: NDArray[np.uint32], codes: Codes
 ) -> bool:
-    """Fill `hashes`, and return whether all values are valid scalars.
+    """Fill `hashes` and `codes`, and return whether all values are valid scalars.
 
     Column `2 * i` of `workspace` stands for `spans[i]`: adjacent columns would share a separator.
     """
@@ -337,6 +338,6 @@ def hash_members(
                     end = start if byte | 32 == _N else end - (byte == QUOTE)
                 separators[uint64(token_index), uint64(row)] = start - 1
                 separators[uint64(token_index + 1), uint64(row)] = end
-        if hash_block(workspace, block)[0] < len(block):
+        if hash_block(workspace, block, codes, first)[0] < len(block):
             return False
     return True

@@ -116,15 +116,15 @@ class JsonDecoder:
             raise OverlongRowError(0, MAX_JSON_ROW_SIZE)
         parser = self._parser
         hashes = np.empty((count, parser.columns.field_count if parser else 0), np.uint32)
-        if parser and not json_kernels.hash_members(window, spans, parser.workspace, hashes):
+        codes = np.empty((parser.coded_field_count if parser else 0, count), np.uint16)
+        if parser and not json_kernels.hash_members(window, spans, parser.workspace, hashes, codes):
             raise InvalidValueError(0, "a member is not a valid scalar")
-        if parser and parser.take_marked_names():
-            raise InvalidValueError(0, "a member may have two spellings")
         members = dict(zip(keys, spans[:, :count], strict=True))
         columns = self._decode_columns(window, members)
         parents = self._tree.children if self._lists_keys else ()
         observed = tuple(observe_keys(key, window, members[key]) for key in parents)
-        return DecodedRows(offsets[:count], hashes, skipped_count, size, error, observed), columns
+        rows = DecodedRows(offsets[:count], hashes, codes, skipped_count, size, error, observed)
+        return rows, columns
 
     def get_absences(self) -> Mapping[str, NDArray[np.bool_]]:
         """Return for each of `watched_names` which records of the last batch lack it."""

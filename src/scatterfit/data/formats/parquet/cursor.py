@@ -165,11 +165,11 @@ class ParquetCursor:
         self.prefetch_until(end)
         with translate_parquet_errors(self._name):
             while first < last:
-                batch, hashed_names, hashes = self._decode_rows(first, last)
+                batch, hashed_names, plain = self._decode_rows(first, last)
                 converter = self._get_converter(hashed_names=hashed_names)
                 batch = self._projection.project_batch(batch, converter.column_names)
                 try:
-                    for rows in converter.iterate_rows(batch, self._allowed_skip_count, hashes):
+                    for rows in converter.iterate_rows(batch, self._allowed_skip_count, plain):
                         self._allowed_skip_count -= rows.skipped_row_count
                         yield rows if rows.positions is None else self._locate_rows(rows, first)
                 except MalformedRowError as error:
@@ -283,7 +283,9 @@ def _find_plain_fields(
         if has_one_use and not features.get_value_rules(field.name).time_unit:
             mask = get_value_mask(features, field.name, request.is_prediction)
             if stored_name := projection.get_stored_name(names[path.column_index]):
-                plain_fields[stored_name] = PlainField(index, field, features.version, mask)
+                plain_fields[stored_name] = PlainField(
+                    index, field, features.version, mask, field.name in features.watched_notations
+                )
     return plain_fields
 
 

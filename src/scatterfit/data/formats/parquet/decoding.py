@@ -34,10 +34,10 @@ from scatterfit.data.formats.parquet.pages import (
     PlainField,
     get_entry_type,
 )
+from scatterfit.data.formats.tables import PlainColumns
 from scatterfit.data.schema import MAX_LIST_LENGTH, MAX_ROW_SIZE
 from scatterfit.data.sources.reading import FileReader, map_ahead
 from scatterfit.errors import InvalidInputError
-from scatterfit.kernels.arrays import Indices
 from scatterfit.kernels.transposition import transpose_matrix
 
 MAX_STRING_BATCH_SIZE = 8 << 20
@@ -67,12 +67,12 @@ class Span(NamedTuple):
 
 
 class DecodedRows(NamedTuple):
-    """Consecutive rows, of which each leaf is in `batch` or in `hashes`."""
+    """Consecutive rows, of which each leaf is in `batch` or in `plain`."""
 
     batch: pa.RecordBatch
     hashed_names: tuple[str, ...]
-    hashes: Indices | None
-    """Like `RowBatch.hashes`. Only the fields of `hashed_names` are filled."""
+    plain: PlainColumns | None
+    """Only the fields of `hashed_names` are filled."""
 
 
 def split_span(span: Span, footer: Footer, leaves: Sequence[Leaf]) -> list[Span]:
@@ -148,7 +148,7 @@ class SpanDecoder:
             if name not in self._plain_fields:
                 row_count = decoder.load_rows(row_count)
         try:
-            hashes = self._hash_rows(row_count) if self._plain_fields else None
+            plain = self._hash_rows(row_count) if self._plain_fields else None
         except InvalidEntryError:
             self._open_decoders({})
             return self.decode_rows(first, last)
@@ -158,21 +158,24 @@ class SpanDecoder:
             arrays = batch.columns + [self._decoders[name].decode_rows(row_count) for name in names]
             batch = pa.RecordBatch.from_arrays(arrays, batch.schema.names + names)
         hashed_names = tuple(plain.field.name for plain in self._plain_fields.values())
-        return DecodedRows(batch, hashed_names, hashes)
+        return DecodedRows(batch, hashed_names, plain)
 
     def _open_decoders(self, fields: Mapping[str, PlainField]) -> None:
         self._decoders = {name: open_decoder() for name, open_decoder in self._openers.items()}
         self._plain_fields = {name: fields[name] for name in self._decoders if name in fields}
         self._row_index = 0
 
-    def _hash_rows(self, row_count: int) -> Indices:
+    def _hash_rows(self, row_count: int) -> PlainColumns:
         # With a power of two as their stride, the columns would compete for cache sets.
         columns = np.empty((self._field_count, row_count | 16), np.uint32)
+        is_watched = any(field.is_watched for field in self._plain_fields.values())
+        codes = np.empty(columns.shape, np.uint16)
         for name, field in self._plain_fields.items():
-            self._decoders[name].hash_rows(field, columns[field.field_index, :row_count])
+            index = field.field_index
+            self._decoders[name].hash_rows(field, columns[index, :row_count], codes[index])
         hashes = np.empty((row_count, self._field_count), np.uint32)
         transpose_matrix(columns.view(np.float32), hashes.view(np.float32))
-        return hashes
+        return PlainColumns(hashes, codes if is_watched else codes[:0])
 
 
 def sum_large_pages(reader: FileReader, footer: Footer, leaves: Sequence[Leaf]) -> int:

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from scatterfit.data.formats.parquet.parquet_kernels import look_up_rows, split_strings
+from scatterfit.data.formats.parquet.parquet_kernels import NO_CODES, look_up_rows, split_strings
 from scatterfit.data.formats.parquet.streams import ByteStream, encode_varint, view_page_bytes
 from scatterfit.kernels.arrays import Bytes
 
@@ -60,7 +60,11 @@ class PageSplitter:
             is_present = np.empty(min(self._row_count, MAX_PART_ROW_COUNT), np.uint32)
             state = np.append(self._level_state, (0, 0))
             levels = self._levels
-            self._check(look_up_rows(levels, levels, True, _PRESENCE_TABLE, state, is_present))
+            self._check(
+                look_up_rows(
+                    levels, levels, True, _PRESENCE_TABLE, state, is_present, NO_CODES, NO_CODES
+                )
+            )
             value_counts = is_present.cumsum(dtype=np.int64)
             entries = self._read_entries(int(value_counts[-1]), value_size)
             row_count = int(np.searchsorted(value_counts, entries.count, "right"))
@@ -106,7 +110,11 @@ class PageSplitter:
         """Return the offset of the run of indices after `page`, and its decoded value count."""
         state = page.state.copy()
         rows = np.empty(page.row_count, np.uint32)
-        self._check(look_up_rows(page.levels, page.values, is_plain, rows[:0], state, rows))
+        self._check(
+            look_up_rows(
+                page.levels, page.values, is_plain, rows[:0], state, rows, NO_CODES, NO_CODES
+            )
+        )
         self._level_state = state[:2]
         self._row_count -= page.row_count
         if not self._row_count:

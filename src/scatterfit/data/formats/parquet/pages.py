@@ -23,11 +23,12 @@ from scatterfit.data.arrow.columns import BINARY_TYPES, STRING_TYPES
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
 from scatterfit.data.features.column_kernels import hash_strings
-from scatterfit.data.features.notations import VERSION_1, WATCHES_NULL_WORDS, WATCHES_PADDING
-from scatterfit.data.features.spellings import mark_strings, may_have_merges
+from scatterfit.data.features.notations import VERSION_1
+from scatterfit.data.features.spelling_codes import Codes
+from scatterfit.data.features.spellings import extract_codes
 from scatterfit.data.formats.parquet import parquet_kernels
 from scatterfit.data.formats.parquet.large_pages import Entries, Page, PageSplitter
-from scatterfit.data.formats.parquet.parquet_kernels import ABSENT, FIELD_COUNT
+from scatterfit.data.formats.parquet.parquet_kernels import ABSENT, FIELD_COUNT, NO_CODES
 from scatterfit.data.formats.parquet.streams import (
     ByteStream,
     decompress_blocks,
@@ -86,6 +87,8 @@ class PlainField(NamedTuple):
     field: Field
     version: int
     mask: int
+    is_watched: bool
+    """Whether it is in `FeatureSpec.watched_notations`."""
 
 
 class InvalidEntryError(Exception):
@@ -146,8 +149,10 @@ class PageDecoder:
             else:
                 row_count -= self._read_page(row_count)
 
-    def hash_rows(self, field: PlainField, hashes: Indices) -> None:
-        """Fill `hashes` with those of the next rows, or raise `InvalidEntryError`."""
+    def hash_rows(self, field: PlainField, hashes: Indices, codes: Codes) -> None:
+        """Fill `hashes`, and for a watched field `codes`, or raise `InvalidEntryError`."""
+        if field.is_watched:
+            codes.fill(0)
         start = 0
         while start < len(hashes):
             while not self._pages:
@@ -155,7 +160,8 @@ class PageDecoder:
             entries = self._pages[0].entries
             if entries.converted is None:
                 entries.converted = self._hash_entries(entries, field)
-            start += self._look_up_rows(entries.converted, hashes[start:])
+            table, code_table = entries.converted
+            start += self._look_up_rows(table, hashes[start:], code_table, codes[start:])
 
     def load_rows(self, max_row_count: int) -> int:
         """Decompress pages, and return the number of rows that `decode_rows` can then decode."""
@@ -188,13 +194,15 @@ class PageDecoder:
         buffers = [None, pa.py_buffer(indices)]
         return pa.DictionaryArray.from_buffers(kind, row_count, buffers, values, 0)
 
-    def _look_up_rows(self, table: Indices, output: Indices) -> int:
+    def _look_up_rows(
+        self, table: Indices, output: Indices, code_table: Codes = NO_CODES, codes: Codes = NO_CODES
+    ) -> int:
         """Fill the start of `output` from the first page, and return the number of rows."""
         page = self._pages[0]
         output = output[: page.row_count]
         is_plain = page.entries is not self._dictionary
         is_valid = parquet_kernels.look_up_rows(
-            page.levels, page.values, is_plain, table, page.state, output
+            page.levels, page.values, is_plain, table, page.state, output, code_table, codes
         )
         self._check(is_valid, "invalid definition levels, invalid indices or too few values")
         page.row_count -= len(output)
@@ -202,14 +210,14 @@ class PageDecoder:
             self._pages.popleft()
         return len(output)
 
-    def _hash_entries(self, entries: Entries, plain_field: PlainField) -> Indices:
-        _, field, version, mask = plain_field
+    def _hash_entries(self, entries: Entries, plain_field: PlainField) -> tuple[Indices, Codes]:
+        _, field, version, mask, is_watched = plain_field
         if field.kind == "categorical" and not mask & VERSION_1 and not self._value_size:
             strings = parquet_kernels.split_strings(entries.values, entries.count)
             is_binary = self._type in BINARY_TYPES
             results = hash_strings(field.hash_key, mask, *strings, is_binary)
-            if results.max() < INVALID_TEXT and not self._may_have_merges(*strings, mask):
-                return results.astype(np.uint32)
+            if results.max() < INVALID_TEXT:
+                return results.astype(np.uint32), extract_codes(results) if is_watched else NO_CODES
             raise InvalidEntryError
         array = self._decode_entries(entries)
         with suppress(columns.ColumnTypeError, pa.ArrowNotImplementedError):
@@ -219,16 +227,8 @@ class PageDecoder:
             else:
                 hashes, is_valid = columns.hash_categories(field.hash_key, array, mask)
             if is_valid is None or is_valid.all():
-                return hashes
+                return hashes, NO_CODES
         raise InvalidEntryError
-
-    def _may_have_merges(self, offsets: NDArray[np.int64], data: NDArray[Any], mask: int) -> bool:
-        """The first string stands for null."""
-        if not mask & (WATCHES_PADDING | WATCHES_NULL_WORDS):
-            return False
-        statistics = self._chunk.statistics
-        has_no_nulls = not self._is_optional or (statistics and statistics.null_count == 0)
-        return may_have_merges(mark_strings(offsets[1:] if has_no_nulls else offsets, data), mask)
 
     def _decode_entries(self, entries: Entries) -> pa.Array:
         if size := self._value_size:

@@ -1,5 +1,7 @@
 """Kernels that decode Parquet pages. They accept any bytes."""
 
+from typing import Any
+
 import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
@@ -12,6 +14,7 @@ from scatterfit.kernels.intrinsics import load_byte, load_uint32, load_word, sto
 FIELD_COUNT = 9
 """Thrift fields with a larger id are skipped."""
 ABSENT = 1 << 62
+NO_CODES = np.empty(0, np.uint16)
 _STOP, _TRUE, _FALSE, _I16, _I64, _BINARY, _STRUCT = 0, 1, 2, 4, 6, 8, 12
 _BLOCK_ROW_COUNT = 2048
 
@@ -129,6 +132,20 @@ def _decode_runs(
     return True
 
 
+@inline_kernel_without_refcounts
+def _gather_rows(
+    table: NDArray[Any], entries: Indices, is_present: Indices, is_dense: bool, output: NDArray[Any]
+) -> None:
+    if is_dense:
+        for row in range(len(output)):
+            output[row] = table[uint64(entries[row]) + uint64(1)]
+        return
+    position = uint64(0)
+    for row in range(len(output)):
+        output[row] = table[(uint64(entries[position]) + uint64(1)) * is_present[row]]
+        position += uint64(is_present[row])
+
+
 @kernel
 def look_up_rows(
     levels: Bytes,
@@ -137,11 +154,14 @@ def look_up_rows(
     table: Indices,
     state: NDArray[np.int64],
     output: Indices,
+    code_table: NDArray[np.uint16],
+    codes: NDArray[np.uint16],
 ) -> bool:
     """Decode the next rows of a data page, and return whether they are valid.
 
     A null gets `table[0]`, and entry i gets `table[1 + i]`. The entries of a plain page are its own
     values. An empty `table` skips the rows. `state` is four zeros at the start of a page.
+    Unless `code_table` is empty, it is as long as `table`, and fills `codes` in the same way.
     """
     is_present = np.empty(_BLOCK_ROW_COUNT + 16, np.uint32)
     entries = np.empty(_BLOCK_ROW_COUNT + 16, np.uint32)
@@ -170,14 +190,10 @@ def look_up_rows(
             continue
         if count and maximum >= len(table) - 1:
             return False
-        if count == len(block):
-            for row in range(len(block)):
-                block[row] = table[uint64(entries[row]) + uint64(1)]
-            continue
-        position = uint64(0)
-        for row in range(len(block)):
-            block[row] = table[(uint64(entries[position]) + uint64(1)) * is_present[row]]
-            position += uint64(is_present[row])
+        _gather_rows(table, entries, is_present, count == len(block), block)
+        if len(code_table):
+            code_block = codes[start : start + len(block)]
+            _gather_rows(code_table, entries, is_present, count == len(block), code_block)
     return True
 
 

@@ -32,7 +32,7 @@ from scatterfit.data.formats.jsonl.key_presence import (
     count_last_gap,
     create_gap_error,
 )
-from scatterfit.data.formats.tables import TableConverter
+from scatterfit.data.formats.tables import PlainColumns, TableConverter
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError
 from scatterfit.data.schema import (
     Schema,
@@ -60,8 +60,8 @@ Decoder = Callable[[Buffer, int, bool, int], DecodedColumns]
 class TableParser(Parser):
     """Hashes with `TableConverter`.
 
-    Plain columns bypass Arrow, except in a batch where one has an invalid
-    value or two spellings of one: only the converter knows whether the filter keeps that row.
+    Plain columns bypass Arrow, except in a batch where one has an invalid value: only the converter
+    knows whether the filter keeps that row.
     """
 
     def __init__(self, name: str, schema: Schema, config: DataConfig, columns: Columns) -> None:
@@ -130,9 +130,9 @@ class TableParser(Parser):
             return create_empty_batch(self.columns), 0
         # A job that reads only partition directories still needs the row count.
         table = pa.record_batch(arrays or {"": pa.nulls(len(rows.row_offsets))})
-        hashes = rows.hashes if rows.hashes.shape[1] else None
+        plain = PlainColumns(rows.hashes, rows.codes) if rows.hashes.shape[1] else None
         try:
-            batch = converter.convert_batch(table, max_skipped_count - rows.skipped_count, hashes)
+            batch = converter.convert_batch(table, max_skipped_count - rows.skipped_count, plain)
         except MalformedRowError as error:
             raise MalformedRowError(int(rows.row_offsets[error.offset]), str(error)) from None
         if rows.error:  # Only now, because the error names the first malformed row.
@@ -237,8 +237,6 @@ def _decode_delimited(
     rows, _, strings = parser.decode_text(text, stop, is_final, max_skipped_count, sources)
     if isinstance(rows.error, InvalidValueError):
         raise rows.error
-    if parser.take_marked_names():
-        raise InvalidValueError(0, "a value may have two spellings")
     arrays = {}
     for name, (offsets, data) in zip(indices, strings.values(), strict=True):
         bitmap = np.packbits(offsets[1:] != offsets[:-1], bitorder="little")

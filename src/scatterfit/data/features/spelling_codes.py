@@ -1,0 +1,118 @@
+"""Kernels that give each categorical token a *spelling code* while it is hashed.
+
+The low bits of a code are the token's *group*: missing values, zero, or the integers of one sign
+and digit count. The high bits are its *variant*: the null marker, or the leading zeros and a
+redundant sign. Two spellings of one value have one group and two variants. Other tokens have 0.
+"""
+
+import numpy as np
+from numpy import uint64
+from numpy.typing import NDArray
+
+from scatterfit.data.features import notations
+from scatterfit.data.features.canonical_kernels import find_non_digits, parse_keyword
+from scatterfit.data.features.value_kernels import parse_sign, trim_spaces
+from scatterfit.kernels.arithmetic import SPLITMIX_INCREMENT
+from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.intrinsics import count_trailing_zeros, load_byte, load_word
+
+Codes = NDArray[np.uint16]
+Keys = NDArray[np.int64]
+"""From the highest bits: a column index, a group, a value's hash or 0, and a variant."""
+
+PART_BIT_COUNT = 6
+"""Of a group, and of a variant."""
+PART_MASK = (1 << PART_BIT_COUNT) - 1
+MISSING_GROUP, _ZERO_GROUP, _NEGATIVE_GROUP = 1, 2, 32
+CODE_SHIFT = uint64(44)
+"""The position of the code above a hash, and in `ValueSample.flags`."""
+KEY_GROUP_SHIFT = 32 + PART_BIT_COUNT
+KEY_COLUMN_SHIFT = KEY_GROUP_SHIFT + PART_BIT_COUNT
+KEY_HASH_MASK = 0xFFFFFFFF << PART_BIT_COUNT
+
+_MINUS, _ZERO, _NINE = b"-09"
+_MAX_DIGIT_COUNT = 30
+_SIGN_VARIANT = 32
+_CACHE_BIT_COUNT = 12
+
+
+@inline_kernel
+def encode_short_spelling(word: uint64, size: int) -> uint64:
+    """Like `encode_spelling` without branches, for a token that `hash_short_value` accepts."""
+    initial = word & uint64(0xFF)
+    code = _ZERO_GROUP + size if initial != uint64(_ZERO) else _ZERO_GROUP
+    code = code if find_non_digits(word, size) == 0 else 0
+    code = code if initial != uint64(_MINUS) else _NEGATIVE_GROUP + 1
+    return uint64(code if size else MISSING_GROUP) << CODE_SHIFT
+
+
+@kernel
+def _classify_spelling(start: int, end: int) -> int:
+    start, end = trim_spaces(start, end)
+    sign, first_digit = parse_sign(start, end)
+    is_integer = first_digit < end
+    for address in range(first_digit, end, 8):
+        is_integer &= find_non_digits(load_word(address), end - address) == 0
+    if not is_integer:
+        flags = parse_keyword(start, end)[1] if end - start <= 8 else 0
+        if not flags & notations.MISSING:
+            return 0
+        marker = flags // notations.ESCAPED_HIVE_NULL
+        return MISSING_GROUP | (1 + count_trailing_zeros(marker) if marker else 0) << PART_BIT_COUNT
+    first = first_digit
+    while first < end - 1 and load_byte(first) == _ZERO:
+        first += 1
+    digit_count = min(end - first, _MAX_DIGIT_COUNT) * (load_byte(first) != _ZERO)
+    is_negative = sign < 0 and digit_count > 0
+    variant = min(first - first_digit, _SIGN_VARIANT - 1)
+    variant += _SIGN_VARIANT * (first_digit > start and not is_negative)
+    group = (_NEGATIVE_GROUP if is_negative else _ZERO_GROUP) + digit_count
+    return int(group | variant << PART_BIT_COUNT)
+
+
+@inline_kernel
+def encode_spelling(start: int, end: int) -> uint64:
+    """Return the code of a token, shifted by `CODE_SHIFT`."""
+    has_letter = load_word(start) & uint64(0x4040404040404040) != 0
+    if end - start > 8 and has_letter:
+        return uint64(0)
+    return uint64(_classify_spelling(start, end)) << CODE_SHIFT
+
+
+@kernel
+def list_keys(codes: Codes, hashes: NDArray[np.uint32], templates: NDArray[np.int64]) -> Keys:
+    """Return the keys of the tokens with a code, without most repetitions.
+
+    `codes` is indexed by field and row, and `hashes` by row and field. A field's template is -1 to
+    skip it, or has its column's bits, and `KEY_HASH_MASK` if the keys of its integers have hashes.
+    """
+    recent_keys = np.zeros(1 << _CACHE_BIT_COUNT, np.int64)
+    groups = np.zeros(len(templates), np.int64)
+    keys = [0][:0]
+    for start in range(0, len(hashes), 64):
+        for field_index, template in enumerate(templates):
+            if template < 0:
+                continue
+            min_code = _ZERO_GROUP if template & KEY_HASH_MASK else 1 + PART_MASK
+            pending_rows = block_groups = 0
+            for index in range(min(64, len(hashes) - start)):  # This loop vectorizes.
+                code = int(np.int64(codes[field_index, uint64(start + index)]))
+                pending_rows |= int(code >= min_code) << index
+                block_groups |= int(code < min_code) << (code & PART_MASK)
+            groups[field_index] |= block_groups
+            while pending_rows:
+                row = uint64(start + count_trailing_zeros(pending_rows))
+                pending_rows &= pending_rows - 1
+                variant, group = divmod(int(np.int64(codes[field_index, row])), 1 + PART_MASK)
+                value = int(np.int64(hashes[row, field_index])) * (group != MISSING_GROUP)
+                key = template & (value << PART_BIT_COUNT | ~KEY_HASH_MASK)
+                key |= group << KEY_GROUP_SHIFT | variant
+                slot = uint64(key) * SPLITMIX_INCREMENT >> uint64(64 - _CACHE_BIT_COUNT)
+                if recent_keys[slot] != key:
+                    recent_keys[slot] = key
+                    keys.append(key)
+    for field_index, template in enumerate(templates):
+        for group in range(MISSING_GROUP, 1 + PART_MASK):
+            if groups[field_index] >> group & 1:
+                keys.append(template & ~KEY_HASH_MASK | group << KEY_GROUP_SHIFT)
+    return np.array(keys)
