@@ -41,14 +41,7 @@ All figures of this page are measured on four cores of a loaded machine.
 The sample only selects the columns whose fractions are watched. Prices of two writers were refused too. A value such as `2.05`
 now rules out versions, since a column that pads its minor numbers has no version `2.1`. Without one, both readings remain.
 
-The first option was later taken for leading zeros and null words, because the result otherwise depended on the sample. A task
-applies the sample's own rule to each batch, and fails at once. So a stray `007` fails a job only beside a `7`. Parsers keep two
-masks for each column, of its tokens' sizes and of its null words and padding, and only a column whose masks allow a merge is
-compared. Two spellings that never share a batch count as two writers, and for two rare ones that depends on the batches' bounds.
-A restart with the revised rule would need no key, but the spec, the export and the gate all assume one feature spec.
-
-Decoding 26 hexadecimal and 13 numeric columns took 577 ns a row without the masks and 676 ns with them as CSV, and 331 and 349 ns as
-Parquet (measured, the fastest of seven alternating runs on a loaded machine, whose medians did not differ beyond the noise).
+Leading zeros and null words have [their own member](merged-spellings.md).
 
 ## Frames that lose values
 

@@ -13,8 +13,8 @@ from scatterfit.data.features import notations
 from scatterfit.data.features.canonical_kernels import find_non_digits, parse_keyword
 from scatterfit.data.features.value_kernels import parse_sign, trim_spaces
 from scatterfit.kernels.arithmetic import SPLITMIX_INCREMENT
-from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.kernels.intrinsics import count_trailing_zeros, load_byte, load_word
+from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.intrinsics import count_trailing_zeros, load_byte, load_word, match_bytes
 
 Codes = NDArray[np.uint16]
 Keys = NDArray[np.int64]
@@ -79,6 +79,32 @@ def encode_spelling(start: int, end: int) -> uint64:
     return uint64(_classify_spelling(start, end)) << CODE_SHIFT
 
 
+@inline_kernel_without_refcounts
+def _select_rows(codes: Codes, lists_integers: bool, rows: NDArray[np.uint32]) -> int:
+    """Fill `rows` with at least one row of each key, and return their count."""
+    address = int(np.int64(codes.ctypes.data))
+    vector_row_count = len(codes) & -32
+    count = missing_code = integer_code = 0
+    for start in range(0, vector_row_count, 32):
+        zeros = match_bytes(address + 2 * start, 0)
+        known = match_bytes(address + 2 * start, missing_code) | zeros
+        known |= match_bytes(address + 2 * start, integer_code)
+        pending_bytes = ~(known & zeros >> uint64(1)) & uint64(0x5555555555555555)
+        while pending_bytes:
+            row = start + (count_trailing_zeros(pending_bytes) >> 1)
+            pending_bytes &= pending_bytes - uint64(1)
+            rows[uint64(count)] = row
+            count += 1
+            code = int(np.int64(codes[uint64(row)]))
+            missing_code |= code == MISSING_GROUP
+            if not lists_integers and MISSING_GROUP < code <= PART_MASK:
+                integer_code = code
+    for row in range(vector_row_count, len(codes)):
+        rows[count] = row
+        count += codes[row] != 0
+    return count
+
+
 @kernel
 def list_keys(codes: Codes, hashes: NDArray[np.uint32], templates: NDArray[np.int64]) -> Keys:
     """Return the keys of the tokens with a code, without most repetitions.
@@ -87,32 +113,21 @@ def list_keys(codes: Codes, hashes: NDArray[np.uint32], templates: NDArray[np.in
     skip it, or has its column's bits, and `KEY_HASH_MASK` if the keys of its integers have hashes.
     """
     recent_keys = np.zeros(1 << _CACHE_BIT_COUNT, np.int64)
-    groups = np.zeros(len(templates), np.int64)
+    rows = np.empty(len(hashes), np.uint32)
     keys = [0][:0]
-    for start in range(0, len(hashes), 64):
-        for field_index, template in enumerate(templates):
-            if template < 0:
-                continue
-            min_code = _ZERO_GROUP if template & KEY_HASH_MASK else 1 + PART_MASK
-            pending_rows = block_groups = 0
-            for index in range(min(64, len(hashes) - start)):  # This loop vectorizes.
-                code = int(np.int64(codes[field_index, uint64(start + index)]))
-                pending_rows |= int(code >= min_code) << index
-                block_groups |= int(code < min_code) << (code & PART_MASK)
-            groups[field_index] |= block_groups
-            while pending_rows:
-                row = uint64(start + count_trailing_zeros(pending_rows))
-                pending_rows &= pending_rows - 1
-                variant, group = divmod(int(np.int64(codes[field_index, row])), 1 + PART_MASK)
-                value = int(np.int64(hashes[row, field_index])) * (group != MISSING_GROUP)
-                key = template & (value << PART_BIT_COUNT | ~KEY_HASH_MASK)
-                key |= group << KEY_GROUP_SHIFT | variant
-                slot = uint64(key) * SPLITMIX_INCREMENT >> uint64(64 - _CACHE_BIT_COUNT)
-                if recent_keys[slot] != key:
-                    recent_keys[slot] = key
-                    keys.append(key)
     for field_index, template in enumerate(templates):
-        for group in range(MISSING_GROUP, 1 + PART_MASK):
-            if groups[field_index] >> group & 1:
-                keys.append(template & ~KEY_HASH_MASK | group << KEY_GROUP_SHIFT)
+        if template < 0:
+            continue
+        lists_integers = template & KEY_HASH_MASK != 0
+        field_codes = codes[field_index, : len(hashes)]
+        for row in rows[: _select_rows(field_codes, lists_integers, rows)]:
+            code = int(np.int64(field_codes[row]))
+            key = template & ~KEY_HASH_MASK | (code & PART_MASK) << KEY_GROUP_SHIFT
+            key |= code >> PART_BIT_COUNT
+            if lists_integers and code & PART_MASK != MISSING_GROUP:
+                key |= int(np.int64(hashes[row, field_index])) << PART_BIT_COUNT
+            slot = uint64(key) * SPLITMIX_INCREMENT >> uint64(64 - _CACHE_BIT_COUNT)
+            if recent_keys[slot] != key:
+                recent_keys[slot] = key
+                keys.append(key)
     return np.array(keys)

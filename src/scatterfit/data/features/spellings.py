@@ -21,7 +21,7 @@ from scatterfit.data.features.spelling_codes import (
     list_keys,
 )
 
-MAX_SAMPLED_INTEGER_COUNT = 128
+MAX_SAMPLED_INTEGER_COUNT = 32
 
 
 class ObservedSpellings(NamedTuple):

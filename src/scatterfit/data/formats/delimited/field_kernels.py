@@ -306,6 +306,9 @@ def hash_block(
             invalid_index = index
     _store_hashes(workspace, hashes[:row_count])
     for index in range(workspace.numeric_count, len(codes)):
+        later_address = get_address(codes[index]) + 2 * (first + BLOCK_ROW_COUNT)
+        prefetch_address(later_address + 64)
+        prefetch_address(later_address + 128)
         for row in range(row_count):
             codes[index, uint64(first + row)] = workspace.words[index, row] >> CODE_SHIFT
     return row_count, invalid_index

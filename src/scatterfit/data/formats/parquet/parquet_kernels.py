@@ -1,7 +1,5 @@
 """Kernels that decode Parquet pages. They accept any bytes."""
 
-from typing import Any
-
 import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
@@ -132,20 +130,6 @@ def _decode_runs(
     return True
 
 
-@inline_kernel_without_refcounts
-def _gather_rows(
-    table: NDArray[Any], entries: Indices, is_present: Indices, is_dense: bool, output: NDArray[Any]
-) -> None:
-    if is_dense:
-        for row in range(len(output)):
-            output[row] = table[uint64(entries[row]) + uint64(1)]
-        return
-    position = uint64(0)
-    for row in range(len(output)):
-        output[row] = table[(uint64(entries[position]) + uint64(1)) * is_present[row]]
-        position += uint64(is_present[row])
-
-
 @kernel
 def look_up_rows(
     levels: Bytes,
@@ -190,10 +174,20 @@ def look_up_rows(
             continue
         if count and maximum >= len(table) - 1:
             return False
-        _gather_rows(table, entries, is_present, count == len(block), block)
-        if len(code_table):
-            code_block = codes[start : start + len(block)]
-            _gather_rows(code_table, entries, is_present, count == len(block), code_block)
+        if count == len(block):
+            for row in range(len(block)):
+                entry = uint64(entries[row]) + uint64(1)
+                block[row] = table[entry]
+                if len(code_table):
+                    codes[uint64(start + row)] = code_table[entry]
+            continue
+        position = uint64(0)
+        for row in range(len(block)):
+            entry = (uint64(entries[position]) + uint64(1)) * is_present[row]
+            position += uint64(is_present[row])
+            block[row] = table[entry]
+            if len(code_table):
+                codes[uint64(start + row)] = code_table[entry]
     return True
 
 

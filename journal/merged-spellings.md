@@ -1,0 +1,24 @@
+# Two spellings outside the sample
+
+## Problem
+
+A column [keeps](distinct-values.md) `007` apart from `7`, or `NA` from an empty value, if one file has both. For a large input only
+a sample decided that. A first check applied the sample's rule to each batch of a task. It missed two spellings in different
+batches, and its verdict on two rare ones depended on the batches' bounds.
+
+## Decision
+
+Each parser gives every categorical token a code of 12 bits while it hashes it: a group (missing, zero, or a sign and a digit count)
+and a variant (the null marker, or the leading zeros). Two spellings of one value have one group and two variants. A task reports the
+codes of the rows that its filter keeps, by file. The run fails if the union has a file with two variants that the sample's rule
+would have kept apart. For null words that is exactly the sample's rule.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Scope | One file, or the partition directories | The whole input: it refuses logs whose writer changed from `NULL` to empty values, which train correctly today. Two files with only `007` and only `7` can need either answer. The released contract calls them two writers, and `data.spellings` declares the other reading |
+| Whether `7` and `008` are refused | No, if the column's integers are listed too: the sample selects columns with few of them or with mixed widths | Listing all: 15 KB a task for 26 hexadecimal columns at a threshold of 128 sampled integers, against 2 KB at 32 (measured). A mask of 64 hashed bits is full after 300 values |
+| Unlisted integers, or 1,024 in one group | Codes decide, so the run is refused by name | Accepting them: that is the silent merge. No bounded message decides whether two sets are disjoint |
+| Filters | A code per row | Masks per batch: they include dropped rows, so `country = 'US'` would fail on Austria's postal codes |
+| What happens then | The run fails | A restart with the revised rule needs no key, but the spec, the export and the gate all assume one feature spec |
+
+The other notations (`7.0`, `f`, times, the case of UUIDs) are still decided by the sample alone.
