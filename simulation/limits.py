@@ -138,6 +138,7 @@ class LimitMonitor:
                 list=counts["list"],
             ),
             stored_bytes=world.store.stored_bytes,
+            short_lived_bytes=world.store.short_lived_bytes,
             invocation_count=len(workers),
             gb_seconds=sum(
                 ((w.end_time or world.loop.now) - w.start_time) * w.memory_mb / 1024

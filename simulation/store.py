@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 import xxhash
 
+from scatterfit.core.billing import SHORT_LIFETIME_SECONDS
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import gather
 from scatterfit.core.latency import READ_QUANTILES_MS, WRITE_QUANTILES_MS, interpolate_quantile
@@ -74,6 +75,7 @@ class SimulatedStore:
         self.request_counts: Counter[tuple[str, str, int]] = Counter()
         """By object kind, method and status."""
         self.stored_bytes = 0
+        self.short_lived_bytes = 0
         self._world = world
         self._loop = world.loop
         self._random = world.create_random("store")
@@ -216,7 +218,7 @@ class SimulatedStore:
             return 200, None
         if method == "delete":
             for key in argument:
-                self.objects.pop(Location(location.bucket, key), None)
+                self._delete_object(Location(location.bucket, key))
             return 200, None
         if method == "list":
             return 200, self._list_objects(location)
@@ -234,6 +236,12 @@ class SimulatedStore:
         elif kind == "corrupt_body":
             body = self._corrupt_response(body)
         return 200, (body, self.get_simulated_size(stored.data, start, end))
+
+    def _delete_object(self, location: Location) -> None:
+        if (stored := self.objects.pop(location, None)) is None or "/rounds/" not in location.key:
+            return
+        if EPOCH_SECONDS + self._loop.now - stored.info.modified_time < SHORT_LIFETIME_SECONDS:
+            self.short_lived_bytes += self.get_simulated_size(stored.data, 0, len(stored.data))
 
     def _list_objects(self, prefix: Location) -> list[ObjectInfo]:
         return sorted(

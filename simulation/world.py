@@ -110,6 +110,7 @@ class World:
         usage = Usage(
             requests=requests,
             stored_bytes=self.store.stored_bytes,
+            short_lived_bytes=self.store.short_lived_bytes,
             downloaded_bytes=int(sum(runtime.downlink.total_amount for runtime in started)),
             invocation_count=len(started),
             gb_seconds=self.functions.get_gb_seconds(),

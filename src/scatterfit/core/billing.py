@@ -8,6 +8,9 @@ USD_PER_GB_DAY = 0.023 / 30
 USD_PER_GB_SECOND = 0.0000166667
 USD_PER_INVOCATION = 0.20 / 1_000_000
 MEMORY_MB_PER_VCPU = 1769
+SHORT_LIFETIME_SECONDS = 3600
+"""S3 meters storage in byte-hours, so an object that is deleted sooner is billed for this time."""
+DAY_SECONDS = 24 * 3600
 
 
 class Prices(msgspec.Struct, frozen=True, kw_only=True):
@@ -41,12 +44,14 @@ class Usage(msgspec.Struct):
 
     requests: RequestCounts = msgspec.field(default_factory=RequestCounts)
     stored_bytes: int = 0
-    """Bytes of all objects written. Each is billed for one day."""
+    """Bytes of all objects written. Each is billed for one day, unless it is short-lived."""
     downloaded_bytes: int = 0
     invocation_count: int = 0
     gb_seconds: float = 0.0
     peak_memory_mb: float = 0.0
     """The highest resident memory of one invocation, or 0 if it is unknown."""
+    short_lived_bytes: int = 0
+    """The part of `stored_bytes` that the run deleted within `SHORT_LIFETIME_SECONDS`."""
 
 
 class Cost(msgspec.Struct, frozen=True):
@@ -61,7 +66,7 @@ class Cost(msgspec.Struct, frozen=True):
 def sum_usage(usages: list[Usage]) -> Usage:
     """Return the field-wise sum of `usages`, with the highest of their peaks."""
     counts = [msgspec.structs.astuple(usage.requests) for usage in usages]
-    others = [msgspec.structs.astuple(usage)[1:-1] for usage in usages]
+    others = [msgspec.structs.astuple(usage)[1:] for usage in usages]
     requests = RequestCounts(*map(sum, zip(*counts, strict=True)))
     total = Usage(requests, *map(sum, zip(*others, strict=True)))
     total.peak_memory_mb = max((usage.peak_memory_mb for usage in usages), default=0.0)
@@ -74,5 +79,6 @@ def compute_cost(usage: Usage, prices: Prices = AWS_PRICES) -> Cost:
     functions += usage.invocation_count * prices.usd_per_invocation
     counts = usage.requests
     requests = (counts.put + counts.list) * prices.usd_per_put + counts.get * prices.usd_per_get
-    storage = usage.stored_bytes / 2**30 * prices.usd_per_gb_day
+    saved_byte_days = usage.short_lived_bytes * (1 - SHORT_LIFETIME_SECONDS / DAY_SECONDS)
+    storage = (usage.stored_bytes - saved_byte_days) / 2**30 * prices.usd_per_gb_day
     return Cost(functions, requests, storage, functions + requests + storage)

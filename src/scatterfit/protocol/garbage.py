@@ -17,10 +17,17 @@ from scatterfit.protocol.manifest import Commit
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.replay import is_replay_open
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import Step
+from scatterfit.protocol.stages import Stage
+from scatterfit.protocol.topology import Step, Task
 from scatterfit.storage.interface import Location
 
 RETAINED_ROUND_COUNT = 2
+
+
+def is_intermediate(stage: Stage, task: Task) -> bool:
+    """Return whether neither a version nor a worker that catches up needs the output of `task`."""
+    kept_steps = (*stage.graph.retained_steps, Step.MANIFEST)
+    return task.step not in kept_steps and not stage.is_retained_input(task)
 
 
 async def collect_garbage(run: Run, commit: Commit) -> None:
@@ -29,13 +36,11 @@ async def collect_garbage(run: Run, commit: Commit) -> None:
     if round_index < 0:
         return
     stage = run.topology.get_stage(round_index)
-    graph = stage.graph
     tasks = [
         task
-        for shard_index in graph.shards
-        for task in graph.list_tasks(round_index, shard_index)
-        if task.step not in (*graph.retained_steps, Step.MANIFEST)
-        and not stage.is_retained_input(task)
+        for shard_index in stage.graph.shards
+        for task in stage.graph.list_tasks(round_index, shard_index)
+        if is_intermediate(stage, task)
     ]
     if tasks:
         generation = (await run.get_commit(round_index)).manifest.generation

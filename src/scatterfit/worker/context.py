@@ -20,6 +20,7 @@ from scatterfit.worker.liveness.utilization import UtilizationMeter
 from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.runtime import Runtime
+from scatterfit.worker.storage_ledger import StorageLedger
 from scatterfit.worker.timing import Durations, Progress, Timeline
 
 
@@ -47,6 +48,7 @@ class WorkerContext:
     scope: TaskScope
     timeline: Timeline
     progress: Progress
+    storage_ledger: StorageLedger
     utilization: UtilizationMeter
     supervisor: Supervisor
     claim_manager: ClaimManager

@@ -34,6 +34,7 @@ from scatterfit.worker.liveness.utilization import MeteredRowSource, Utilization
 from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.runtime import Runtime
+from scatterfit.worker.storage_ledger import StorageLedger
 from scatterfit.worker.timing import STARTUP, Durations, Progress, Timeline
 
 
@@ -53,6 +54,7 @@ class Startup:
     prefetcher: Prefetcher | None = None
 
     def __post_init__(self) -> None:
+        self.storage_ledger = StorageLedger(self.client.usage)
         self._row_lock = asyncio.Lock()
         self._utilization = UtilizationMeter(
             self.runtime.get_cpu_seconds, self.client.usage, self.invocation.fleet.memory_mb
@@ -102,6 +104,7 @@ class Startup:
             scope=self.scope,
             timeline=self.timeline,
             progress=self.progress,
+            storage_ledger=self.storage_ledger,
             utilization=self._utilization,
             durations=durations,
             supervisor=supervisor,

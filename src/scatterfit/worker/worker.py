@@ -91,6 +91,8 @@ class _Worker:
             is_error = not isinstance(exception, WorkerExit)
             exit_reason = "error" if is_error else str(exception)
             error = traceback.format_exc() if is_error else None
+        if cause is RunComplete:
+            self._startup.storage_ledger.record_completion()
         if (prefetcher := self._startup.prefetcher) is not None:
             prefetcher.set_plan([])
         first_row_time = prefetcher.first_row_time if prefetcher else None

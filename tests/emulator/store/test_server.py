@@ -56,6 +56,17 @@ def test_objects_and_bill_survive_sigkill(start_server, server, credentials):
     assert (total.usage.requests.get, total.process_count) == (5, 1)
 
 
+def test_only_deleted_objects_of_the_billed_runs_rounds_are_short_lived(server, credentials):
+    store = connect_store(server, credentials, "run-1")
+    keys = ["runs/run-1/rounds/a", "runs/run-1/inputs/a", "runs/run-2/rounds/a"]
+    for key in [*keys, "runs/run-1/rounds/kept"]:
+        asyncio.run(store.create(Location("main", key), b"12345"))
+    for _ in range(2):
+        asyncio.run(store.delete("main", keys))
+    usage = fetch_store_report(server.endpoint, credentials, "run-1").usage
+    assert (usage.stored_bytes, usage.short_lived_bytes) == (20, 5)
+
+
 def test_server_exits_when_its_pipe_closes(server):
     children = psutil.Process(server.process.pid).children()
     server.process.stdin.close()

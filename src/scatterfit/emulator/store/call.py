@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from scatterfit.core.billing import SHORT_LIFETIME_SECONDS
 from scatterfit.emulator.auth import WorkerIdentity
 from scatterfit.emulator.http import Request
 from scatterfit.emulator.link import Direction, LinkClient
+from scatterfit.emulator.store.counters import Counter
 from scatterfit.emulator.store.disk import Bucket
 from scatterfit.emulator.store.history import Method, record_writes
 
@@ -64,9 +67,17 @@ class Call:
         agent = "" if self.worker is None else f"{self.worker.environment_id:x}"
         return record_writes(agent, method, self.bucket, keys, read_body())
 
-    def delete_objects(self, keys: list[str]) -> None:
-        with self.record_writes("delete", keys):
-            self.bucket.delete_objects(keys)
+    async def delete_objects(self, keys: list[str]) -> None:
+        """Count the short-lived objects of the billed run's rounds. It may not have paid others."""
+
+        def delete_files() -> dict[str, os.stat_result]:
+            with self.record_writes("delete", keys):
+                return self.bucket.delete_objects(keys)
+
+        for key, status in (await asyncio.to_thread(delete_files)).items():
+            is_short_lived = time.time() - status.st_mtime < SHORT_LIFETIME_SECONDS
+            if is_short_lived and f"/{self.run_id}/rounds/" in key:
+                self.counters[Counter.SHORT_LIVED_BYTES] += status.st_size
 
     async def wait_for_link(self, direction: Direction, byte_count: int) -> None:
         """Return when the caller's link has carried `byte_count` bytes."""

@@ -9,6 +9,8 @@ import time
 from enum import IntEnum
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from scatterfit.core.billing import RequestCounts, Usage, sum_usage
 from scatterfit.emulator.store.settings import StoreSettings
 
@@ -23,6 +25,7 @@ class Counter(IntEnum):
     THROTTLED = 4
     STORED_BYTES = 5
     DOWNLOADED_BYTES = 6
+    SHORT_LIVED_BYTES = 7
 
 
 _COUNTERS = struct.Struct(f"{len(Counter)}q")
@@ -75,7 +78,8 @@ def read_usage(directory: Path, run_id: str | None) -> Usage:
     for path in directory.glob(f"usage/run={'*' if run_id is None else run_id}/*"):
         values = _COUNTERS.unpack(path.read_bytes().ljust(_COUNTERS.size, b"\0"))
         requests = RequestCounts(*values[: Counter.STORED_BYTES])
-        usages.append(Usage(requests, *values[Counter.STORED_BYTES :]))
+        *sizes, short_lived_bytes = values[Counter.STORED_BYTES :]
+        usages.append(replace(Usage(requests, *sizes), short_lived_bytes=short_lived_bytes))
     return sum_usage(usages)
 
 

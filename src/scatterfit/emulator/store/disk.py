@@ -180,9 +180,13 @@ class Bucket:
                 if key.startswith(prefix):
                     yield key
 
-    def delete_objects(self, keys: list[str]) -> None:
-        """Delete `keys` durably. A missing key is not an error."""
-        for name in [self.get_file_name(key) for key in keys]:
+    def delete_objects(self, keys: list[str]) -> dict[str, os.stat_result]:
+        """Delete `keys` durably, and return the last status of those that existed."""
+        statuses = {}
+        for key, path in [(key, self.path / self.get_file_name(key)) for key in keys]:
             with contextlib.suppress(FileNotFoundError):
-                (self.path / name).unlink()
+                status = path.lstat()
+                path.unlink()
+                statuses[key] = status
         sync_directory(self.path)
+        return statuses

@@ -34,7 +34,7 @@ async def head_bucket(call: Call) -> Response:
 
 
 async def delete_object(call: Call) -> Response:
-    await asyncio.to_thread(call.delete_objects, [call.key])
+    await call.delete_objects([call.key])
     return Response(204)
 
 
@@ -48,7 +48,7 @@ async def delete_objects(call: Call) -> Response:
     if not 0 < len(keys) <= MAX_DELETED_KEYS:
         message = f"the request has {len(keys)} keys, expected 1 to {MAX_DELETED_KEYS}"
         raise S3Error(400, "MalformedXML", message)
-    await asyncio.to_thread(call.delete_objects, keys)
+    await call.delete_objects(keys)
     reported_keys = [] if document.findtext("{*}Quiet") == "true" else keys
     return build_xml_response("DeleteResult", [("Deleted", [("Key", k)]) for k in reported_keys])
 

@@ -26,5 +26,5 @@ def itemize_bill(history: RunHistory, steps: list[StepTotal]) -> dict[str, float
         "PUT requests": usage.requests.put * prices.usd_per_put,
         "GET requests": usage.requests.get * prices.usd_per_get,
         "LIST requests": usage.requests.list * prices.usd_per_put,
-        "Storage for one day": compute_cost(usage, prices).storage,
+        "Storage for up to a day": compute_cost(usage, prices).storage,
     }

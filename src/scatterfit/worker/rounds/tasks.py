@@ -15,7 +15,7 @@ from scatterfit.core.statistics import Statistics
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.coverage import check_complete, create_coverage, sum_coverage
-from scatterfit.protocol.garbage import collect_garbage
+from scatterfit.protocol.garbage import collect_garbage, is_intermediate
 from scatterfit.protocol.manifest import Commit, Manifest
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.sections import (
@@ -26,7 +26,8 @@ from scatterfit.protocol.sections import (
     Section,
     encode_object,
 )
-from scatterfit.protocol.topology import Task
+from scatterfit.protocol.topology import Step, Task
+from scatterfit.protocol.working_set_graphs import PULL_PATH
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundCorrupted
 from scatterfit.worker.prefetch import RowKey
@@ -184,7 +185,16 @@ class TaskOperations:
             is_stored = await self._worker.run.client.create(outputs.get_location(task), data)
         self._worker.progress.was_last_output_first = is_stored
         self._waiter.present.add(task)
+        self._record_storage(task, is_stored * sum(map(len, data)))
         return is_stored
+
+    def _record_storage(self, task: Task, size: int) -> None:
+        ledger = self._worker.storage_ledger
+        ledger.record_commit(task.round_index - 1)
+        if task.step in (*PULL_PATH, Step.BUNDLE):
+            ledger.add_swept_object(size)
+        elif is_intermediate(self._outputs.stage, task):
+            ledger.add_collected_output(task.round_index, size)
 
     def create_manifest(self, skipped_row_count: int, **fields: Any) -> Manifest:
         """Return the round's manifest, with the `Manifest` fields of its kind.
