@@ -108,7 +108,10 @@ def measure_job(name, directory, forms):
         for requests in (small, large):
             predictions = np.concatenate(list(map(model.predict, requests)))
             assert np.array_equal(predictions, expected[: len(predictions)])
-        latency, scaling = format_latency(model.predict, small), format_scaling(model.predict, large)
+        latency, scaling = (
+            format_latency(model.predict, small),
+            format_scaling(model.predict, large),
+        )
         print(f"{name}, {form}: {latency}; 1,000 rows: {scaling}", flush=True)
 
 

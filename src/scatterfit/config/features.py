@@ -169,6 +169,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     are any, that key does not apply to a file to score with another delimiter."""
     default_values: dict[str, str] = {}
     """`data.serving_values` as text. Only prediction sets it, so training needs those columns."""
+    kept_names: tuple[str, ...] = ()
+    """Only scoring sets it: the columns that each batch has as a `RecordBatch` observation."""
     is_provisional: bool = False
     """Whether inspection is still sampling, so that batches need `value_samples`, and values
     outside `column_types` are reported."""

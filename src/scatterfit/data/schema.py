@@ -128,6 +128,7 @@ def list_time_sources(config: DataConfig) -> list[str]:
 def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
     """Return the columns that are hashed. Without the label, it needs no weight or segment."""
     names = config.list_feature_columns()
+    names += config.features.kept_names if config.features else ()
     if has_label:
         names = [
             *config.label_columns,

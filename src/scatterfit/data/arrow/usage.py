@@ -10,6 +10,7 @@ def needs_arrow(format_name: str, config: DataConfig, columns: Columns) -> bool:
     """Return whether any column of a file is decoded to Arrow before it is hashed."""
     is_plain = config.has_only_plain_columns and not (config.time or _list_zoned_names(columns))
     is_plain &= not (config.row_id or config.events or columns.has_positions)
+    is_plain &= not columns.features.kept_names
     return format_name not in ("criteo", "csv", "tsv") or not is_plain or columns.list_count > 0
 
 
@@ -22,6 +23,7 @@ def list_plain_names(config: DataConfig, columns: Columns, has_label: bool) -> l
         config.row_id,
         *config.segments,
         *config.derived,
+        *features.kept_names,
         *features.fractions,
         *list_input_names(list_job_steps(config, has_label)),
         *_list_zoned_names(columns),

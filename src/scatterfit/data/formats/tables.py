@@ -154,6 +154,8 @@ class TableConverter:
                 max_skipped_count -= skipped_count
                 observed += observe_categories(part, features, converted.value_samples)
                 observed += observe_spellings(part, features, self._spellings)
+                if names := features.kept_names:
+                    observed.append(pa.record_batch({name: part[name] for name in names}))
                 yield replace(
                     converted,
                     skipped_row_count=skipped_count,

@@ -6,12 +6,12 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from scatterfit.core.buffers import Buffer
-from scatterfit.kernels.pages import map_pages
 
 from scatterfit.core.advances import report_advance
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.sources.reading import map_ahead
+from scatterfit.kernels.pages import map_pages
 from scatterfit.models.serving.export import (
     ModelDescription,
     TrainedModel,
