@@ -21,6 +21,8 @@ class Source(NamedTuple):
     categorical: list[str]
     campaigns: np.ndarray
     """The sort key of each training row in the layouts that sort by campaign."""
+    probabilities: np.ndarray | None = None
+    """The true ones of the training rows and then the holdout, if they are known."""
 
 
 def generate_crosses(seed, row_count, click_rate, drift, has_campaign_column):
@@ -58,7 +60,7 @@ def generate_crosses(seed, row_count, click_rate, drift, has_campaign_column):
     if not has_campaign_column:
         del columns["campaign"]
     table = pa.table({"label": labels, **columns})
-    return Source(table[:row_count], table[row_count:], [], list(columns), campaigns[:row_count])
+    return Source(table[:row_count], table[row_count:], [], list(columns), campaigns[:row_count], probabilities)
 
 
 def generate_factorized(seed, row_count, click_rate, drift, row_order="time"):

@@ -20,7 +20,9 @@ def write_weekly_streams(has_site_change=False):
     days = (rows.ts - START).dt.days
     rows["weekday"] = days % 7
     rows.loc[has_site_change & (days >= FRIDAY - 7) & (rows.site < 18), "site"] |= 1
-    rates = (0.25 + 0.3 * (rows.site % 2)) * np.where(rows.weekday > 4, 0.7, 1) ** (not has_site_change)
+    rates = (0.25 + 0.3 * (rows.site % 2)) * np.where(rows.weekday > 4, 0.7, 1) ** (
+        not has_site_change
+    )
     rows["converted"] = rows.clicked & (np.random.default_rng(1).random(len(rows)) < rates)
     impressions, events = split_streams(rows)
     Path("rows").mkdir()
@@ -31,7 +33,11 @@ def write_weekly_streams(has_site_change=False):
 
 @pytest.mark.parametrize(
     ("features", "workers", "has_site_change"),
-    [([*FEATURES, "weekday"], {}, False), (FEATURES, {"update": "working-sets"}, False), (FEATURES, {}, True)],
+    [
+        ([*FEATURES, "weekday"], {}, False),
+        (FEATURES, {"update": "working-sets"}, False),
+        (FEATURES, {}, True),
+    ],
     ids=["weekday feature", "no weekday feature", "change that a feature explains"],
 )
 def test_conversion_head_is_calibrated_for_the_serving_day(features, workers, has_site_change):
@@ -46,8 +52,10 @@ def test_conversion_head_is_calibrated_for_the_serving_day(features, workers, ha
         result = scatterfit.train(job, "model", platform=platform)
         assert result.promotion.is_promoted, result.promotion.failures
         assert result.model_digest == (reference or result).model_digest
+        texts = [repr(result), *map(Path.read_text, Path("model").glob("*.json"))]
+        assert len(texts) > 1
+        assert "probes" not in "".join(texts)
         if day > FRIDAY:
             served = rows[rows.clicked & (rows.day == day)]
             predictions = scatterfit.load_model("model").predict(served, label="converted")
-            print(day, predictions.mean() / served.rate.mean())
             assert predictions.mean() == pytest.approx(served.rate.mean(), rel=0.05)

@@ -18,7 +18,9 @@ class DayLevel(msgspec.Struct, frozen=True, array_like=True):
     probe_rate: float
     """The mean prediction on the probe of its weekday, of a model that fits the day's labels."""
     variance: float
-    """The sampling variance of its log odds."""
+    """The sampling variance of `log_odds`."""
+    log_odds: float
+    """Of the day's positive rate."""
 
 
 class LevelHistory(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -22,15 +22,21 @@ def test_forecast_has_a_small_error(levels, max_error):
     for seed in range(5):
         values = levels + np.random.default_rng(seed).normal(0, NOISE, len(DAYS))
         for day in DAYS[-7:]:
-            offsets = {i: DayOffset(values[i], NOISE**2) for i in range(day - LAG_DAY_COUNT + 1)}
+            offsets = {i: DayOffset(values[i], NOISE**2, values[i]) for i in range(day - LAG_DAY_COUNT + 1)}
             errors.append(forecast_offset(offsets, day) - levels[day])
     assert np.sqrt(np.mean(np.square(errors))) < max_error
+
+
+def test_forecast_removes_weekday_effects_that_only_the_model_has():
+    errors = [0.03, -0.03, -0.08, -0.05, -0.04, 0.02, 0.1, 0.03]
+    offsets = {day: DayOffset(-error, NOISE**2, -2) for day, error in enumerate(errors)}
+    assert forecast_offset(offsets, 16) == pytest.approx(-errors[16 % 7], abs=0.02)
 
 
 @given(
     st.dictionaries(
         st.integers(0, 60),
-        st.builds(DayOffset, st.floats(-8, 8), st.floats(1e-9, 10)),
+        st.builds(DayOffset, st.floats(-8, 8), st.floats(1e-9, 10), st.floats(-9, 2)),
         min_size=1,
         max_size=35,
     )

@@ -12,6 +12,7 @@ from scatterfit.core.level_history import MAX_LAG_DAY_COUNT, DayLevel, LevelHist
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.holdout.set_aside import pack_batch, unpack_batch
+from scatterfit.kernels.arithmetic import compute_log
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.evaluation.cells import Reals, sum_values
 from scatterfit.models.evaluation.intercept import compute_click_rate, predict_rate, solve_offset
@@ -85,7 +86,7 @@ class DailyLevels:
         for level in history.days:
             probe = self._probes[level.day % 7]
             offset = solve_offset(probe.logits, probe.weights, level.probe_rate)
-            self._offsets[level.day] = DayOffset(offset, level.variance)
+            self._offsets[level.day] = DayOffset(offset, level.variance, level.log_odds)
         new_probes = _join_probes([shard.sampled for shard in shards])
         for day, fit in _fit_days(rows, _convert_to_days(times), positive_count).items():
             self._add_day(day, fit, new_probes.get(day % 7))
@@ -108,9 +109,10 @@ class DailyLevels:
     def create_history(self) -> LevelHistory:
         """Return what a warm start from this run continues."""
         days = []
-        for day, (offset, variance) in sorted(self._offsets.items())[-HISTORY_DAY_COUNT:]:
+        for day, (offset, variance, log_odds) in sorted(self._offsets.items())[-HISTORY_DAY_COUNT:]:
             probe = self._probes[day % 7]
-            days.append(DayLevel(day, predict_rate(probe.logits, probe.weights, offset), variance))
+            rate = predict_rate(probe.logits, probe.weights, offset)
+            days.append(DayLevel(day, rate, variance, log_odds))
         probes = {day: pack_batch(self._probes[day].rows) for day in sorted(self._probes)}
         return LevelHistory(tuple(days), probes)
 
@@ -121,7 +123,7 @@ class DailyLevels:
             self._probes[day % 7] = probe
         if part := self._offsets.get(day):  # An ancestor has trained on other rows of this day.
             share = part.variance / (part.variance + fit.variance)
-            fit = DayOffset(part.offset + share * (fit.offset - part.offset), share * fit.variance)
+            fit = DayOffset(part.offset + share * (fit.offset - part.offset), share * fit.variance, part.log_odds + share * (fit.log_odds - part.log_odds))
         if day % 7 in self._probes:
             self._offsets[day] = fit
 
@@ -139,6 +141,7 @@ def _fit_days(rows: NDArray[Any], days: NDArray[Any], positive_count: int) -> di
             fits[day] = DayOffset(
                 solve_offset(part["logit"], part["weight"], rate),
                 variance / ((1 - rate) * (1 - rate)),
+                compute_log(rate / (1 - rate)),
             )
     return fits
 
