@@ -29,7 +29,9 @@ def measure_errors(draw_levels, noise, day_counts):
         levels = draw_levels(random)
         values = levels + random.normal(0, noise, len(DAYS))
         for count in day_counts:
-            offsets = {day: DayOffset(values[day], noise * noise, values[day]) for day in range(count)}
+            offsets = {
+                day: DayOffset(values[day], noise * noise, values[day]) for day in range(count)
+            }
             day = count - 1 + LAG_DAY_COUNT
             week = values[count - 7 : count]
             errors.append([week[-1], week.mean(), forecast_offset(offsets, day)] - levels[day])

@@ -60,7 +60,14 @@ def generate_crosses(seed, row_count, click_rate, drift, has_campaign_column):
     if not has_campaign_column:
         del columns["campaign"]
     table = pa.table({"label": labels, **columns})
-    return Source(table[:row_count], table[row_count:], [], list(columns), campaigns[:row_count], probabilities)
+    return Source(
+        table[:row_count],
+        table[row_count:],
+        [],
+        list(columns),
+        campaigns[:row_count],
+        probabilities,
+    )
 
 
 def generate_factorized(seed, row_count, click_rate, drift, row_order="time"):

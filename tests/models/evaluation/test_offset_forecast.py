@@ -22,7 +22,9 @@ def test_forecast_has_a_small_error(levels, max_error):
     for seed in range(5):
         values = levels + np.random.default_rng(seed).normal(0, NOISE, len(DAYS))
         for day in DAYS[-7:]:
-            offsets = {i: DayOffset(values[i], NOISE**2, values[i]) for i in range(day - LAG_DAY_COUNT + 1)}
+            offsets = {
+                i: DayOffset(values[i], NOISE**2, values[i]) for i in range(day - LAG_DAY_COUNT + 1)
+            }
             errors.append(forecast_offset(offsets, day) - levels[day])
     assert np.sqrt(np.mean(np.square(errors))) < max_error
 

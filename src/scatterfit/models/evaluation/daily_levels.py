@@ -123,7 +123,11 @@ class DailyLevels:
             self._probes[day % 7] = probe
         if part := self._offsets.get(day):  # An ancestor has trained on other rows of this day.
             share = part.variance / (part.variance + fit.variance)
-            fit = DayOffset(part.offset + share * (fit.offset - part.offset), share * fit.variance, part.log_odds + share * (fit.log_odds - part.log_odds))
+            fit = DayOffset(
+                part.offset + share * (fit.offset - part.offset),
+                share * fit.variance,
+                part.log_odds + share * (fit.log_odds - part.log_odds),
+            )
         if day % 7 in self._probes:
             self._offsets[day] = fit
 

@@ -64,7 +64,7 @@ def _compute_model_levels(offsets: Mapping[int, DayOffset]) -> Reals:
         return total / math.fsum(1 / item.variance for item in items)
 
     levels = [average_days([day for day in offsets if day % 7 == index]) for index in range(7)]
-    return np.array(levels) - average_days(list(offsets))
+    return np.asarray(np.subtract(levels, average_days(list(offsets))))
 
 
 def _predict_last_mean(covariances: Reals, values: Reals, variances: Reals) -> tuple[float, float]:
