@@ -80,5 +80,19 @@ Root mean square errors with 3% noise a day, in the second and the fourth week o
 No rule sees a change within the open week, and none extrapolates a trend. The first prior allowed weekday effects of only
 0.15, and so took a first weekend of 30% partly for noise (1.07 in `tests/nightly/test_level_history.py`, now 1.01).
 
+The first forecast left most of those stale embeddings in place (0.916, 0.968, 0.945, 1.023 and 1.057 for seed 1), because they
+vary smoothly with their age, and the random walk explained them. The processes now also run with half or all of the model's own
+weekday differences removed. Measured once each, and only seed 1 decided anything:
+
+| Seed | Head | From scratch | Following nights |
+| --- | --- | --- | --- |
+| 0 | Conversions | 1.005 | 1.049, 0.980, 0.984, 1.005, 0.970, 0.974 |
+| 1 | Conversions | 0.975 | 0.926, 0.970, 0.949, 1.035, 1.023, 1.013 |
+| 2 | Conversions | 0.983 | 0.980, 0.982, 1.015, 1.006, 0.964, 0.993 |
+| 0 to 2 | Clicks | 0.989 to 1.020 | 0.966 to 1.007 |
+
+The error of the conversion head falls from 6.2% to 3.0%. Two of 21 nights still miss 5%. For both, the only closed day of that
+weekday had 4% fewer conversions than its true probabilities predict, and one of the newest days 7% fewer.
+
 The benchmark also found that the gate refused these chains. It compared the rows of the largest head with the new time of all
 heads together, which is two days a night.

@@ -216,7 +216,7 @@ def _draw_model(random: Random) -> Table:
 
 def _draw_training(random: Random, model_type: str) -> Table:
     """Return the keys that depend on the model's type. The step sizes are small enough to learn."""
-    choices: dict[str, list[Any]] = {"schedule": ["equal", "strided"]}
+    choices: dict[str, list[Any]] = {"schedule": ["equal", "strided", "ramped"]}
     if model_type in TORCH_TYPES:
         choices["batch_size"] = [16, 100]
         choices["dense_learning_rate"] = [0.0005, 0.003]

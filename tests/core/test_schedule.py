@@ -27,7 +27,7 @@ def list_round_intervals(training, round_index):
     st.integers(1, 9),
     st.integers(0, 20),
     st.integers(1, 4),
-    st.sampled_from(["equal", "strided"]),
+    st.sampled_from(["equal", "strided", "ramped"]),
     st.sampled_from([None, 0.0, 1e-9, 0.1, 0.5]),
 )
 def test_each_epoch_covers_the_input_once(
@@ -51,6 +51,14 @@ def test_each_epoch_covers_the_input_once(
     assert (len(epochs), intervals) == (epoch_count, [])
     history = [Statistics(row_count=1)] * training.round_count
     assert sum_first_epoch(history, training).row_count == epochs[0]
+
+
+def test_ramped_rounds_start_small_and_stay_close_to_the_mean():
+    training = ResolvedTraining(shard_count=4, round_count=64, schedule="ramped")
+    sizes = [64 * get_round_fraction(training, index + 1) for index in range(64)]
+    assert sizes == sorted(sizes)
+    assert sizes[0] < 0.3
+    assert sizes[-1] < 1.12
 
 
 def test_strided_rounds_sample_the_start_and_end_with_the_latest_rows():

@@ -104,8 +104,9 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     negative_sampling_rate: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 1.0
     """For types `fm`, `linear` and `deepfm`: the fraction of rows without a click that are trained
     on."""
-    schedule: Literal["equal", "strided"] | None = None
-    """How rounds divide the input: equal segments in order, or growing samples of it."""
+    schedule: Literal["equal", "strided", "ramped"] | None = None
+    """How rounds divide the input: equal segments in order, growing samples of it, or samples that
+    grow only in the first rounds."""
     pilot_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] | None = None
     """The first part of the input, which shard 0 trains on alone in round 1. 0 disables this pilot
     round, and a job of one shard, one round or several epochs has none."""

@@ -4,14 +4,19 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from fractions import Fraction
 from functools import cache
+from itertools import accumulate
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.statistics import Statistics, sum_statistics
 
 Interval = tuple[Fraction, Fraction]
 
+STRIDED_SCHEDULES = ("strided", "ramped")
 MAX_STRIDED_FRACTION = Fraction(2, 3)
 """The rest of the input is read in order, which keeps recency under drift."""
+RAMP_FRACTION = Fraction(1, 4)
+FIRST_RAMPED_SIZE = Fraction(1, 4)
+"""That fraction of the `ramped` rounds grows linearly, from this size relative to all others."""
 
 
 def get_shard_interval(training: ResolvedTraining, round_index: int, shard_index: int) -> Interval:
@@ -19,8 +24,9 @@ def get_shard_interval(training: ResolvedTraining, round_index: int, shard_index
 
     Each epoch has whole rounds, which cover the input once. In the `equal` schedule, round `r`
     covers the `r`-th segment. In the `strided` one, rounds grow, and the earlier ones each take
-    their share of every shard's block. So sorted input still gives them similar rows. A pilot round
-    comes before either schedule, and gives every shard but the first an empty interval.
+    their share of every shard's block. So sorted input still gives them similar rows. The `ramped`
+    schedule differs only in its round sizes. A pilot round comes before any schedule, and gives
+    every shard but the first an empty interval.
     """
     _, part = _locate_round(training, round_index)
     return _select_part(_get_shard_block(training, round_index, shard_index), part)
@@ -91,9 +97,10 @@ def _locate_in_epoch(
 ) -> tuple[Interval, Interval]:
     """Like `_locate_round`, for the `index` from 0 among `round_count` rounds."""
     whole = _get_part(1, 0)
-    if training.schedule != "strided":
+    if training.schedule not in STRIDED_SCHEDULES:
         return _get_part(round_count, index), whole
-    bounds = _list_round_bounds(round_count)
+    is_ramped = training.schedule == "ramped"
+    bounds = (_list_ramped_bounds if is_ramped else _list_round_bounds)(round_count)
     strided_end = bounds[bisect_right(bounds, MAX_STRIDED_FRACTION) - 1]
     if bounds[index] >= strided_end:
         return (bounds[index], bounds[index + 1]), whole
@@ -111,6 +118,15 @@ def _list_round_bounds(round_count: int) -> list[Fraction]:
     sums = [index * (4 * index + round_count) for index in range(round_count + 1)]
     sums[-1] = (sums[-2] + sums[-1] + 1) // 2
     return [Fraction(value, sums[-1]) for value in sums]
+
+
+@cache
+def _list_ramped_bounds(round_count: int) -> list[Fraction]:
+    """The largest round, which sets a worker's memory, is little larger than the mean one."""
+    growth = (1 - FIRST_RAMPED_SIZE) / (RAMP_FRACTION * round_count)
+    sizes = (min(FIRST_RAMPED_SIZE + growth * index, Fraction(1)) for index in range(round_count))
+    sums = list(accumulate(sizes, initial=Fraction(0)))
+    return [value / sums[-1] for value in sums]
 
 
 def _get_part(part_count: int, part_index: int) -> Interval:

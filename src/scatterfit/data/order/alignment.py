@@ -11,7 +11,7 @@ from fractions import Fraction
 from itertools import accumulate, pairwise
 
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.schedule import Interval, get_shard_interval, get_shard_span, is_pilot_round
+from scatterfit.core.schedule import STRIDED_SCHEDULES, Interval, get_shard_interval, get_shard_span, is_pilot_round
 from scatterfit.data.dataset import Dataset
 
 MIN_LARGE_FILE_SIZE = 256 << 20
@@ -46,7 +46,7 @@ def list_aligned_tasks(
     The `equal` schedule is not. It is that of one shard, or of models whose training takes far
     longer than decoding, and so needs equal blocks.
     """
-    is_strided = training.schedule == "strided" and training.shard_count > 1
+    is_strided = training.schedule in STRIDED_SCHEDULES and training.shard_count > 1
     if not file_ends or not is_strided or is_pilot_round(training, round_index):
         return []
     start, end = get_shard_span(training, round_index, 0)

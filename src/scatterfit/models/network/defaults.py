@@ -34,7 +34,7 @@ def apply_schedule_defaults(
     return replace(
         training,
         round_count=training.round_count or min(round_count, MAX_ROUND_COUNT),
-        schedule=training.schedule or "strided",
+        schedule=training.schedule or "ramped",
         pilot_fraction=resolve_pilot_fraction(training, summary, shard_count),
     )
 
