@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.schedule import (
     get_holdout_interval,
+    get_round_fraction,
     get_shard_interval,
     sum_first_epoch,
 )

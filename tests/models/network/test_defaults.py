@@ -15,4 +15,4 @@ def test_networks_share_a_schedule(model_type, row_count, shard_count, round_cou
     training = TrainingConfig(shard_count=shard_count)
     _, training = resolve_model(ModelConfig(type=model_type), training, summary)
     assert (training.round_count, training.pilot_fraction) == (round_count, pilot_fraction)
-    assert training.schedule == "ramped"
+    assert training.schedule == ("ramped" if row_count >= 10**6 * shard_count else "strided")

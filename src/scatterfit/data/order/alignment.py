@@ -11,7 +11,13 @@ from fractions import Fraction
 from itertools import accumulate, pairwise
 
 from scatterfit.config.model import ResolvedTraining
-from scatterfit.core.schedule import STRIDED_SCHEDULES, Interval, get_shard_interval, get_shard_span, is_pilot_round
+from scatterfit.core.schedule import (
+    STRIDED_SCHEDULES,
+    Interval,
+    get_shard_interval,
+    get_shard_span,
+    is_pilot_round,
+)
 from scatterfit.data.dataset import Dataset
 
 MIN_LARGE_FILE_SIZE = 256 << 20

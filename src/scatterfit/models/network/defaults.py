@@ -15,6 +15,7 @@ from scatterfit.models.interface.schedule_defaults import (
 ROUNDS_PER_ROOT_OF_SHARD_COUNT = 16
 MAX_EPOCH_ROUND_COUNT = 128
 MIN_ROWS_PER_CONTRIBUTION = 1000
+LARGE_SHARD_ROW_COUNT = 1_000_000
 LOST_GAIN_RATE = 0.3
 """Fitted to measurements of `deepfm` on 2 to 300 shards."""
 
@@ -31,10 +32,11 @@ def apply_schedule_defaults(
         MAX_EPOCH_ROUND_COUNT,
     )
     round_count = max(round_count, MIN_DEFAULT_ROUND_COUNT) * (training.epoch_count or 1)
+    is_large = summary.row_count >= shard_count * LARGE_SHARD_ROW_COUNT
     return replace(
         training,
         round_count=training.round_count or min(round_count, MAX_ROUND_COUNT),
-        schedule=training.schedule or "ramped",
+        schedule=training.schedule or ("ramped" if is_large else "strided"),
         pilot_fraction=resolve_pilot_fraction(training, summary, shard_count),
     )
 
