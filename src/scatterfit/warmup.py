@@ -26,6 +26,7 @@ def _compile_all_kernels() -> None:
 
     types = ["deepfm", "fm", "linear", *["dcn"] * bool(find_spec("torch"))]
     models = [*(ModelConfig(type=name) for name in types), ModelConfig(rank=1)]
+    models.append(ModelConfig(type="deepfm", rank=1))
     groups: list[Callable[[], None]] = [
         warmup.compile_other_kernels,
         *(partial(factory.compile_kernels, model) for model in models),

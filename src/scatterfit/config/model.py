@@ -40,7 +40,7 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
     parameter_count: PositiveInt | None = None
     """The number of parameters, up to 10 billion. The default follows from the rows and ids."""
     rank: Annotated[int, msgspec.Meta(ge=1, le=64)] = DEFAULT_RANK
-    """For type `fm`: the factors of each hash bucket. The default has the fastest kernel."""
+    """For types `fm` and `deepfm`: the factors of each hash bucket. The default is the fastest."""
     builder: ImportPath | None = None
     """For type `torch`: `module:function`, which returns an `nn.Module` and its loss."""
     arguments: dict[str, Any] = msgspec.field(default_factory=dict)

@@ -5,7 +5,8 @@ from enum import IntEnum
 from typing import Literal, NamedTuple
 
 NARROW_ROW_SIZE = 10
-"""The bytes of a row of `exchange/narrow_rows.py`."""
+NARROW_VALUE_COUNT = 10
+"""The bytes and the values of a row of `exchange/narrow_rows.py`."""
 
 
 class Kind(IntEnum):

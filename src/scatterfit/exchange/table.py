@@ -13,7 +13,12 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.grid import Grid
 from scatterfit.core.model import SliceState
 from scatterfit.core.statistics import Statistics
-from scatterfit.exchange.columns import ColumnEncodings, EncodingSettings, count_columns
+from scatterfit.exchange.columns import (
+    NARROW_VALUE_COUNT,
+    ColumnEncodings,
+    EncodingSettings,
+    count_columns,
+)
 from scatterfit.exchange.delta import DeltaCodec
 from scatterfit.exchange.float32_rows import scatter_rows
 from scatterfit.exchange.keys import KeySet
@@ -65,7 +70,7 @@ class TableExchange:
     """
 
     has_narrow_rows = False
-    """Whether `SliceLayout.has_narrow_rows` is set for bfloat16 values."""
+    """Whether `SliceLayout.has_narrow_rows` is set for bfloat16 values of that width."""
 
     def __init__(
         self,
@@ -91,7 +96,9 @@ class TableExchange:
             has_bfloat16_state=settings.is_quantized,
             initializer=initialize_rows,
             seed=seed,
-            has_narrow_rows=self.has_narrow_rows and settings.is_bfloat16,
+            has_narrow_rows=self.has_narrow_rows
+            and settings.is_bfloat16
+            and value_count == NARROW_VALUE_COUNT,
         )
         self.is_bfloat16 = settings.is_bfloat16
         self._update_codec = RowCodec(rule.update_encodings, settings)

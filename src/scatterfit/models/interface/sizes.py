@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from scatterfit.exchange.columns import NARROW_ROW_SIZE, EncodingSettings
+from scatterfit.exchange.columns import NARROW_ROW_SIZE, NARROW_VALUE_COUNT, EncodingSettings
 
 MB = 2**20
 PACKED_FRACTION = 0.7
@@ -42,6 +42,7 @@ class ModelSizes:
     def response_size(self) -> float:
         """The bytes of one key in a response. A key whose row is initial takes `KEY_SIZE`."""
         is_narrow = self.has_sparse_merge and self.is_bfloat16
+        is_narrow &= self.value_count == NARROW_VALUE_COUNT
         return KEY_SIZE + (NARROW_ROW_SIZE if is_narrow else self.stored_value_size)
 
     def estimate_working_set_size(self, key_count: float) -> int:

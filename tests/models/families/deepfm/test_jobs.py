@@ -8,6 +8,7 @@ from sklearn.metrics import log_loss
 import scatterfit
 from scatterfit.errors import InvalidJobError, ModelError
 from tests.jobs import run_command, run_json_command, write_job
+from tests.platforms.test_toy_platform import ToyPlatform
 
 
 def generate_parity_table(row_count, seed):
@@ -51,6 +52,20 @@ def test_it_learns_a_three_way_term_that_fm_cannot(tmp_path, shard_count):
     predictions = scatterfit.load_model(tmp_path).predict(holdout)
     actual = log_loss(holdout["label"], predictions, sample_weight=holdout["weight"])
     assert actual == pytest.approx(metrics.log_loss, abs=1e-5)
+
+
+@pytest.mark.parametrize(("rank", "shard_count"), [(3, 1), (12, 4)])
+def test_other_rank_learns_on_working_sets_and_its_export_predicts(tmp_path, rank, shard_count):
+    job = create_parity_job("deepfm", shard_count=shard_count, l2_regularization=1e-5)
+    job["model"] |= {"rank": rank, "parameter_count": (1 + rank) * 140_000}  # In bfloat16.
+    job["workers"] = {"update": "working-sets"} if shard_count > 1 else {}
+    result = scatterfit.train(job, tmp_path / "model", platform=ToyPlatform())
+    assert result.model_digest == scatterfit.train_reference(job).model_digest
+    assert result.metrics.normalized_entropy < 0.7
+    holdout = job["data"]["holdout"]
+    predictions = scatterfit.load_model(tmp_path / "model").predict(holdout)
+    actual = log_loss(holdout["label"], predictions, sample_weight=holdout["weight"])
+    assert actual == pytest.approx(result.metrics.log_loss, abs=1e-5)
 
 
 def test_workers_match_the_reference_under_chaos_and_the_export_predicts(tmp_path):
@@ -132,7 +147,6 @@ def test_divergence_names_the_dense_learning_rate(tmp_path, round_count):
 @pytest.mark.parametrize(
     ("model", "training", "message"),
     [
-        ({"rank": 3}, {}, "model.rank requires"),
         ({"arguments": {"hidden_widths": []}}, {}, "hidden_widths"),
         ({"arguments": {"cross_rank": 4}}, {}, "unknown key `cross_rank`"),
         ({}, {"embedding_learning_rate": 0.1}, "training.embedding_learning_rate requires"),

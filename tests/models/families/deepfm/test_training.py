@@ -9,7 +9,7 @@ from scatterfit.models.families.deepfm.dense_step import create_dense_state
 from scatterfit.models.families.deepfm.layers import export_layers, initialize_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
 from scatterfit.models.families.deepfm.training import train_batch
-from scatterfit.models.families.fm.shape import FM_SHAPE
+from scatterfit.models.families.fm.shape import create_fm_shape
 from scatterfit.models.families.fm.step_sizes import StepSize, derive_step_settings
 from scatterfit.models.families.fm.undo_log import create_undo_log
 from scatterfit.models.network.rounds import list_round_plans
@@ -27,7 +27,9 @@ def compute_torch_logits(table, layers, bias, batch):
     if batch.list_hashes is not None:
         lists = np.split(compute_indices(batch.list_hashes), batch.list_lengths.cumsum()[:-1])
         pooled = [table[rows].sum(0) / max(len(rows), 1) ** 0.5 for rows in map(np.unique, lists)]
-        fields = torch.cat([fields, torch.stack(pooled).view(batch.row_count, -1, 8)], 1)
+        fields = torch.cat(
+            [fields, torch.stack(pooled).view(batch.row_count, -1, table.shape[1])], 1
+        )
     pairs = (fields[..., 1:] @ fields[..., 1:].transpose(1, 2)).triu(1).sum((1, 2))
     values = fields.flatten(1)
     for index in range(len(layers) // 2):
@@ -37,15 +39,20 @@ def compute_torch_logits(table, layers, bias, batch):
 
 
 @pytest.mark.parametrize("has_lists", [False, True])
-@pytest.mark.parametrize("hidden_widths", [(64, 32), (5,), (33, 7, 18)])
-def test_logits_and_gradients_match_autograd(hidden_widths, has_lists):
+@pytest.mark.parametrize(
+    ("hidden_widths", "rank"),
+    [((64, 32), 7), ((5,), 7), ((33, 7, 18), 7), ((20,), 1), ((20, 9), 18)],
+)
+def test_logits_and_gradients_match_autograd(hidden_widths, rank, has_lists):
+    shape = create_fm_shape(rank)
+    width = shape.parameter_count
     batch = generate_list_batch(59)
     if not has_lists:
         batch = replace(batch, list_lengths=None, list_hashes=None)
-    widths = (8 * (SUMMARY.field_count + has_lists * SUMMARY.list_count), *hidden_widths, 1)
+    widths = (width * (SUMMARY.field_count + has_lists * SUMMARY.list_count), *hidden_widths, 1)
     random = np.random.default_rng(0)
-    table = np.zeros((100, FM_SHAPE.column_count), np.float32)
-    table[:, :8] = random.normal(0, 0.3, (100, 8))
+    table = np.zeros((100, shape.column_count), np.float32)
+    table[:, :width] = random.normal(0, 0.3, (100, width))
     network = initialize_layers(widths, seed=0)
     layers = {}
     for name, values in export_layers(network, widths).items():
@@ -55,20 +62,22 @@ def test_logits_and_gradients_match_autograd(hidden_widths, has_lists):
     settings = derive_step_settings(training, SUMMARY)._replace(linear=UNIT_STEP, factor=UNIT_STEP)
     plan = list_round_plans(training, SUMMARY)[0]._replace(warmup_step_count=1.0, batch_size=64)
 
-    embeddings = torch.tensor(table[:, :8], requires_grad=True)
+    embeddings = torch.tensor(table[:, :width], requires_grad=True)
     logits = compute_torch_logits(embeddings, layers, float(settings.bias), batch)
     loss = torch.nn.functional.binary_cross_entropy_with_logits(
         logits, torch.tensor(batch.labels), torch.tensor(batch.weights), reduction="sum"
     )
     loss.backward()
 
-    predictor = DeepFmPredictor(table, network, float(settings.bias))
+    predictor = DeepFmPredictor(table, network, float(settings.bias), width)
     np.testing.assert_allclose(predictor.compute_logits(batch), logits.detach(), atol=1e-5)
     dense = create_dense_state(network, np.zeros_like(network.parameters), plan.batch_size)
-    log = create_undo_log(table, FM_SHAPE)
-    statistics = train_batch(dense, settings, plan, table, batch, 0, log)
+    log = create_undo_log(table, shape)
+    statistics = train_batch(dense, settings, plan, table, batch, 0, log, width)
     assert statistics.loss_sum == pytest.approx(loss.item(), rel=1e-5)
-    np.testing.assert_allclose(embeddings.data.numpy() - table[:, :8], embeddings.grad, atol=3e-5)
+    np.testing.assert_allclose(
+        embeddings.data.numpy() - table[:, :width], embeddings.grad, atol=3e-5
+    )
     gradients = export_layers(network._replace(parameters=dense.gradients), widths)
     for name, values in gradients.items():
         assert values.any()

@@ -18,7 +18,7 @@ from scatterfit.models.families.deepfm.settings import (
     read_hidden_widths,
 )
 from scatterfit.models.families.fm.family import FM_FAMILY
-from scatterfit.models.families.fm.shape import FM_SHAPE
+from scatterfit.models.families.fm.shape import FM_SHAPE, create_fm_shape
 from scatterfit.models.interface.family import ModelFamily, Predictor, Tensors
 from scatterfit.models.interface.sizes import ModelProfile, ModelSizes
 from scatterfit.models.network.defaults import estimate_retained_gain
@@ -29,11 +29,14 @@ TRAIN_SECONDS_PER_WEIGHT = 0.08e-9
 
 
 class DeepFmFamily(ModelFamily):
-    """The table of type `fm` at its default rank, and dense layers."""
+    """The table of type `fm`, and dense layers."""
 
     settings_type = DeepFmKeys
     has_hashed_table = True
     has_heads = True
+
+    def get_warmup_model(self, model: ModelConfig) -> ModelConfig:
+        return FM_FAMILY.get_warmup_model(model)
 
     def inherit_settings(self, model: ModelConfig, base: ModelConfig) -> ModelConfig:
         return replace(model, arguments=base.arguments | model.arguments)
@@ -93,7 +96,8 @@ class DeepFmFamily(ModelFamily):
 
         count = self.estimate_sizes(model, training).hash_bucket_count
         widths = list_layer_widths(model, summary)
-        return create_deepfm_model(widths, count, training, summary, grid, encoding)
+        shape = create_fm_shape(model.rank)
+        return create_deepfm_model(shape, widths, count, training, summary, grid, encoding)
 
     def check_tensors(self, model: ModelConfig, tensors: Tensors) -> None:
         FM_FAMILY.check_tensors(model, tensors)
@@ -105,7 +109,9 @@ class DeepFmFamily(ModelFamily):
         from scatterfit.models.families.deepfm.logits import DeepFmPredictor
 
         network = import_layers(list_layer_widths(model, summary), tensors)
-        return DeepFmPredictor(tensors["parameters"], network, tensors["bias"].item())
+        return DeepFmPredictor(
+            tensors["parameters"], network, tensors["bias"].item(), 1 + model.rank
+        )
 
 
 DEEPFM_FAMILY = DeepFmFamily()

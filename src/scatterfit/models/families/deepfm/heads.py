@@ -31,6 +31,7 @@ MIN_SAMPLED_FRACTION = 1 / 16
 @dataclass(frozen=True)
 class HeadSpec:
     step_settings: StepSettings
+    embedding_width: int
     has_all_rows: bool
     plans: Sequence[RoundPlan]
     """Those of a model that has only this head's rows."""
@@ -58,7 +59,8 @@ class HeadTask:
 
     def train_rows(self, table: Floats, batch: RowBatch, log: UndoLog) -> Statistics:
         steps, row_index = self._head.spec.step_settings, self.totals.row_count
-        part = train_batch(self._dense, steps, self._plan, table, batch, row_index, log)
+        width = self._head.spec.embedding_width
+        part = train_batch(self._dense, steps, self._plan, table, batch, row_index, log, width)
         self.totals = sum_statistics((self.totals, part))
         return part
 

@@ -25,7 +25,6 @@ from scatterfit.models.families.deepfm.heads import Head, HeadSpec, HeadTask, pl
 from scatterfit.models.families.deepfm.layers import Network, export_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
-from scatterfit.models.families.fm.shape import FM_WIDTH
 from scatterfit.models.families.fm.undo_log import UndoLog
 from scatterfit.models.families.fm.working_table import TableSpec, WorkingTable
 from scatterfit.models.minibatches import iterate_minibatches
@@ -97,13 +96,15 @@ class DeepFmLearner:
         head = self._heads[batch.label_index]
         bias = float(head.spec.step_settings.bias)
         batch = self._table.translate_batch(remix_hashes(batch))
-        return DeepFmPredictor(self._table.get_rows(), head.network, bias).compute_logits(batch)
+        width = head.spec.embedding_width
+        predictor = DeepFmPredictor(self._table.get_rows(), head.network, bias, width)
+        return predictor.compute_logits(batch)
 
     def export_tensors(self) -> dict[str, Floats]:
         """Return the tensors of type `fm` with one bias per head, and those of the layers."""
         return {
             "bias": np.array([head.step_settings.bias for head in self._spec.heads], np.float32),
-            "parameters": self._table.get_rows()[:, :FM_WIDTH],
+            "parameters": self._table.get_rows()[:, : self._spec.table.shape.parameter_count],
             **{
                 get_tensor_prefix(index) + name: values
                 for index, head in enumerate(self._heads)

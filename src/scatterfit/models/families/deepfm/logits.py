@@ -25,6 +25,7 @@ from scatterfit.kernels.vector import (
     store_vector,
 )
 from scatterfit.models.evaluation.metrics import compute_probabilities
+from scatterfit.models.families.deepfm.any_rank import embed_row
 from scatterfit.models.families.deepfm.layers import (
     Network,
     allocate_unit_rows,
@@ -34,6 +35,7 @@ from scatterfit.models.families.deepfm.layers import (
 )
 from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
 from scatterfit.models.families.fm.logits import combine_sums, compute_element_value, prefetch_block
+from scatterfit.models.families.fm.row_step import Row
 from scatterfit.models.families.fm.shape import FM_WIDTH
 
 PREDICTED_BLOCK_ROW_COUNT = 48
@@ -57,12 +59,15 @@ class DeepFmPredictor:
     table: Floats
     network: Network
     bias: float
+    width: int = FM_WIDTH
+    """The parameters of a hash bucket."""
 
     def compute_logits(self, batch: RowBatch) -> Floats:
         rows, lists = flatten_rows(batch, len(self.table))
         logits = np.full(rows.row_count, self.bias, np.float32)
-        minibatch = allocate_minibatch(self.network, rows, PREDICTED_BLOCK_ROW_COUNT)
-        _add_logits(view_read_only(self.table), self.network, rows, lists, minibatch, logits)
+        minibatch = allocate_minibatch(self.network, rows, PREDICTED_BLOCK_ROW_COUNT, self.width)
+        width = get_kernel_width(self.width)
+        _add_logits(view_read_only(self.table), width, self.network, rows, lists, minibatch, logits)
         if not np.isfinite(logits).all():
             raise ModelError("the model computes a non-finite logit")
         return logits
@@ -74,12 +79,19 @@ class DeepFmPredictor:
         return (compute_probabilities(self.compute_logits(batch)) for batch in batches)
 
 
-def allocate_minibatch(network: Network, rows: FlatRows, max_row_count: int) -> Minibatch:
+def get_kernel_width(width: int) -> int | None:
+    """Return None for the default width, whose kernels are then compiled without any other."""
+    return None if width == FM_WIDTH else width
+
+
+def allocate_minibatch(
+    network: Network, rows: FlatRows, max_row_count: int, width: int
+) -> Minibatch:
     row_count = min(max_row_count, rows.row_count)
     return Minibatch(
         np.empty(min(row_count * rows.max_value_count, len(rows.hashes)), np.uint32),
         allocate_unit_rows(network, row_count),
-        np.empty((row_count, FM_WIDTH), np.float32),
+        np.empty((row_count, width), np.float32),
         np.empty(row_count, np.float32),
     )
 
@@ -87,6 +99,7 @@ def allocate_minibatch(network: Network, rows: FlatRows, max_row_count: int) -> 
 @inline_kernel
 def run_forward_pass(
     table: Floats,
+    width: int | None,
     network: Network,
     rows: FlatRows,
     lists: Lists | None,
@@ -100,7 +113,12 @@ def run_forward_pass(
     prefetch_block(table, hashes, minibatch.hash_buckets)
     for row in range(row_count):
         hash_buckets = minibatch.hash_buckets[get_offset(rows, lists, first_row + row) - start :]
-        _embed_row(table, hash_buckets, rows.field_count, lists, first_row, row, minibatch)
+        if width is not None:
+            fields = Row(hash_buckets, rows.field_count, first_row + row)
+            inputs, sums = minibatch.activations[row], minibatch.field_sums[row]
+            minibatch.logits[row] = embed_row(table, fields, lists, inputs, sums)
+        else:
+            _embed_row(table, hash_buckets, rows.field_count, lists, first_row, row, minibatch)
     activations = minibatch.activations[:row_count]
     _apply_layers(network, activations)
     for row in range(row_count):
@@ -155,6 +173,7 @@ def _apply_layers(network: Network, activations: Floats) -> None:
 @kernel
 def _add_logits(
     table: Floats,
+    width: int | None,
     network: Network,
     rows: FlatRows,
     lists: Lists | None,
@@ -162,6 +181,6 @@ def _add_logits(
     logits: Floats,
 ) -> None:
     for first_row in range(0, rows.row_count, PREDICTED_BLOCK_ROW_COUNT):
-        row_count, _ = run_forward_pass(table, network, rows, lists, first_row, minibatch)
+        row_count, _ = run_forward_pass(table, width, network, rows, lists, first_row, minibatch)
         for row in range(row_count):
             logits[first_row + row] += minibatch.logits[row]

@@ -20,7 +20,7 @@ from scatterfit.models.families.deepfm.layers import Network, initialize_layers
 from scatterfit.models.families.deepfm.learner import DeepFmLearner, DeepFmSpec
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
 from scatterfit.models.families.fm.settings import derive_encoding_settings
-from scatterfit.models.families.fm.shape import FM_SHAPE
+from scatterfit.models.families.fm.shape import RowShape
 from scatterfit.models.families.fm.step_sizes import derive_step_settings
 from scatterfit.models.families.fm.working_table import create_table_spec
 from scatterfit.models.network.layer_exchange import LayerExchange, WeightMatrix
@@ -33,6 +33,7 @@ class _HeadsModel(TableModel):
 
 
 def create_deepfm_model(
+    shape: RowShape,
     widths: Sequence[int],
     hash_bucket_count: int,
     training: ResolvedTraining,
@@ -44,7 +45,7 @@ def create_deepfm_model(
     # Every shard descends the log loss itself, as the pilot round of type `fm` does.
     step_settings = derive_step_settings(training, summary, is_pilot=True)
     plans = _list_plans(training, summary)
-    rule = DeepFmRule(step_settings, plans, summary.total_field_count)
+    rule = DeepFmRule(shape, step_settings, plans, summary.total_field_count)
     encoding = encoding or derive_encoding_settings(training, summary, hash_bucket_count)
     network = initialize_layers(widths, training.seed)
     moments = np.zeros_like(network.parameters)
@@ -55,6 +56,7 @@ def create_deepfm_model(
     heads = [
         HeadSpec(
             derive_head_settings(training, summary, index),
+            shape.parameter_count,
             rows.row_count == summary.row_count,
             _list_plans(training, rows),
             *dense_exchanges,
@@ -64,7 +66,7 @@ def create_deepfm_model(
     spec = DeepFmSpec(
         training=training,
         table=create_table_spec(
-            FM_SHAPE, hash_bucket_count, training, grid, rule, encoding, SparseTableExchange
+            shape, hash_bucket_count, training, grid, rule, encoding, SparseTableExchange
         ),
         rule=rule,
         plans=plans,
@@ -81,7 +83,7 @@ def create_deepfm_model(
         intercept_name="bias",
         requests=spec.table.requests,
         create_compact_learner=lambda responses: DeepFmLearner(spec, responses),
-        exported_column_count=FM_SHAPE.parameter_count,
+        exported_column_count=shape.parameter_count,
         has_row_checksum=spec.table.has_row_checksum,
     )
 

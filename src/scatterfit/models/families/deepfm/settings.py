@@ -10,7 +10,6 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.config.section import ConfigSection
 from scatterfit.core.rows import InputSummary
 from scatterfit.models.families.fm.settings import FmSettings
-from scatterfit.models.families.fm.shape import FM_WIDTH
 from scatterfit.models.network.defaults import apply_schedule_defaults
 
 DEFAULT_BATCH_SIZE = 64
@@ -37,6 +36,7 @@ class DeepFmKeys(DeepFmSettings, frozen=True):
     """Adds the keys of `[model]` to those of `[training]`."""
 
     arguments: dict[str, Any]
+    rank: int
 
 
 def read_hidden_widths(model: ModelConfig) -> tuple[int, ...]:
@@ -46,7 +46,7 @@ def read_hidden_widths(model: ModelConfig) -> tuple[int, ...]:
 
 def list_layer_widths(model: ModelConfig, summary: InputSummary) -> tuple[int, ...]:
     """Return the widths of the network's input, its hidden layers and its output."""
-    return FM_WIDTH * summary.total_field_count, *read_hidden_widths(model), 1
+    return (1 + model.rank) * summary.total_field_count, *read_hidden_widths(model), 1
 
 
 def apply_network_defaults(

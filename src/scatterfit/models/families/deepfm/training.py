@@ -16,6 +16,7 @@ from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_loss, compute_probability
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
+from scatterfit.models.families.deepfm.any_rank import shrink_row, update_row
 from scatterfit.models.families.deepfm.dense_step import (
     DenseState,
     apply_rmsprop,
@@ -29,7 +30,12 @@ from scatterfit.models.families.deepfm.embedding_step import (
     shrink_embeddings,
     update_embeddings,
 )
-from scatterfit.models.families.deepfm.logits import Minibatch, allocate_minibatch, run_forward_pass
+from scatterfit.models.families.deepfm.logits import (
+    Minibatch,
+    allocate_minibatch,
+    get_kernel_width,
+    run_forward_pass,
+)
 from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
 from scatterfit.models.families.fm.row_step import Row
 from scatterfit.models.families.fm.shape import FM_WIDTH
@@ -75,6 +81,7 @@ def train_batch(
     batch: RowBatch,
     first_row_index: int,
     log: UndoLog,
+    width: int = FM_WIDTH,
 ) -> Statistics:
     """Take one step per `plan.batch_size` rows, and one for the remainder.
 
@@ -90,7 +97,7 @@ def train_batch(
         labels = view_read_only(batch.labels)
         weights = compute_relative_weights(batch, settings.unit_weight)
     rows, lists = flatten_rows(batch, len(table))
-    minibatch = allocate_minibatch(dense.network, rows, plan.batch_size)
+    minibatch = allocate_minibatch(dense.network, rows, plan.batch_size, width)
     workspace = _Workspace(
         minibatch,
         np.empty_like(minibatch.logits),
@@ -99,7 +106,9 @@ def train_batch(
         allocate_step_scratch(rows.max_value_count),
     )
     sample = _Sample(labels, weights, rows, row_indices, first_row_index)
-    loss, prediction = _train_rows(table, dense, settings, plan, sample, lists, log, workspace)
+    loss, prediction = _train_rows(
+        table, get_kernel_width(width), dense, settings, plan, sample, lists, log, workspace
+    )
     if loss < 0:
         raise ModelError("training diverged to a non-finite logit; lower the learning rates")
     return msgspec.structs.replace(counts, scaled_loss_sum=loss, scaled_prediction_sum=prediction)
@@ -129,6 +138,7 @@ def _fill_errors(
 @inline_kernel_without_refcounts
 def _update_table(
     table: Floats,
+    width: int | None,
     settings: StepSettings,
     step_scale: np.float32,
     rows: FlatRows,
@@ -144,17 +154,25 @@ def _update_table(
         start = get_offset(rows, lists, first_row + index) - first_offset
         end = get_offset(rows, lists, first_row + index + 1) - first_offset
         row = Row(minibatch.hash_buckets[start:end], rows.field_count, first_row + index)
-        fill_slopes(minibatch, derivatives, index, row, lists, scratch.slopes)
         error = step_scale * errors[index]
-        update_embeddings(table, settings, row.hash_buckets, error, curvatures[index], scratch)
+        if width is not None:
+            arrays = minibatch.activations[index], minibatch.field_sums[index], derivatives[index]
+            update_row(table, settings, row, lists, arrays, error, curvatures[index])
+        else:
+            fill_slopes(minibatch, derivatives, index, row, lists, scratch.slopes)
+            update_embeddings(table, settings, row.hash_buckets, error, curvatures[index], scratch)
         if settings.l2_regularization:
             penalty = step_scale * weights[first_row + index] * settings.l2_regularization
-            shrink_embeddings(table, settings, row.hash_buckets, penalty)
+            if width is not None:
+                shrink_row(table, width, settings, row.hash_buckets, penalty)
+            else:
+                shrink_embeddings(table, settings, row.hash_buckets, penalty)
 
 
 @kernel
 def _train_rows(
     table: Floats,
+    width: int | None,
     dense: DenseState,
     settings: StepSettings,
     plan: RoundPlan,
@@ -165,15 +183,18 @@ def _train_rows(
 ) -> tuple[int, int]:
     """Return the totals of `_fill_errors`."""
     # After these checks, the compiler treats the strides as constants.
-    assert table.shape[1] == log.entry_numbers.shape[1] == FM_COLUMN_COUNT
+    assert width is not None or table.shape[1] == log.entry_numbers.shape[1] == FM_COLUMN_COUNT
     assert workspace.scratch.slopes.shape[1] == FM_WIDTH
     labels, weights, rows, row_indices, first_row_index = sample
     minibatch = workspace.minibatch
+    saved_width = FM_WIDTH if width is None else width
     loss_sum = prediction_sum = 0
     moment_step_count = max(MAX_MOMENT_STEP_COUNT / plan.shard_count, 2 * plan.step_count)
     moment_step_count = min(max(moment_step_count, MIN_MOMENT_STEP_COUNT), MAX_MOMENT_STEP_COUNT)
     for start in range(0, rows.row_count, plan.batch_size):
-        count, hash_count = run_forward_pass(table, dense.network, rows, lists, start, minibatch)
+        count, hash_count = run_forward_pass(
+            table, width, dense.network, rows, lists, start, minibatch
+        )
         end = start + count
         loss, prediction = _fill_errors(settings, labels[start:end], weights[start:end], workspace)
         if loss < 0:
@@ -183,9 +204,11 @@ def _train_rows(
         step_index = (first_row_index + row_indices[start]) / plan.batch_size
         scale = np.float32(compute_step_scale(plan, step_index))
         fill_derivatives(dense, minibatch.activations[:count])
-        save_values(table, FM_WIDTH, log, minibatch.hash_buckets[:hash_count], workspace.unsaved)
+        save_values(table, saved_width, log, minibatch.hash_buckets[:hash_count], workspace.unsaved)
         derivatives = dense.derivatives[:count]
-        _update_table(table, settings, scale, rows, lists, start, weights, derivatives, workspace)
+        _update_table(
+            table, width, settings, scale, rows, lists, start, weights, derivatives, workspace
+        )
         fill_gradients(dense, minibatch.activations[:count], workspace.errors)
         moment_weight = 1 / min(plan.earlier_step_count + step_index + 1, moment_step_count)
         apply_rmsprop(dense, np.float32(scale * plan.dense_step_size), np.float32(moment_weight))

@@ -65,7 +65,7 @@ def create_table_spec(
 
     def initialize_rows(rows: Floats, hash_buckets: Indices | range, seed: int) -> None:
         initialize_values(
-            rows, hash_buckets, shape, seed, encoding.is_bfloat16, exchange_type.has_narrow_rows
+            rows, hash_buckets, shape, seed, encoding.is_bfloat16, exchange.layout.has_narrow_rows
         )
 
     exchange = exchange_type(

@@ -1,0 +1,106 @@
+"""The table's passes as loops over its `width` parameters, for a rank other than the default."""
+
+import numpy as np
+
+from scatterfit.kernels.arithmetic import ONE, ZERO
+from scatterfit.kernels.arrays import Floats, Indices
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts
+from scatterfit.models.families.fm.any_rank import FIRST_FACTOR
+from scatterfit.models.families.fm.flat_rows import Lists
+from scatterfit.models.families.fm.logits import compute_element_value
+from scatterfit.models.families.fm.row_step import Row
+from scatterfit.models.families.fm.step_sizes import StepSettings, StepSize
+
+
+@inline_kernel_without_refcounts
+def embed_row(
+    table: Floats, row: Row, lists: Lists | None, inputs: Floats, sums: Floats
+) -> np.float32:
+    """Fill the network's `inputs` and the `sums` of the fields. Return the logit of type `fm`."""
+    width = np.uint32(len(sums))
+    sums[:] = 0
+    logit = ZERO
+    start = 0
+    for field in range(_count_fields(row, lists)):
+        length = _get_length(row, lists, field)
+        values = inputs[field * width : (field + 1) * width]
+        values[:] = 0
+        scale = compute_element_value(length)
+        for hash_bucket in row.hash_buckets[start : start + length].flat:
+            for column in range(width):
+                values[column] += scale * table[hash_bucket, column]
+        logit += values[0]
+        for column in range(FIRST_FACTOR, width):
+            logit += sums[column] * values[column]
+            sums[column] += values[column]
+        start += length
+    return logit
+
+
+@inline_kernel_without_refcounts
+def update_row(
+    table: Floats,
+    settings: StepSettings,
+    row: Row,
+    lists: Lists | None,
+    arrays: tuple[Floats, Floats, Floats],
+    error: np.float32,
+    curvature: np.float32,
+) -> None:
+    """`arrays` are the results of `embed_row`, and the network's derivatives by its inputs."""
+    inputs, sums, derivatives = arrays
+    width = np.uint32(len(sums))
+    start = 0
+    for field in range(_count_fields(row, lists)):
+        length = _get_length(row, lists, field)
+        scale = compute_element_value(length)
+        values, slopes = inputs[field * width :], derivatives[field * width :]
+        linear_slope = scale * (ONE + slopes[0])
+        square_sum = ZERO
+        for column in range(FIRST_FACTOR, width):
+            slope = scale * (sums[column] - values[column] + slopes[column])
+            square_sum += slope * slope
+        for hash_bucket in row.hash_buckets[start : start + length].flat:
+            target = table[hash_bucket]
+            target[width + 2] += curvature * linear_slope * linear_slope
+            target[width + 3] += curvature * square_sum / np.float32(width - 1)
+            target[0] -= error * linear_slope / _compute_divisor(target, width, settings.linear)
+            step = error * scale / _compute_divisor(target, width + 1, settings.factor)
+            for column in range(FIRST_FACTOR, width):
+                target[column] -= step * (sums[column] - values[column] + slopes[column])
+        start += length
+
+
+@inline_kernel_without_refcounts
+def shrink_row(
+    table: Floats, width: int, settings: StepSettings, hash_buckets: Indices, penalty: np.float32
+) -> None:
+    """Like `shrink_embeddings`."""
+    for hash_bucket in hash_buckets.flat:
+        target = table[hash_bucket]
+        target[0] /= ONE + penalty / _compute_divisor(target, width, settings.linear)
+        divisor = ONE + penalty / _compute_divisor(target, width + 1, settings.factor)
+        for column in range(1, width):
+            target[column] /= divisor
+
+
+@inline_kernel_without_refcounts
+def _count_fields(row: Row, lists: Lists | None) -> int:
+    if lists is not None:
+        return int(row.field_count + lists.lengths.shape[1])
+    return row.field_count
+
+
+@inline_kernel_without_refcounts
+def _get_length(row: Row, lists: Lists | None, field: int) -> int:
+    if lists is not None and field >= row.field_count:
+        return int(lists.lengths[row.number, field - row.field_count])
+    return 1
+
+
+@inline_kernel_without_refcounts
+def _compute_divisor(
+    values: Floats, accumulator_column: int | np.uint32, size: StepSize
+) -> np.float32:
+    accumulator = values[accumulator_column] + values[accumulator_column + 2]
+    return np.float32(np.sqrt(size.scale * accumulator + size.offset))
