@@ -39,10 +39,18 @@ DEMO_ROW_COUNT = 1_000_000
 @app.command("demo")
 def run_demo(is_json: JsonOption = False) -> None:
     """Train on generated logs. This runs 4 emulated workers and prints the quality and the bill."""
-    with tempfile.TemporaryDirectory(prefix="scatterfit-demo-") as name:
+    start_compilation(ModelConfig())
+    from scatterfit.kernels.progress import observe_compilation  # Imports Numba.
+
+    def report_count(count: int) -> None:
+        print(f"compiling kernels for the first run: {count} functions done", file=sys.stderr)
+
+    with (
+        tempfile.TemporaryDirectory(prefix="scatterfit-demo-") as name,
+        observe_compilation(report_count),
+    ):
         directory = Path(name)
-        print(f"generating {DEMO_ROW_COUNT:,} rows and compiling the kernels", file=sys.stderr)
-        start_compilation(ModelConfig())
+        print(f"generating {DEMO_ROW_COUNT:,} rows", file=sys.stderr)
         scatterfit.generate_logs(directory, DEMO_ROW_COUNT)
         job = {
             "name": "demo",
