@@ -44,3 +44,17 @@ def test_sample_reads_compressed_files_and_ignores_malformed_rows(tmp_path):
     path.write_bytes(gzip.compress(path.read_bytes() + b"malformed\n"))
     compressed = scatterfit.plan(job)
     assert (compressed.row_count, compressed.peak_memory_mb) == (3000, plain.peak_memory_mb)
+
+
+def test_storage_bill_of_a_schedule_matches_what_a_run_leaves(tmp_path):
+    tables = {"model": {"parameter_count": 400_000}, "training": {"tune": False}}
+    assert scatterfit.plan(write_job(tmp_path, **tables)).storage is None
+    job = write_job(tmp_path, schedule={"time": "02:00"}, **tables)
+    quote = scatterfit.plan(job).storage
+    scatterfit.train(job)
+    paths = (tmp_path / ".scatterfit" / "store").glob("**/runs/**/*")
+    size = sum(path.stat().st_size for path in paths if path.is_file())
+    assert quote.bytes_per_run == pytest.approx(size, rel=0.25)
+    assert quote.retained_monthly_usd == pytest.approx(14 * 0.023 * size / 2**30, rel=0.25)
+    assert quote.monthly_growth_usd == pytest.approx(quote.retained_monthly_usd * 30 / 14)
+    assert "registry.keep_count" in run_command(tmp_path, "plan", job).stdout

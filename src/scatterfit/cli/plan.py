@@ -1,4 +1,7 @@
-"""The command that predicts a run."""
+"""The commands that precede a run: they predict it, and check the platform."""
+
+from pathlib import Path
+from typing import Annotated
 
 import typer
 
@@ -39,6 +42,53 @@ def plan_job(
     raise typer.Exit(InvalidJobError.exit_status if plan.refusals else 0)
 
 
+@app.command("doctor")
+def check_platform(
+    job_path: Annotated[
+        Path | None, typer.Argument(metavar="JOB", help="A job file whose needs are checked too.")
+    ] = None,
+    date: DateOption = None,
+    assignments: SetOption = None,
+    is_json: JsonOption = False,
+    platform: PlatformOption = None,
+) -> None:
+    """Invoke the function once, and check that it can run a job. Exits with 1 if it cannot."""
+    overrides = parse_overrides(assignments)
+    job = scatterfit.load_job(job_path, date, overrides=overrides) if job_path else None
+    diagnosis = scatterfit.doctor(job, platform=platform)
+    if is_json:
+        print_json(diagnosis)
+    else:
+        print_diagnosis(diagnosis)
+    raise typer.Exit(0 if diagnosis.is_healthy else 1)
+
+
+def print_diagnosis(diagnosis: "scatterfit.Diagnosis") -> None:
+    rows: list[tuple[str, ...]] = []
+    for check in diagnosis.checks:
+        rows.append((check.state, check.name, check.detail))
+        if check.remedy:
+            rows.append(("", "  remedy", check.remedy))
+    print_table(rows)
+
+
+def _list_storage_rows(plan: "scatterfit.Plan") -> list[tuple[str, str]]:
+    if (quote := plan.storage) is None:
+        return []
+    growth_usd = quote.monthly_growth_usd
+    return [
+        ("stored per run", f"{quote.bytes_per_run / 1e6:,.1f} MB"),
+        (
+            "  keeping all",
+            f"${growth_usd:.4f} a month after one month, and ${12 * growth_usd:.4f} after a year",
+        ),
+        (
+            f"  keeping {quote.keep_count}",
+            f"${quote.retained_monthly_usd:.4f} a month, with registry.keep_count",
+        ),
+    ]
+
+
 def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
     steps = sorted(plan.step_seconds.items(), key=lambda item: -item[1])[:SHOWN_STEP_COUNT]
     cluster = plan.cluster
@@ -58,6 +108,7 @@ def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
         ("requests", format_requests(plan.requests)),
         ("bill", format_bill(plan.cost_usd)),
         ("  for the join", format_bill(plan.join_cost_usd) if plan.join_cost_usd else None),
+        *_list_storage_rows(plan),
         (
             "rented cluster",
             f"${cluster.cost_usd:.4f} for {cluster.vcpu_count} vCPUs and "

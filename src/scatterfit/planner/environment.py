@@ -1,5 +1,6 @@
 """The properties of a platform that decide how long a job takes."""
 
+import datetime
 import math
 from dataclasses import dataclass
 from functools import lru_cache
@@ -33,6 +34,8 @@ class Environment:
     """Whether the copies of local input files are read twice, because the store is plain HTTP."""
     prices: Prices = AWS_PRICES
     tls_seconds_per_byte: float = 0.0
+    measurement_date: datetime.date | None = None
+    """When `doctor` measured the quota, the CPU and the bandwidth. Otherwise they are assumed."""
 
     @property
     def bytes_per_second(self) -> float:

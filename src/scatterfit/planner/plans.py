@@ -13,6 +13,7 @@ from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.limits import list_limit_violations, list_refusals
 from scatterfit.planner.prediction import Prediction, predict_run
+from scatterfit.planner.storage import StorageQuote, quote_storage
 
 MIN_NOTED_SLOWDOWN = 1.1
 
@@ -50,6 +51,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The steps on the critical path. They add up to `wall_seconds`."""
     cluster: ClusterQuote
     """The price of the same job on rented machines, with its `assumptions`."""
+    storage: StorageQuote | None = None
+    """For a job with `[schedule]`, the monthly bill with and without `registry.keep_count`."""
     notes: tuple[str, ...]
     """Assumptions, and limits that the run may exceed."""
     refusals: tuple[str, ...]
@@ -87,6 +90,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         peak_memory_mb=round(prediction.peak_memory_mb),
         step_seconds={name: round(value, 3) for name, value in prediction.step_seconds.items()},
         cluster=quote_cluster(cpu_seconds, input_bytes, job.limits.deadline_seconds),
+        storage=quote_storage(job, prediction),
         notes=tuple(notes),
         refusals=tuple(refusals),
     )
@@ -108,10 +112,16 @@ def _list_notes(
         notes.append(f"the run misses limits.deadline_seconds = {deadline_seconds:g}")
     if inputs.is_restart_certain:
         notes.append("the rounds run twice, first only to locate the separated labels")
-    if environment.cpu_time_factor != 1:
+    if environment.measurement_date:
+        notes.append(
+            f"`scatterfit doctor` measured the platform on {environment.measurement_date}: a quota "
+            f"of {environment.config.concurrency_quota}, {environment.cpu_time_factor} times the "
+            f"calibration machine's CPU time, and {environment.bytes_per_second / 1e6:.0f} MB/s"
+        )
+    elif environment.cpu_time_factor != 1:
         notes.append(
             f"a Lambda vCPU is assumed to need {environment.cpu_time_factor} times the CPU time "
-            "of the calibration machine; the prediction has not been checked on AWS"
+            "of the calibration machine; `scatterfit doctor` measures it"
         )
     family = load_family(job.model)
     notes += family.profile_model(job.model, job.training, inputs.summary).assumptions

@@ -97,6 +97,8 @@ class Prediction:
     cpu_seconds: float
     """The CPU time for the rows alone: to parse, train and evaluate."""
     checkpoint_interval: int
+    retained_bytes: float
+    """What a finished run leaves in the store: its versions, and the registry's copies."""
     join_usage: Usage | None
     """The part of `usage` up to the commit of the label join, if the job has one."""
 
@@ -257,8 +259,15 @@ class _RunModel:
             step_seconds=dict(step_seconds),
             cpu_seconds=cpu_seconds + holdout.parse_seconds + self._join.cpu_seconds,
             checkpoint_interval=self._checkpoints.interval,
+            retained_bytes=self._sum_version_bytes() + gate_usage.stored_bytes,
             join_usage=join_usage,
         )
+
+    def _sum_version_bytes(self) -> float:
+        """A version between two checkpoints is stored as the inputs of its merges."""
+        input_name = "write partial-sum" if self._grid.is_two_level else "write contribution"
+        shares = {"write slice": 1.0, input_name: 1 - self._checkpoints.fraction}
+        return sum(n * shares.get(step.name, 0) * step.stored_bytes for n, step in self._steps)
 
     def _estimate_payloads(self, fraction: float) -> Payloads:
         flags = self._job.workers.has_working_sets, self._job.warm_start_run is not None

@@ -8,6 +8,7 @@ import msgspec
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.platform import FunctionConfig
 from scatterfit.core.billing import AWS_PRICES, Prices, Usage, sum_usage
+from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.planner.environment import Environment
 from scatterfit.protocol.failures import TimedFailure
@@ -91,6 +92,16 @@ class Platform(ABC):
 
         The periodic check of a store and the gate call this. The function is billed to `run_id`.
         """
+
+    async def call_action(
+        self, action: msgspec.Struct, memory_mb: int, lifetime_seconds: int
+    ) -> str:
+        """Like `invoke_action`, but wait for the result. Only `doctor` needs this."""
+        raise FunctionError(f"{type(self).__name__} does not implement call_action")
+
+    async def fetch_concurrency_quota(self) -> int:
+        """Return how many invocations may run at a time. Only `doctor` needs this."""
+        raise FunctionError(f"{type(self).__name__} does not implement fetch_concurrency_quota")
 
     def describe_environment(self, config: EmulatorConfig) -> Environment:
         """Return the planner's model of this platform. `config` is the job's `[emulator]` table.

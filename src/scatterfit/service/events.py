@@ -25,6 +25,7 @@ from scatterfit.protocol.outcome import has_succeeded, read_success
 from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection
+from scatterfit.service.doctor.results import Diagnose
 from scatterfit.service.runs.slice_checks import CheckSlices, handle_slice_check
 
 SUBMISSION_MEMORY_MB = 3008
@@ -49,14 +50,14 @@ class ServiceEvent(msgspec.Struct, frozen=True, kw_only=True):
     """The run that the invocation is billed to."""
     store: StoreConfig
     function: FunctionConfig
-    action: Promote | Submit | CheckSlices | None = None
+    action: Promote | Submit | CheckSlices | Diagnose | None = None
 
     def open_connection(self) -> Connection:
         return Connection(PlatformConfig(store=self.store, function=self.function))
 
 
 async def handle_action(
-    connection: Connection, action: Promote | Submit | CheckSlices | None
+    connection: Connection, action: Promote | Submit | CheckSlices | Diagnose | None
 ) -> str:
     """Return a description of the outcome. Any action may be delivered more than once."""
     if isinstance(action, Submit):
@@ -75,6 +76,10 @@ async def handle_action(
         run = await connection.open_run(action.run_id)
         run.client = connection.create_billed_client(action.run_id)
         return f"{action}: {'intact' if await handle_slice_check(run, action) else 'damaged'}"
+    if isinstance(action, Diagnose):
+        from scatterfit.service.doctor.function_checks import diagnose_function
+
+        return msgspec.json.encode(await diagnose_function(connection, action)).decode()
     await check_store(connection, time.time())
     if await has_running_run(connection):
         return UNFINISHED_RUNS_RESPONSE

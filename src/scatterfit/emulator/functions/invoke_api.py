@@ -23,6 +23,7 @@ from scatterfit.emulator.functions.scheduler import Scheduler
 from scatterfit.emulator.http import BodyTooLargeError, Request, Response
 
 _INVOKE_PATH = re.compile("/2015-03-31/functions/([^/]+)/invocations")
+_ACCOUNT_SETTINGS_PATH = "/2016-08-19/account-settings"
 
 
 class _ApiError(Exception):
@@ -70,6 +71,10 @@ class InvokeApi:
         if (request.method, request.path) == ("GET", USAGE_PATH):
             usage = self._get_usage(request.query.get("run_id"))
             return Response(200, msgspec.json.encode(usage))
+        if (request.method, request.path.rstrip("/")) == ("GET", _ACCOUNT_SETTINGS_PATH):
+            names = ("ConcurrentExecutions", "UnreservedConcurrentExecutions")
+            limits = dict.fromkeys(names, self._pool.get_concurrency_quota())
+            return Response(200, msgspec.json.encode({"AccountLimit": limits}))
         if request.method == "POST" and (match := _INVOKE_PATH.fullmatch(request.path)):
             return await self._invoke_function(_find_function(match[1]), invocation_type, body)
         message = f"{request.method} {request.raw_path} is not implemented"

@@ -18,6 +18,9 @@ class InvocationQueue(ABC):
         self._started_at = time.monotonic()
         self._initial_cpu_seconds = time.process_time()
 
+    def get_concurrency_quota(self) -> int:
+        return self._concurrency_quota
+
     @abstractmethod
     def has_capacity(self) -> bool:
         """Return whether a new invocation would start at once."""

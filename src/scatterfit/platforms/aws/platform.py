@@ -1,11 +1,13 @@
 """S3 and Lambda, or servers with the same APIs."""
 
 import dataclasses
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.platform import PlatformConfig
+from scatterfit.core.concurrency import run_in_daemon_thread
 from scatterfit.fleet.invoker import LambdaLauncher
 from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, TLS_SECONDS_PER_BYTE, Environment
 from scatterfit.platforms.interface import Platform
@@ -14,6 +16,9 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Store
 from scatterfit.storage.multipart import Uploader
 from scatterfit.storage.s3 import S3Store, format_user_agent, is_forked_after_use
+
+if TYPE_CHECKING:
+    from scatterfit.fleet.calls import LambdaCaller
 
 FORKED_CONNECTION_COUNT = 32
 
@@ -45,6 +50,21 @@ class AwsPlatform(Platform):
         store = self.config.store
         event = {"run_id": run_id, "store": store, "function": self.function, "action": action}
         await self.create_launcher().send_event(event, memory_mb, lifetime_seconds)
+
+    async def call_action(
+        self, action: msgspec.Struct, memory_mb: int, lifetime_seconds: int
+    ) -> str:
+        event = {"store": self.config.store, "function": self.function, "action": action}
+        call_function = self._create_caller().call_function
+        return await run_in_daemon_thread(call_function, event, memory_mb, lifetime_seconds)
+
+    async def fetch_concurrency_quota(self) -> int:
+        return await run_in_daemon_thread(self._create_caller().fetch_concurrency_quota)
+
+    def _create_caller(self) -> "LambdaCaller":
+        from scatterfit.fleet.calls import LambdaCaller  # Imports botocore.
+
+        return LambdaCaller(self.config.store, self.function, self.config.credentials)
 
     def describe_environment(self, config: EmulatorConfig) -> Environment:
         is_plain_http = any(map(self.config.store.is_plain_http, self.buckets))

@@ -6,6 +6,8 @@ from scatterfit.config.job import Job, JobSource
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.environment import Environment
+from scatterfit.planner.measurements import apply_stored_measurements
+from scatterfit.config.platform import PlatformConfig
 from scatterfit.planner.plans import Plan, create_plan
 from scatterfit.platforms.selection import PlatformSource, describe_environment, find_platform
 from scatterfit.service.connection import Connection, open_connection
@@ -23,9 +25,11 @@ def plan(job: JobSource, *, platform: PlatformSource = None) -> Plan:
     """
     with ExitStack() as stack:
         job = stack.enter_context(open_job(job))
-        environment = describe_environment(find_platform(platform, job), job.emulator)
+        selected = find_platform(platform, job)
+        environment = describe_environment(selected, job.emulator)
+        has_credentials = isinstance(selected, PlatformConfig) and selected.credentials
         connection = None
-        if has_store_input(job) or may_warm_start(job):
+        if has_credentials or has_store_input(job) or may_warm_start(job):
             connection = stack.enter_context(open_connection(platform, job))
         return run_coroutine(_compute_plan(job, connection, environment))
 
@@ -33,5 +37,8 @@ def plan(job: JobSource, *, platform: PlatformSource = None) -> Plan:
 async def _compute_plan(job: Job, connection: Connection | None, environment: Environment) -> Plan:
     client = connection.client if connection else None
     job, inputs = await freeze_inputs(job, connection)
+    if connection:
+        bucket = connection.buckets[0]
+        environment = await apply_stored_measurements(connection.client, bucket, environment)
     job, profile = resolve_job(job, inputs, client, environment)
     return create_plan(job, profile, environment)

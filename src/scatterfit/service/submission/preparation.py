@@ -11,6 +11,7 @@ from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.planner.choice import list_larger_memory_sizes
 from scatterfit.planner.limits import list_refusals
+from scatterfit.planner.measurements import apply_stored_measurements
 from scatterfit.planner.prediction import predict_run
 from scatterfit.protocol.backups import create_both_copies
 from scatterfit.protocol.keys import KeyLayout
@@ -47,6 +48,9 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     listing_time = time.time()
     job, inputs, base_chain = await freeze_job(job, connection)
     environment = connection.platform.describe_environment(job.emulator)
+    environment = await apply_stored_measurements(
+        connection.client, connection.buckets[0], environment
+    )
     is_memory_planned = job.workers.memory_mb is None
     job, profile = resolve_job(job, inputs, connection.client, environment)
     if refusals := list_refusals(job, profile, environment):

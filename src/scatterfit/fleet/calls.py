@@ -1,0 +1,42 @@
+"""The requests to Lambda whose responses the client waits for."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+from botocore.exceptions import BotoCoreError, ClientError
+
+from scatterfit.config.platform import get_function_name
+from scatterfit.errors import FunctionError, WorkerImageError
+from scatterfit.fleet.invoker import LambdaLauncher
+from scatterfit.protocol.failures import create_invocation_failure
+
+
+class LambdaCaller(LambdaLauncher):
+    """Each method blocks, tries once, and raises `FunctionError` if Lambda rejects it."""
+
+    def call_function(self, event: object, memory_mb: int, lifetime_seconds: int) -> str:
+        """Return the handler's result. Raises `WorkerImageError` if the function fails."""
+        name = get_function_name(self._function, memory_mb, lifetime_seconds)
+        with _translate_errors(f"invoke {name}"):
+            client = self._get_client(is_synchronous=True)
+            response = client.invoke(FunctionName=name, Payload=msgspec.json.encode(event))
+            payload = response["Payload"].read()
+        if "FunctionError" in response:
+            raise WorkerImageError(create_invocation_failure(payload, memory_mb).message)
+        return msgspec.json.decode(payload, type=str)
+
+    def fetch_concurrency_quota(self) -> int:
+        """Return the account's quota, without the part that is reserved for other functions."""
+        with _translate_errors("read the account's settings"):
+            limits = self._get_client(is_synchronous=True).get_account_settings()["AccountLimit"]
+        return int(limits["UnreservedConcurrentExecutions"])
+
+
+@contextmanager
+def _translate_errors(activity: str) -> Iterator[None]:
+    try:
+        yield
+    except (BotoCoreError, ClientError) as error:
+        # The message of a signature error repeats the session token after line 1.
+        raise FunctionError(f"cannot {activity}: " + str(error).partition("\n")[0]) from None
