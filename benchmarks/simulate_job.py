@@ -9,6 +9,7 @@ import statistics
 from collections import Counter, defaultdict
 from itertools import pairwise
 
+from benchmarks.simulated_schedule import install_schedule
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import USD_PER_GET, USD_PER_PUT, compute_cost
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
@@ -21,6 +22,9 @@ OPTIONS = {
     "shards": (300, "shard_count"),
     "workers": (0, "workers.count; 0 means one per shard"),
     "rounds": (12, "round_count"),
+    "schedule": ("strided", "training.schedule; strided rounds grow"),
+    "pilot_fraction": (0.0006, "the share of the input that shard 0 trains on alone in round 1"),
+    "set_aside_kb": (20.0, "the rows that a task stores for the evaluation; 0 means none"),
     "memory_mb": (3008, "workers.memory_mb"),
     "lifetime_seconds": (900, "workers.lifetime_seconds"),
     "buckets": (8, "buckets for the run's objects"),
@@ -109,6 +113,11 @@ def create_scenario(options):
     )
 
 
+def run_simulation(options):
+    with install_schedule(options):
+        return simulate(create_scenario(options))
+
+
 def print_rounds(world):
     print("round   end s  seconds     GET   PUT    503  functions $  requests $")
     for index, (before, after) in enumerate(pairwise(world.commit_snapshots), 1):
@@ -191,7 +200,7 @@ def main(**defaults):
     parser = create_parser()
     parser.set_defaults(**defaults)
     options = parser.parse_args()
-    world = simulate(create_scenario(options))
+    world = run_simulation(options)
     print_rounds(world)
     print_requests(world.store.request_counts)
     print_spans(world, [index for index in options.spans if index <= len(world.commit_snapshots)])
