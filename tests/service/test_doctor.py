@@ -1,6 +1,5 @@
 """`doctor` names the cause and the remedy of each defect of a platform."""
 
-import datetime
 import sys
 
 import msgspec
@@ -14,6 +13,7 @@ from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import StoreError
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.measurements import MEASUREMENTS_KEY, apply_stored_measurements
+from scatterfit.service.api.diagnosis import doctor
 from scatterfit.service.connection import Connection
 from scatterfit.service.events import handle_action
 from scatterfit.storage.interface import Location
@@ -69,7 +69,7 @@ def shorten_downloads(monkeypatch):
 
 
 def find_failure(platform, train, **tables):
-    diagnosis = scatterfit.doctor({"data": {"train": train}, **tables}, platform=platform)
+    diagnosis = doctor({"data": {"train": train}, **tables}, platform=platform)
     assert not diagnosis.is_healthy
     (failure,) = (check for check in diagnosis.checks if check.state == "failed")
     return failure
@@ -78,7 +78,7 @@ def find_failure(platform, train, **tables):
 @pytest.mark.parametrize("tables", [{}, SCHEDULE])
 def test_healthy_platform_keeps_only_the_measurements(tables):
     platform = InProcessPlatform("logs/day/part")
-    diagnosis = scatterfit.doctor({"data": {"train": "s3://logs/day"}, **tables}, platform=platform)
+    diagnosis = doctor({"data": {"train": "s3://logs/day"}, **tables}, platform=platform)
     assert diagnosis.is_healthy
     assert ("logs", "ok") in {(check.name, check.state) for check in diagnosis.checks}
     assert {location.key for location in platform.store.objects} == {"day/part", MEASUREMENTS_KEY}
@@ -93,7 +93,7 @@ def test_logs_that_only_the_client_may_read(tables):
 
 def test_logs_of_a_schedule_may_still_arrive():
     job = {"data": {"train": "s3://logs/{date}"}, **SCHEDULE}
-    assert scatterfit.doctor(job, platform=InProcessPlatform()).is_healthy
+    assert doctor(job, platform=InProcessPlatform()).is_healthy
     assert "no input file" in find_failure(InProcessPlatform(), "s3://logs/day").detail
 
 
@@ -149,7 +149,7 @@ def test_small_quota_is_named_and_changes_only_the_workers(tmp_path):
     job = write_job(tmp_path, training={"shard_count": 12})
     with open_local_emulator(tmp_path / "emulator", EmulatorConfig(concurrency_quota=10)) as config:
         assumed = scatterfit.plan(job, platform=config)
-        diagnosis = scatterfit.doctor(job, platform=config)
+        diagnosis = doctor(job, platform=config)
         measured = scatterfit.plan(job, platform=config)
     (check,) = (check for check in diagnosis.checks if check.name == "concurrency quota")
     assert diagnosis.is_healthy

@@ -18,6 +18,7 @@ from scatterfit.cli.application import (
 from scatterfit.cli.display import format_bill, format_requests, print_json, print_table
 from scatterfit.cli.escaping import print_error
 from scatterfit.errors import InvalidJobError
+from scatterfit.service.doctor.results import Diagnosis
 
 SHOWN_STEP_COUNT = 4
 
@@ -53,9 +54,11 @@ def check_platform(
     platform: PlatformOption = None,
 ) -> None:
     """Invoke the function once, and check that it can run a job. Exits with 1 if it cannot."""
+    from scatterfit.service.api.diagnosis import doctor
+
     overrides = parse_overrides(assignments)
     job = scatterfit.load_job(job_path, date, overrides=overrides) if job_path else None
-    diagnosis = scatterfit.doctor(job, platform=platform)
+    diagnosis = doctor(job, platform=platform)
     if is_json:
         print_json(diagnosis)
     else:
@@ -63,7 +66,7 @@ def check_platform(
     raise typer.Exit(0 if diagnosis.is_healthy else 1)
 
 
-def print_diagnosis(diagnosis: "scatterfit.Diagnosis") -> None:
+def print_diagnosis(diagnosis: Diagnosis) -> None:
     rows: list[tuple[str, ...]] = []
     for check in diagnosis.checks:
         rows.append((check.state, check.name, check.detail))

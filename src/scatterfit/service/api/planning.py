@@ -3,11 +3,11 @@
 from contextlib import ExitStack
 
 from scatterfit.config.job import Job, JobSource
+from scatterfit.config.platform import PlatformConfig
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.measurements import apply_stored_measurements
-from scatterfit.config.platform import PlatformConfig
 from scatterfit.planner.plans import Plan, create_plan
 from scatterfit.platforms.selection import PlatformSource, describe_environment, find_platform
 from scatterfit.service.connection import Connection, open_connection

@@ -6,8 +6,8 @@ import time
 import msgspec
 
 from scatterfit.config.job import Job, list_patterns
-from scatterfit.config.platform import FunctionConfig, check_function_exists
 from scatterfit.config.nightly import get_utc_date
+from scatterfit.config.platform import FunctionConfig, check_function_exists
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.core.concurrency import gather
 from scatterfit.errors import FunctionError, InvalidJobError, StoreError, WorkerImageError
