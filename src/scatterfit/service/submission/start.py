@@ -11,7 +11,7 @@ from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from scatterfit.core.set_aside import plan_set_aside
 from scatterfit.core.versions import KERNEL_VERSION, LAYOUT_VERSION
-from scatterfit.errors import FunctionError, StoreError
+from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import launch_fleet
 from scatterfit.planner.gate import predict_gate_usage
@@ -23,7 +23,7 @@ from scatterfit.protocol.run import Run, commit_initial_version, create_run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.stages import list_training_stages
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.interface import Location
+from scatterfit.storage.write_probe import check_conditional_writes
 
 
 def create_run_id(job: PlannedJob) -> str:
@@ -78,7 +78,7 @@ async def start_run(launcher: WorkerLauncher, client: StoreClient, spec: RunSpec
 async def store_run(client: StoreClient, spec: RunSpec) -> Run:
     """Check the buckets and store `spec`. Nothing refers to the run before `activate_run`."""
     probes = KeyLayout(spec.run_id, spec.buckets).list_striped_prefixes("rounds")
-    await gather(_check_conditional_writes(client, prefix) for prefix in probes)
+    await gather(check_conditional_writes(client, prefix) for prefix in probes)
     return await create_run(client, spec)
 
 
@@ -106,10 +106,3 @@ async def activate_run(launcher: WorkerLauncher, run: Run) -> None:
         await append_control(
             run, control, launcher.launcher_id, now, state="stalled", reason=str(error)
         )
-
-
-async def _check_conditional_writes(client: StoreClient, prefix: Location) -> None:
-    """Some S3-compatible servers ignore `If-None-Match`, which would void every promise."""
-    location = Location(prefix.bucket, f"{prefix.key}write-probe")
-    if all(await gather(client.create(location, body) for body in (b"first", b"second"))):
-        raise StoreError(f"bucket {prefix.bucket} does not enforce conditional writes")
