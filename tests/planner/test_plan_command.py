@@ -53,7 +53,7 @@ def test_storage_bill_of_a_schedule_matches_what_a_run_leaves(tmp_path):
     job = write_job(tmp_path, schedule={"time": "02:00"}, **tables)
     quote = scatterfit.plan(job).storage
     scatterfit.train(job)
-    paths = Path(".scatterfit").glob("**/*runs*/**/*")
+    paths = Path(".scatterfit").glob("**/=runs*")
     size = sum(path.stat().st_size for path in paths if path.is_file())
     assert quote.bytes_per_run == pytest.approx(size, rel=0.25)
     assert quote.retained_monthly_usd == pytest.approx(14 * 0.023 * size / 2**30, rel=0.25)
