@@ -28,7 +28,7 @@ def print_plan(name, plan, has_steps):
     print(
         f"{name}: {plan.shard_count} shards, {plan.round_count} rounds, {plan.worker_count} x "
         f"{plan.memory_mb} MB (peak {plan.peak_memory_mb}), {plan.update}, "
-        f"{plan.wall_seconds:.0f} s, {format_bill(plan.cost_usd)}"
+        f"{plan.total_seconds:.0f} s (run {plan.wall_seconds:.0f}), {format_bill(plan.cost_usd)}"
     )
     if has_steps:
         print(", ".join(f"{step} {seconds:.1f}" for step, seconds in plan.step_seconds.items()))

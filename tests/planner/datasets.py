@@ -48,6 +48,6 @@ def describe_parquet(row_count, row_group_size):
 
 
 def plan_logs(dataset, environment=NOMINAL, join=None, **tables):
-    job = resolve_computation(load_job({"data": {"train": "logs"}, **tables}), dataset)
+    job = resolve_computation(load_job({"data": {"train": "logs"}, **tables}), dataset, join)
     inputs = profile_inputs(Inputs(dataset, None, join=join))
     return create_plan(choose_workers(job, inputs, environment), inputs, environment)

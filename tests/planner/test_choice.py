@@ -38,7 +38,7 @@ def test_network_pays_for_fewer_shards_unless_the_deadline_needs_them(monkeypatc
         for seconds in (20_000, 400)
     )
     assert urgent.wall_seconds <= 400
-    monkeypatch.setattr("scatterfit.planner.choice.QUALITY_EXPONENT", 0)
+    monkeypatch.setattr("scatterfit.planner.shards.QUALITY_EXPONENT", 0)
     cheapest = plan_logs(logs, model=model, limits={"deadline_seconds": 20_000})
     assert relaxed.shard_count < cheapest.shard_count < urgent.shard_count
 

@@ -3,50 +3,25 @@
 import pytest
 from msgspec.structs import replace
 
-from scatterfit.config.data import DataConfig
+from benchmarks.full_size_jobs import describe_fortnight_join
 from scatterfit.config.job import ResolvedWorkers
-from scatterfit.core.input_files import InputFile
-from scatterfit.data.formats.interface import Layout
-from scatterfit.data.join.spec import KeyInput, LabelJoin
+from scatterfit.data.join.spec import LabelJoin
 from scatterfit.planner.join import plan_join_stage
 from scatterfit.protocol.topology import Step
 from tests.planner.datasets import describe_logs, plan_logs
-
-PARQUET = Layout(format="parquet", row_size=75, unit_size=18_750_000, read_fraction=0.5)
-JSON_LINES = Layout(format="jsonl", row_size=25, expansion=3.7, is_streamed=True)
-
-
-def describe_stream(row_count, file_count, layout):
-    size = round(row_count * layout.row_size / file_count)
-    return KeyInput(
-        files=(InputFile("part", size),) * file_count,
-        config=DataConfig(train=(), row_id="id"),
-        requires_times=True,
-        layout=replace(layout, unit_size=layout.unit_size or size),
-        row_count=round(row_count),
-        exchange_size=round(14.6 * row_count),
-    )
-
-
-def describe_fortnight(row_count=5e9):
-    events = {
-        "clicked": describe_stream(0.022 * row_count, 720, JSON_LINES),
-        "converted": describe_stream(0.0022 * row_count, 550, JSON_LINES),
-    }
-    return LabelJoin(describe_stream(1.01 * row_count, 3600, PARQUET), events)
 
 
 @pytest.mark.parametrize("row_count", [1e8, 5e9, 5e10])
 @pytest.mark.parametrize("memory_mb", [1024, 3008])
 def test_workers_get_equally_many_tasks_that_fit_their_memory(row_count, memory_mb):
     workers = ResolvedWorkers(count=64, memory_mb=memory_mb, lifetime_seconds=900)
-    stage = plan_join_stage(describe_fortnight(row_count), workers)
+    stage = plan_join_stage(describe_fortnight_join(row_count), workers)
     assert stage.shard_count % workers.count == 0
     assert stage.output_sizes[Step.KEYS] < 2**20 * memory_mb / 6
 
 
 def test_rows_that_the_sample_excludes_get_shards_but_no_padding():
-    rows = replace(describe_fortnight().rows, exchange_size=0, excluded_row_count=10**9)
+    rows = replace(describe_fortnight_join().rows, exchange_size=0, excluded_row_count=10**9)
     workers = ResolvedWorkers(count=1, memory_mb=1769, lifetime_seconds=900)
     stage = plan_join_stage(LabelJoin(rows), workers)
     assert stage.shard_count > 50
@@ -61,7 +36,7 @@ def test_the_bill_includes_the_join_of_the_fortnight_job(count, memory_mb):
         "workers": {"count": count, "memory_mb": memory_mb},
     }
     plain = plan_logs(inputs, **tables)
-    plan = plan_logs(inputs, join=describe_fortnight(), **tables)
+    plan = plan_logs(inputs, join=describe_fortnight_join(), **tables)
     assert plain.join_cost_usd is None
     added_usd = plan.cost_usd.total - plain.cost_usd.total
     assert 0.8 * plan.join_cost_usd.total < added_usd < plan.join_cost_usd.total < 0.4

@@ -105,7 +105,7 @@ def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
         ("workers", f"{plan.worker_count} of {plan.memory_mb} MB"),
         ("update", plan.update),
         ("peak memory", f"{plan.peak_memory_mb} MB"),
-        ("time", f"{plan.wall_seconds:.1f} s"),
+        ("time", f"{plan.total_seconds:.1f} s, of which workers run {plan.wall_seconds:.1f} s"),
         ("longest steps", ", ".join(f"{name} {seconds:.1f} s" for name, seconds in steps)),
         ("invocations", f"{plan.invocation_count:,}"),
         ("requests", format_requests(plan.requests)),

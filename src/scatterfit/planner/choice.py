@@ -1,15 +1,13 @@
-"""Chooses the shard count, the worker count, the memory size and the update, all by one rule."""
+"""Chooses the worker count, the memory size and the update: the lowest price within the limits."""
 
 import dataclasses
 import math
 from bisect import bisect_left
-from collections.abc import Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from scatterfit.config.job import (
-    LimitsConfig,
     PlannedJob,
     ResolvedJob,
     WorkersConfig,
@@ -23,15 +21,12 @@ from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import MEMORY_MARGIN, Prediction, predict_run
 
 SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 40, 48, 64, 81, 100)
-SHARD_COUNTS += (144, 196, 300, 484, 729)
-MIN_ROWS_PER_SHARD = 2_000_000
-"""Shards with fewer rows learn worse."""
-MAX_SHARD_RATIO = 4
-"""If the best shard count exceeds a limit, the search continues up to this multiple of it."""
+SHARD_COUNTS += (121, 144, 196, 300, 484, 729)
 WAITING_USD_PER_SECOND = 6e-5
 """The user's wait is priced like two more vCPUs."""
-QUALITY_EXPONENT = 5
-"""1% more of a network's gain is worth this many percent of the price."""
+MAX_COMMON_MEMORY_MB = 3008
+"""New AWS accounts cannot start a larger function."""
+LARGE_MEMORY_PRICE_FACTOR = 1.2
 NEGLIGIBLE_USD = 0.005
 MEMORY_SIZES_MB = range(128, 10_240 + 1, 64)
 MEMORY_STEPS_MB = (640, 768, 896, 1024, 1280, 1536, 1769, 2048, 2560, 3008, 4096, 6144, 8192, 10240)
@@ -40,8 +35,6 @@ MIN_DIVIDED_REPLICA_SIZE = 64 << 20
 """Working sets save too little memory on a smaller replica to pay for their transfers."""
 MIN_MEMORY_GAIN = 0.01
 """A larger size must save this fraction of the time. Above one vCPU, the search ends otherwise."""
-DEADLINE_MARGIN = 1.15
-"""A plan should meet the deadline even if it takes this many times the predicted time."""
 LIMIT_TOLERANCES = (1.03, 1.03, 1.03, 1.0, 1.2)
 """For each utilization: if every plan exceeds 1, those within this factor of the lowest remain."""
 
@@ -53,7 +46,9 @@ class Candidate(NamedTuple):
     @property
     def price(self) -> float:
         """The dollars that the choice minimizes: the bill and the wait."""
-        return self.prediction.cost.total + WAITING_USD_PER_SECOND * self.prediction.wall_seconds
+        usd = self.prediction.cost.total + WAITING_USD_PER_SECOND * self.prediction.wall_seconds
+        is_large = self.job.workers.memory_mb > MAX_COMMON_MEMORY_MB
+        return usd * (LARGE_MEMORY_PRICE_FACTOR if is_large else 1)
 
     @property
     def fits_function(self) -> bool:
@@ -68,37 +63,8 @@ class Candidate(NamedTuple):
             prediction.compute_min_lifetime() / job.workers.lifetime_seconds,
             MEMORY_MARGIN * prediction.fleet_memory_mb / environment.machine_memory_mb,
             prediction.cost.total / job.limits.max_cost_usd,
-            DEADLINE_MARGIN * prediction.wall_seconds / job.limits.deadline_seconds,
+            environment.deadline_margin * prediction.total_seconds / job.limits.deadline_seconds,
         ]
-
-
-def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputProfile) -> int:
-    """Return the shard count with the lowest price on Lambda, with one worker for each shard.
-
-    The price rises with the gain that a network loses on these shards. Shards get fewer than
-    `MIN_ROWS_PER_SHARD` rows only if no function could run larger ones.
-    `resolve_job` returns the job for a shard count.
-    """
-    max_count = max(1, math.ceil(inputs.summary.row_count / MIN_ROWS_PER_SHARD))
-    candidates: list[Candidate] = []
-    for count in (count for count in SHARD_COUNTS if count <= max_count):
-        candidates += _predict_on_lambda(resolve_job(count), inputs)
-        best = min(_filter_by_limits(candidates, LAMBDA_ENVIRONMENT), key=_get_adjusted_price)
-        is_within_limits = max(best.list_utilizations(LAMBDA_ENVIRONMENT)) <= 1
-        if count > best.job.training.shard_count * (1 if is_within_limits else MAX_SHARD_RATIO):
-            break  # Further shards only add requests and waiting.
-    for larger_count in () if best.fits_function else SHARD_COUNTS[SHARD_COUNTS.index(count) + 1 :]:
-        if any(c.fits_function for c in _predict_on_lambda(resolve_job(larger_count), inputs)):
-            return larger_count
-    return best.job.training.shard_count
-
-
-def _predict_on_lambda(job: ResolvedJob, inputs: InputProfile) -> list[Candidate]:
-    """Ignore `[workers]` and a cost limit below the default, which must not change the bits."""
-    max_cost_usd = max(job.limits.max_cost_usd, LimitsConfig().max_cost_usd)
-    limits = replace(job.limits, max_cost_usd=max_cost_usd)
-    job = replace(job, workers=WorkersConfig(), limits=limits)
-    return predict_memory_sizes(job, job.training.shard_count, inputs, LAMBDA_ENVIRONMENT)
 
 
 def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environment) -> PlannedJob:
@@ -113,7 +79,7 @@ def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environm
     candidates: list[Candidate] = []
     for count in [min(job.workers.count, shard_count)] if job.workers.count else sorted(counts):
         candidates += predict_memory_sizes(job, count, inputs, environment)
-    candidates = _filter_by_limits(candidates, environment)
+    candidates = filter_by_limits(candidates, environment)
     max_price = min(map(_get_price, candidates)) + NEGLIGIBLE_USD
     candidates = [candidate for candidate in candidates if candidate.price <= max_price]
     return min(candidates, key=lambda c: (-c.job.workers.count, c.price)).job
@@ -180,7 +146,7 @@ def _predict_sizes(
     return candidates
 
 
-def _filter_by_limits(candidates: list[Candidate], environment: Environment) -> list[Candidate]:
+def filter_by_limits(candidates: list[Candidate], environment: Environment) -> list[Candidate]:
     """Return the candidates that are within each limit in turn, or else closest to it."""
     rows = [(candidate.list_utilizations(environment), candidate) for candidate in candidates]
     for index, tolerance in enumerate(LIMIT_TOLERANCES):
@@ -188,11 +154,6 @@ def _filter_by_limits(candidates: list[Candidate], environment: Environment) -> 
         limit = 1 if lowest <= 1 else tolerance * lowest
         rows = [row for row in rows if row[0][index] <= limit]
     return [candidate for _, candidate in rows]
-
-
-def _get_adjusted_price(candidate: Candidate) -> float:
-    retained_gain = load_family(candidate.job.model).estimate_retained_gain(candidate.job.training)
-    return candidate.price / retained_gain**QUALITY_EXPONENT
 
 
 def _get_price(candidate: Candidate) -> float:

@@ -34,6 +34,8 @@ class Environment:
     """Whether the copies of local input files are read twice, because the store is plain HTTP."""
     prices: Prices = AWS_PRICES
     tls_seconds_per_byte: float = 0.0
+    deadline_margin: float = 1.1
+    """A plan should meet the deadline even if it takes this many times the predicted time."""
     measurement_date: datetime.date | None = None
     """When `doctor` measured the quota, the CPU and the bandwidth. Otherwise they are assumed."""
 

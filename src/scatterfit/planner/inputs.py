@@ -72,6 +72,7 @@ class DatasetProfile:
     """See `Layout.decoded_size`."""
     window_size: int = 0
     """The part of `decoded_size` that fills only while a cursor is read."""
+    is_parquet: bool = False
     uses_arrow: bool = False
     has_expressions: bool = False
     is_resident: bool = False
@@ -153,6 +154,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         download_size=min(max(group_size, READ_SIZE), MAX_DOWNLOAD_SIZE),
         decoded_size=layout.decoded_size,
         window_size=layout.window_size,
+        is_parquet=layout.format == "parquet",
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,

@@ -37,6 +37,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The `crosses` and the keys of `[training]` that tuning has chosen, if it applies."""
     wall_seconds: float
     """The time from submission to the evaluated model."""
+    total_seconds: float = 0.0
+    """The time of the whole command, which the deadline applies to: also inspection and gate."""
     invocation_count: int
     """The number of worker invocations."""
     requests: RequestCounts
@@ -83,6 +85,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         row_order=inputs.order.describe(),
         tuned=training.tuned,
         wall_seconds=round(prediction.wall_seconds, 2),
+        total_seconds=round(prediction.total_seconds, 2),
         invocation_count=prediction.usage.invocation_count,
         requests=prediction.usage.requests,
         cost_usd=prediction.cost,
@@ -108,7 +111,7 @@ def _list_notes(
             f"cores: with enough cores, the run would take {unshared.wall_seconds:.1f} s and cost "
             f"${unshared.cost.total:.4f}"
         )
-    if prediction.wall_seconds > deadline_seconds:
+    if prediction.total_seconds > deadline_seconds:
         notes.append(f"the run misses limits.deadline_seconds = {deadline_seconds:g}")
     if inputs.is_restart_certain:
         notes.append("the rounds run twice, first only to locate the separated labels")

@@ -35,8 +35,9 @@ from scatterfit.models.interface.sizes import MB
 from scatterfit.planner.checkpoints import CheckpointPlan, plan_checkpoints
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import estimate_slice_pass_seconds, list_exchange_steps
-from scatterfit.planner.gate import predict_gate_usage
+from scatterfit.planner.gate import predict_gate_seconds, predict_gate_usage
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
+from scatterfit.planner.inspection import estimate_inspection_seconds
 from scatterfit.planner.join import JoinPrediction, predict_join
 from scatterfit.planner.rows import (
     SKIPPED_UNIT_FRACTION,
@@ -57,6 +58,8 @@ from scatterfit.worker.budget import plan_memory_budget
 
 MEMORY_MARGIN = 1.5
 """For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
+PARQUET_MEMORY_MARGIN = 1.15
+"""Only streamed text has exceeded its prediction, probably by holes in the heap."""
 UNKNOWN_MODEL_MEMORY_MB = 3008
 MAX_MODELED_ROUND_COUNT = 12
 PILOT_TIME_FACTOR = 3
@@ -81,6 +84,9 @@ class Prediction:
     """A run without faults."""
 
     wall_seconds: float
+    """From the submission to the evaluated model."""
+    inspection_seconds: float
+    gate_seconds: float
     usage: Usage
     prices: Prices
     peak_memory_mb: float
@@ -101,6 +107,10 @@ class Prediction:
     """What a finished run leaves in the store: its versions, and the registry's copies."""
     join_usage: Usage | None
     """The part of `usage` up to the commit of the label join, if the job has one."""
+
+    @property
+    def total_seconds(self) -> float:
+        return self.inspection_seconds + self.wall_seconds + self.gate_seconds
 
     @property
     def cost(self) -> Cost:
@@ -242,11 +252,14 @@ class _RunModel:
         )
         peak_bytes = max(peak_bytes, join_bytes)
         private_bytes = peak_bytes - self._model.runtime_bytes / 2
-        gate_usage = predict_gate_usage(self._job, fleet.environment.config.bucket_count)
+        gate = self._job, fleet.environment.config.bucket_count
+        gate_usage = predict_gate_usage(*gate)
         if not load_family(self._job.model).has_known_size:
             required_mb = max(required_mb, UNKNOWN_MODEL_MEMORY_MB)
         return Prediction(
             wall_seconds=self._sum_seconds(),
+            inspection_seconds=estimate_inspection_seconds(self._inputs),
+            gate_seconds=predict_gate_seconds(*gate) if self._job.registry else 0.0,
             usage=sum_usage([self._sum_usage(handover_count, overlap_seconds), gate_usage]),
             prices=self._fleet.environment.prices,
             peak_memory_mb=peak_bytes / MB,
@@ -289,14 +302,13 @@ class _RunModel:
         )
 
     def _estimate_required_bytes(self, peak_bytes: float) -> float:
-        """With working sets, the slices take the table's place, and a takeover adds one."""
+        """With working sets, the slices take the table's place."""
         exact_bytes: float = self._model.hash_bucket_count * self._model.resident_size
-        takeover_bytes = 0.0
         if self._job.workers.has_working_sets:
             payloads = self._max_payloads
             exact_bytes = estimate_slice_bytes(self._model, payloads, self._fleet, self._budget)
-            takeover_bytes = payloads.state_bytes / self._fleet.shard_count
-        return exact_bytes + takeover_bytes + MEMORY_MARGIN * (peak_bytes - exact_bytes)
+        margin = PARQUET_MEMORY_MARGIN if self._inputs.train.is_parquet else MEMORY_MARGIN
+        return exact_bytes + margin * (peak_bytes - exact_bytes)
 
     def _add_pull(self, fraction: float) -> None:
         """Add the exchange of working sets for as many rows as `fraction` of the input has."""

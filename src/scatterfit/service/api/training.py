@@ -204,7 +204,7 @@ async def _compute_reference(
     client = connection.client if connection else None
     base = None
     job, inputs = await freeze_inputs(job, connection)
-    job = resolve_computation(job, inputs.train)
+    job = resolve_computation(job, inputs.train, inputs.join)
     summary = inputs.train.summary
     wait_for_compilation(job.model)
     training = job.training

@@ -8,10 +8,12 @@ from scatterfit.config.job import Job, PlannedJob, ResolvedJob
 from scatterfit.config.section import extend_section
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.join.spec import LabelJoin
 from scatterfit.models.interface.defaults import add_count_epochs, resolve_model
-from scatterfit.planner.choice import choose_shard_count, choose_workers
+from scatterfit.planner.choice import choose_workers
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile, profile_inputs
+from scatterfit.planner.shards import choose_shard_count
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.submission.table_size import add_table_size
 from scatterfit.storage.client import StoreClient
@@ -19,10 +21,10 @@ from scatterfit.storage.client import StoreClient
 _logger = logging.getLogger(__name__)
 
 
-def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
+def resolve_computation(job: Job, train: Dataset, join: LabelJoin | None = None) -> ResolvedJob:
     """Return `job` with no open setting in `[model]` and `[training]`.
 
-    These never depend on `[workers]`, the holdout, the platform or this machine.
+    These never depend on `[workers]`, a holdout outside the join, the platform or this machine.
     """
     job = add_table_size(add_count_epochs(job, train.summary), train)
 
@@ -33,7 +35,7 @@ def resolve_computation(job: Job, train: Dataset) -> ResolvedJob:
 
     return resolve_tables(
         job.training.shard_count
-        or choose_shard_count(resolve_tables, profile_inputs(Inputs(train, None)))
+        or choose_shard_count(resolve_tables, profile_inputs(Inputs(train, None, join=join)))
     )
 
 
@@ -50,7 +52,7 @@ def resolve_job(
     job: Job, inputs: Inputs, client: StoreClient | None, environment: Environment
 ) -> tuple[PlannedJob, InputProfile]:
     """Return `job` with no open setting, and the description of its input."""
-    job = resolve_computation(job, inputs.train)
+    job = resolve_computation(job, inputs.train, inputs.join)
     log_unused_workers(job.workers.count, job.training.shard_count)
 
     def needs_confirmation(file: InputFile) -> bool:
