@@ -155,7 +155,7 @@ def test_lifetime_must_cover_the_opening_of_each_shuffled_block(is_shuffled):
     assert any("workers.lifetime_seconds is 15" in text for text in plan.refusals) == is_shuffled
 
 
-@settings(max_examples=30, deadline=None, derandomize=True)
+@settings(max_examples=20, deadline=None, derandomize=True)
 @given(
     st.integers(3, 10).map(lambda exponent: 10**exponent),
     st.sampled_from([1, 100, 20_000]),

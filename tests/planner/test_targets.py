@@ -33,6 +33,6 @@ def test_deadline_covers_the_inspection_and_the_gate():
     fleet = {"training.shard_count": 16, "workers.count": 16, "workers.memory_mb": 2048}
     plain = plan_job("calder", fleet)
     fleet["limits.deadline_seconds"] = plain.total_seconds + 1
-    gated = plan_job("calder", fleet | {"registry.keep_count": 3})
+    gated = plan_job("calder", fleet | {"data.holdout": "holdout", "registry.keep_count": 3})
     assert plain.wall_seconds == gated.wall_seconds < plain.total_seconds < gated.total_seconds
     assert any("misses limits.deadline_seconds" in note for note in gated.notes)

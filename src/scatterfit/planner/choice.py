@@ -35,7 +35,7 @@ MIN_DIVIDED_REPLICA_SIZE = 64 << 20
 """Working sets save too little memory on a smaller replica to pay for their transfers."""
 MIN_MEMORY_GAIN = 0.01
 """A larger size must save this fraction of the time. Above one vCPU, the search ends otherwise."""
-LIMIT_TOLERANCES = (1.03, 1.03, 1.03, 1.0, 1.2)
+LIMIT_TOLERANCES = (1.03, 1.03, 1.03, 1.0, 1.2, 1.03)
 """For each utilization: if every plan exceeds 1, those within this factor of the lowest remain."""
 
 
@@ -58,12 +58,14 @@ class Candidate(NamedTuple):
     def list_utilizations(self, environment: Environment) -> list[float]:
         """Return the used fraction of each limit, the most important first."""
         job, prediction = self
+        deadline_fraction = prediction.total_seconds / job.limits.deadline_seconds
         return [
             prediction.required_memory_mb / job.workers.memory_mb,
             prediction.compute_min_lifetime() / job.workers.lifetime_seconds,
             MEMORY_MARGIN * prediction.fleet_memory_mb / environment.machine_memory_mb,
             prediction.cost.total / job.limits.max_cost_usd,
-            environment.deadline_margin * prediction.total_seconds / job.limits.deadline_seconds,
+            deadline_fraction,
+            environment.deadline_margin * min(deadline_fraction, 1),
         ]
 
 

@@ -24,7 +24,7 @@ SEARCH_RATIO = 2
 QUALITY_EXPONENT = 5
 """1% more of a network's gain is worth this many percent of the price."""
 SLOW_ENVIRONMENT = dataclasses.replace(LAMBDA_ENVIRONMENT, deadline_margin=1.15)
-MAX_SLACK_PRICE_RATIO = 1.1
+MAX_SLACK_PRICE_RATIO = 1.3
 """What a job on a fast CPU pays at most for shards that meet the deadline on a slow one."""
 
 
@@ -33,13 +33,15 @@ def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputP
 
     `resolve_job` returns the job for a shard count.
     """
-    slow_count = _Search(resolve_job, inputs, SLOW_ENVIRONMENT).find_best().job.training.shard_count
-    if slow_count == 1:
-        return 1
+    slow = _Search(resolve_job, inputs, SLOW_ENVIRONMENT).find_best()
+    slow_count = slow.job.training.shard_count
+    if slow.prediction.total_seconds < slow.job.limits.deadline_seconds / 2:
+        return slow_count  # The deadline has added no shard.
     search = _Search(resolve_job, inputs, Environment())
     best = search.find_best()
     price = _get_adjusted_price(search.select_best(search.list_candidates(slow_count)))
-    if price <= MAX_SLACK_PRICE_RATIO * _get_adjusted_price(best):
+    is_within_limits = max(slow.list_utilizations(SLOW_ENVIRONMENT)) <= 1
+    if is_within_limits and price <= MAX_SLACK_PRICE_RATIO * _get_adjusted_price(best):
         return slow_count
     return best.job.training.shard_count
 
