@@ -14,7 +14,7 @@ def hash_numeric_field(field: Field, values: NDArray[np.float64]) -> NDArray[np.
     """Return the hash of the bin of each value. NaN is missing."""
     hashes = np.empty(len(values), np.uint32)
     if field.boundaries:
-        boundaries = _round_up(field.boundaries)
+        boundaries = round_boundaries(field.boundaries)
         indices = _create_index_array(field.get_bin_indices())
         cycle = field.cycle_hour_count, field.units_per_hour
         column_kernels.hash_bins(field.hash_key, boundaries, indices, *cycle, values, hashes)
@@ -29,7 +29,7 @@ def _create_index_array(indices: Sequence[int]) -> NDArray[np.int64]:
 
 
 @lru_cache(maxsize=1024)
-def _round_up(boundaries: tuple[float, ...]) -> NDArray[np.float32]:
+def round_boundaries(boundaries: tuple[float, ...]) -> NDArray[np.float32]:
     """Return the float32 boundaries that put each float32 value into the same bin."""
     exact = np.array(boundaries)
     rounded = exact.astype(np.float32)

@@ -24,6 +24,9 @@ MIN_DISTINCT_COUNT = 30
 SAMPLE_ROW_COUNT = 256
 """The least rows of a prediction that are compared, if it has that many."""
 MAX_NOTED_FIELD_COUNT = 10
+FIRST_CHECK_COUNT = 10
+REQUEST_CHECK_INTERVAL = 1000
+"""A check takes several times as long as a request, so after the first ones it is this rare."""
 
 _logger = logging.getLogger(__name__)
 
@@ -70,13 +73,15 @@ def _describe_constant(field: Field, profile: FieldProfile) -> str:
 class ShiftDetector:
     """Finds the fields whose values are mostly unseen or missing, unlike in training.
 
-    A service calls it for every request, so it counts all fields in a few array operations.
+    It counts all fields in a few array operations.
     """
 
     def __init__(self, features: FeatureSpec) -> None:
         self._features = features
         self._unchecked_rows: list[RowBatch] = []
         """Those of earlier calls, which were too few. Concurrent calls may drop some of them."""
+        self._request_count = 0
+        self._first_row_count = 0
         arrays = [np.frombuffer(profile.frequent_hashes, "<u4") for profile in features.profiles]
         self._frequent_indices = np.arange(len(arrays)).repeat(list(map(len, arrays)))
         hashes = np.concatenate([np.empty(0, np.uint32), *arrays])
@@ -104,6 +109,14 @@ class ShiftDetector:
         if shifts := self.list_shifts(rows):
             items = [f"{shift.name!r} {shift.description}" for shift in shifts]
             _logger.warning("note: unlike in training, in %s %s", input_name, _join_items(items))
+
+    def observe_request(self, rows: RowBatch) -> None:
+        """Like `observe_batches`, for the first requests of a service and few of the others."""
+        self._request_count += 1
+        is_early = self._first_row_count < FIRST_CHECK_COUNT * MIN_ROW_COUNT
+        if is_early or self._request_count % REQUEST_CHECK_INTERVAL == 0:
+            self._first_row_count += min(rows.row_count, MIN_ROW_COUNT)
+            list(self.observe_batches([rows]))
 
     def observe_batches(self, batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
         """Yield the rows to predict, and then note the shifts of evenly spaced ones among them.

@@ -4,7 +4,7 @@
 an export. A large table is in the shards that it names. `model.json` is a copy of the description.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property
@@ -27,6 +27,7 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
+from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.profile.observed_values import apply_profile
 from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError, InvalidJobError
@@ -48,8 +49,10 @@ from scatterfit.models.serving.serving_input import (
     FileOpener,
     PathLike,
     PredictionInput,
+    is_table,
     iterate_input_batches,
     open_local_files,
+    prepare_config,
 )
 from scatterfit.models.serving.table_shards import (
     MappedTable,
@@ -148,7 +151,19 @@ class TrainedModel:
         probabilities. Several labels give one column each, unless `label` selects one. `quoting`
         declares for CSV and TSV files what `data.quoting` does in a job.
         """
+        source = convert_rows(source, self.description.data)
+        if is_table(source) and self._hash_request and (rows := self._hash_request(source)):
+            self._shift_detector.observe_request(rows)
+            return predict_batches(self, [rows], label)
         return predict_batches(self, self._read_batches(source, quoting), label)
+
+    @cached_property
+    def _hash_request(self) -> Callable[[Any], RowBatch | None] | None:
+        from scatterfit.data.formats.requests.hasher import RequestHasher  # Loads pyarrow.
+
+        if get_row_options(self.description.model).has_numeric_values:
+            return None
+        return RequestHasher(prepare_config(self.description.data)).hash_rows
 
     def _read_batches(self, source: PredictionInput, quoting: Quoting | None) -> Iterator[RowBatch]:
         description = self.description
@@ -194,6 +209,8 @@ def predict_batches(
     """Like `TrainedModel.predict`, for rows that are already hashed."""
     indices = model._list_label_indices(label)
     parts = list(model._predict_batches(batches, indices))
+    if len(parts) == 1:
+        return parts[0]
     return np.concatenate(parts or [np.empty((0, len(indices)) if len(indices) > 1 else 0)])
 
 

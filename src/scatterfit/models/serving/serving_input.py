@@ -13,7 +13,7 @@ from scatterfit.config.data import DataConfig, Quoting
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns, get_features
-from scatterfit.data.formats.frames.requests import convert_rows
+from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.formats.interface import RowRequest, open_cursor
 from scatterfit.data.sources.content import (
     FIRST_READ_SIZE,

@@ -8,6 +8,7 @@ import mmap
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal, Protocol
 
@@ -19,13 +20,17 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
-from scatterfit.kernels.arrays import Floats, Indices
+from scatterfit.kernels.arrays import Floats, Indices, view_read_only
+from scatterfit.kernels.decorators import kernel
 from scatterfit.kernels.digests import TABLE_NAME
+from scatterfit.kernels.intrinsics import load_byte, load_uint32, prefetch_address
 from scatterfit.models.interface.family import Predictor
 from scatterfit.models.serving.export_files import format_shard_name
 from scatterfit.models.serving.replacement import ExportWriter
 
 SHARD_PARAMETER_COUNT = 1 << 24
+GATHERED_BLOCK_SIZE = 128
+"""The rows that are prefetched together."""
 
 
 class TableShard(msgspec.Struct, frozen=True):
@@ -98,36 +103,71 @@ class MappedTable:
 
     def gather_rows(self, batch: RowBatch) -> tuple[Floats, RowBatch]:
         """Return the rows that `batch` uses, and `batch` with the hashes that select them there."""
-        hash_buckets = self._compute_hash_buckets(batch.hashes.reshape(-1))
-        if batch.list_hashes is None:
-            table, hashes = self._read_rows(hash_buckets)
-            return table, replace(batch, hashes=hashes.reshape(batch.hashes.shape))
-        # Elements of a list that share a hash bucket count once, so they must share a row.
-        elements, inverse = np.unique(
-            self._compute_hash_buckets(batch.list_hashes), return_inverse=True
-        )
-        table, hashes = self._read_rows(np.concatenate([hash_buckets, elements]))
-        field_hashes, element_hashes = np.split(hashes, [len(hash_buckets)])
-        field_hashes = field_hashes.reshape(batch.hashes.shape)
-        return table, replace(batch, hashes=field_hashes, list_hashes=element_hashes[inverse])
+        hashes: Indices = batch.hashes.reshape(-1)
+        if batch.list_hashes is not None:
+            hashes = np.concatenate([hashes, batch.list_hashes])
+        table, hashes = _gather_rows(*self._layout, view_read_only(hashes), batch.hashes.size)
+        list_hashes = None if batch.list_hashes is None else hashes[batch.hashes.size :]
+        hashes = hashes[: batch.hashes.size].reshape(batch.hashes.shape)
+        return table, replace(batch, hashes=hashes, list_hashes=list_hashes)
 
-    def _compute_hash_buckets(self, hashes: Indices) -> Indices:
-        return (hashes.astype(np.uint64) * self.shape[0] >> 32).astype(np.uint32)
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy has other addresses than those in `_layout`."""
+        return MappedTable, (self.shards,)
 
-    def _read_rows(self, hash_buckets: Indices) -> tuple[Floats, Indices]:
-        """Return a table with one row for each of `hash_buckets`, and the hash of that row."""
-        shard_indices, offsets = np.divmod(hash_buckets, np.uint32(len(self.shards[0])))
-        order = np.argsort(shard_indices.astype(np.uint16), kind="stable")
-        table = np.empty((max(len(order), 1), self.shape[1]), np.float32)
-        start = 0
-        for shard, count in zip(self.shards, np.bincount(shard_indices).tolist(), strict=False):
-            if count:
-                part = slice(start, start + count)
-                _decode_rows(shard.take(offsets[order[part]], axis=0), table[part])
-                start += count
-        hashes = np.empty(len(order), np.uint32)
-        hashes[order] = ((np.arange(1, len(order) + 1, dtype=np.uint64) << 32) - 1) // len(table)
-        return table, hashes
+    @cached_property
+    def _layout(self) -> tuple[NDArray[np.int64], int, int, int]:
+        shards = np.array([(shard.ctypes.data, shard.itemsize) for shard in self.shards])
+        return shards, len(self.shards[0]), *self.shape
+
+
+@kernel
+def _gather_rows(
+    shards: NDArray[np.int64],
+    shard_row_count: int,
+    row_count: int,
+    column_count: int,
+    hashes: Indices,
+    first_element: int,
+) -> tuple[Floats, Indices]:
+    """Return a table with a row for each of `hashes`, and the hash that selects each row there.
+
+    `shards` has the address and the item size of each shard. The hashes from `first_element` on
+    are list elements. Those that share a hash bucket count once, so they get the same row.
+    """
+    count = len(hashes)
+    table = np.empty((max(count, 1), column_count), np.uint32)
+    hash_buckets = np.empty(count, np.uint32)
+    new_hashes = np.empty(count, np.uint32)
+    locations = np.empty((GATHERED_BLOCK_SIZE, 2), np.int64)
+    for start in range(0, count, GATHERED_BLOCK_SIZE):
+        end = min(start + GATHERED_BLOCK_SIZE, count)
+        for index in range(start, end):
+            hash_buckets[index] = np.uint64(hashes[index]) * np.uint64(row_count) >> np.uint64(32)
+            shard_index, row = divmod(hash_buckets[index], np.uint32(shard_row_count))
+            item_size = shards[shard_index, 1]
+            address = shards[shard_index, 0] + np.int64(row) * column_count * item_size
+            locations[index - start, 0] = address
+            locations[index - start, 1] = item_size
+            prefetch_address(address)
+        for index in range(start, end):
+            address, item_size = locations[index - start, 0], locations[index - start, 1]
+            for column in range(column_count):
+                if item_size == 2:
+                    table[index, column] = (load_byte(address) | load_byte(address + 1) << 8) << 16
+                else:
+                    table[index, column] = load_uint32(address)
+                address += item_size
+    slots = np.full(2 * (count - first_element) + 1, -1, np.int64)
+    for index in range(count):
+        row_index = index
+        if index >= first_element:
+            slot = int(np.int64(hash_buckets[index])) * len(slots) // row_count
+            while slots[slot] >= 0 and hash_buckets[slots[slot]] != hash_buckets[index]:
+                slot = slot + 1 if slot + 1 < len(slots) else 0
+            slots[slot] = row_index = index if slots[slot] < 0 else slots[slot]
+        new_hashes[index] = ((row_index + 1 << 32) - 1) // count
+    return table.view(np.float32), new_hashes
 
 
 @dataclass(frozen=True)

@@ -16,7 +16,7 @@ from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.formats.frames.conversion import TABLE_NAME, write_frame
-from scatterfit.data.formats.frames.requests import convert_rows
+from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.join.creation import create_join
 from scatterfit.data.join.local import run_join

@@ -23,7 +23,11 @@ from scatterfit.data.formats.frames.json_objects import (
     list_object_keys,
     select_members,
 )
-from scatterfit.data.formats.frames.requests import broadcast_column, consume_iterators, count_rows
+from scatterfit.data.formats.frames.short_forms import (
+    broadcast_column,
+    consume_iterators,
+    count_rows,
+)
 from scatterfit.data.json_paths import check_renamed_key, split_sibling_keys
 from scatterfit.data.schema import (
     ColumnFinder,
@@ -63,9 +67,9 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
         return ColumnSelector(names, name, config, selected_names).column_names or names[:1]
 
     paths = get_features(config).object_paths
-    if _is_data_frame(frame, "polars"):
+    if is_data_frame(frame, "polars"):
         return _convert_polars_frame(frame[select_names(frame.columns)], paths).to_reader()
-    if _is_data_frame(frame, "pandas"):
+    if is_data_frame(frame, "pandas"):
         index_names = [key for key in frame.index.names if key and key not in frame]
         frame = frame.reset_index(index_names) if index_names else frame
     elif not isinstance(frame, Mapping):
@@ -81,8 +85,13 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
     for key in frame:
         if str(key) in names:
             members = _convert_members(frame[key], str(key), names, config, has_label)
-            arrays |= members or {str(key): _convert_column(frame[key], _select_paths(paths, key))}
+            arrays |= members or {str(key): convert_named_column(frame[key], key, config)}
     return pa.table(arrays).to_reader()
+
+
+def convert_named_column(values: Any, key: object, config: DataConfig) -> pa.Array:
+    """Convert `values` with the maps and the NaN that the column `key` had in training."""
+    return _convert_column(values, _select_paths(get_features(config).object_paths, key))
 
 
 def _broadcast_columns(frame: Mapping[Any, Any], names: list[str]) -> dict[Any, Any]:
@@ -148,7 +157,7 @@ def _is_json_text(value: Any) -> bool:
     return isinstance(value, str | bytes) and value.lstrip()[:1] in ("{", "[", b"{", b"[")
 
 
-def _is_data_frame(frame: Any, library: str) -> bool:
+def is_data_frame(frame: Any, library: str) -> bool:
     """This imports nothing. Another thread may be in the middle of importing `library`."""
     return isinstance(frame, getattr(sys.modules.get(library), "DataFrame", ()))
 

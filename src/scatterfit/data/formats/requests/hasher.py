@@ -1,0 +1,239 @@
+"""Hashes the requests of one model, with everything prepared that does not depend on their rows."""
+
+import ctypes
+from collections.abc import Iterator, Mapping
+from itertools import count
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.sql.program import list_input_names
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.arrow.entry_hashes import EntryCache
+from scatterfit.data.arrow.row_hashing import HashingContext
+from scatterfit.data.features.columns import get_columns, get_features
+from scatterfit.data.formats.frames.conversion import (
+    TABLE_NAME,
+    convert_named_column,
+    is_data_frame,
+    read_frame,
+)
+from scatterfit.data.formats.frames.lossy_types import check_lossy_types
+from scatterfit.data.formats.frames.readings import has_readings
+from scatterfit.data.formats.frames.short_forms import broadcast_column, count_rows
+from scatterfit.data.formats.requests.decoding import AMBIGUOUS, PADDING_SIZE, UNSUPPORTED, Integers
+from scatterfit.data.formats.requests.hashing import hash_request
+from scatterfit.data.formats.requests.program import compile_program, list_hashed_names
+from scatterfit.data.schema import (
+    fold_name,
+    list_job_steps,
+    list_source_names,
+    resolve_sources,
+)
+from scatterfit.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from scatterfit.data.expressions.evaluation import Evaluator
+
+MAX_ROW_COUNT = 20_000
+"""Beyond this, the fixed cost of `TableConverter` is negligible, and its memory is bounded."""
+MAX_LAYOUT_COUNT = 64
+
+_CODES = {
+    np.dtype(name): ord(code)
+    for name, code in zip(("i8", "u8", "i4", "u4", "f8", "f4"), "lLiIgf", strict=True)
+}
+_PADDING = bytes(PADDING_SIZE)
+_NO_LABELS = np.broadcast_to(np.float32(np.nan), 1 << 30)
+_Value = str | int | float | bool | None
+_PLAIN_COLUMNS = list[list[list[_Value] | _Value] | _Value]
+_ERRORS = (InvalidInputError, TypeError, ValueError, OverflowError, pa.ArrowException)
+_get_address = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctypes.c_char_p)(
+    ("PyCapsule_GetPointer", ctypes.pythonapi)
+)
+
+
+class _Layout(NamedTuple):
+    """Where a request with certain keys has the model's input columns."""
+
+    indices: dict[str, int]
+    """By input column, its index among the request's columns and then the `constants`."""
+    constants: list[str | None]
+    stored_indices: list[int]
+    """Those of `indices` that the program hashes, in its order."""
+    arrow_indices: Integers
+    """For `hash_request`, if the request is a batch to which the derived columns are appended."""
+    evaluator: "Evaluator | None"
+
+
+class RequestHasher:
+    """Thread-safe. Gives the hashes of `TableConverter`, or None if the caller must use that."""
+
+    def __init__(self, config: DataConfig) -> None:
+        self._config = config
+        self._features = features = get_features(config)
+        self._names = list_hashed_names(features)
+        self._derived_names = [name for name in self._names if name in config.derived]
+        is_derived = np.isin(self._names, self._derived_names)
+        self._derived_indices = np.where(is_derived, is_derived.cumsum() - 1, -1)
+        self._steps = list_job_steps(config, has_label=False)
+        self._input_names = list_input_names(self._steps)
+        self._program = compile_program(features)
+        self._has_lossy_types = any(rules.lossy_types for rules in features.value_rules.values())
+        self._layouts: dict[tuple[Any, ...], _Layout | None] = {}
+
+    def hash_rows(self, request: Any) -> RowBatch | None:
+        """An invalid request gives None too, so only `TableConverter` describes errors."""
+        try:
+            if isinstance(request, dict):
+                return self._hash_columns(request)
+            batch = self._convert_frame(request)
+            return None if batch is None else self._hash_batch(batch)
+        except _ERRORS:
+            return None
+
+    def _hash_columns(self, request: dict[Any, Any]) -> RowBatch | None:
+        if (layout := self._get_layout(tuple(request))) is None:
+            return None
+        columns = [*request.values(), *layout.constants]
+        row_count = count_rows(columns)
+        row_count = 1 if row_count is None else row_count
+        if row_count > MAX_ROW_COUNT:
+            return None
+        derived = None
+        if layout.evaluator:
+            inputs = {name: columns[layout.indices[name]] for name in self._input_names}
+            if any(isinstance(column, Iterator | Mapping) for column in inputs.values()):
+                return None
+            arrays = {
+                name: convert_named_column(broadcast_column(column, row_count), name, self._config)
+                for name, column in inputs.items()
+            }
+            results = self._derive_columns(layout.evaluator, arrays, row_count)
+            derived = pa.record_batch(results, self._derived_names)
+        stored = [columns[index] for index in layout.stored_indices]
+        return self._call_kernel(stored, derived, self._derived_indices, row_count)
+
+    def _convert_frame(self, frame: Any) -> pa.RecordBatch | None:
+        library = type(frame).__module__.partition(".")[0]
+        is_arrow = isinstance(frame, pa.Table | pa.RecordBatch)
+        is_frame = is_data_frame(frame, "pandas") or is_data_frame(frame, "polars")
+        if not (is_arrow or is_frame) or not 0 < len(frame) <= MAX_ROW_COUNT:
+            return None
+        if is_frame:
+            if has_readings(self._features):
+                return None
+            frame = read_frame(frame, TABLE_NAME, self._config, has_label=False).read_all()
+        batches = frame.to_batches() if isinstance(frame, pa.Table) else [frame]
+        if self._has_lossy_types:
+            batches = list(check_lossy_types(batches, self._config, library))
+        return batches[0] if len(batches) == 1 else None
+
+    def _hash_batch(self, batch: pa.RecordBatch) -> RowBatch | None:
+        names = batch.schema.names
+        if (layout := self._get_layout(tuple(names))) is None:
+            return None
+        if self._steps or layout.constants:
+            columns = batch.columns + [pa.repeat(value, len(batch)) for value in layout.constants]
+            arrays = {name: columns[layout.indices[name]] for name in self._input_names}
+            if layout.evaluator:
+                columns += self._derive_columns(layout.evaluator, arrays, len(batch))
+            batch = pa.record_batch(columns, [""] * len(columns))
+        return self._call_kernel([], batch, layout.arrow_indices, len(batch))
+
+    def _derive_columns(
+        self, evaluator: "Evaluator", arrays: dict[str, pa.Array], row_count: int
+    ) -> list[pa.Array]:
+        for name, array in arrays.items():  # A struct needs `check_readings`.
+            if isinstance(array, pa.ChunkedArray | pa.StructArray) or len(array) != row_count:
+                raise ValueError(f"column {name!r} is not a flat array of {row_count} rows")
+        (result,) = evaluator.evaluate_rows(arrays, range(row_count))
+        if result.failures:
+            raise ValueError("an expression cannot read a row")
+        return [result.arrays[name] for name in self._derived_names]
+
+    def _call_kernel(
+        self, columns: list[Any], batch: pa.RecordBatch | None, indices: Integers, row_count: int
+    ) -> RowBatch | None:
+        _encoder.encode_into([*columns, _PADDING], content := bytearray())
+        message = np.frombuffer(content, np.uint8)
+        schema = array = 0
+        if batch is not None:
+            capsules = batch.__arrow_c_array__()
+            schema, array = map(_get_address, capsules, (b"arrow_schema", b"arrow_array"))
+        kinds, hashes, lengths, elements = hash_request(
+            message, schema, array, indices, *self._program
+        )
+        if kinds & UNSUPPORTED or len(hashes) != row_count:
+            return None
+        if kinds & AMBIGUOUS:
+            _check_plain_types(columns)
+        if not lengths.size:
+            return RowBatch(_NO_LABELS[:row_count], hashes)
+        return RowBatch(_NO_LABELS[:row_count], hashes, list_lengths=lengths, list_hashes=elements)
+
+    def _get_layout(self, keys: tuple[Any, ...]) -> _Layout | None:
+        try:
+            return self._layouts[keys]
+        except KeyError:
+            if len(self._layouts) >= MAX_LAYOUT_COUNT:
+                self._layouts.clear()
+            return self._layouts.setdefault(keys, self._create_layout(list(map(str, keys))))
+
+    def _create_layout(self, keys: list[str]) -> _Layout | None:
+        """Struct fields, parsed JSON and named time zones need conversions of their own."""
+        config, features = self._config, self._features
+        names = list_source_names(config, has_label=False)
+        sources = resolve_sources(keys, names, config, TABLE_NAME, has_structs=True)
+        if any(features.get_value_rules(name).kind == "zoned_instant" for name in self._names):
+            return None
+        indices = {}
+        constants: list[str | None] = []
+        for name, source in sources.items():
+            if isinstance(source, str):
+                indices[name] = len(keys) + len(constants)
+                constants.append(source or None)
+            elif source.field_name or f"{fold_name(name)}.JSON" in features.object_paths:
+                return None
+            else:
+                indices[name] = source.column_index
+        derived = dict(zip(self._derived_names, count(len(keys) + len(constants))))
+        arrow_indices = np.array([(indices | derived)[name] for name in self._names])
+        stored_indices = [indices[name] for name in self._names if name not in derived]
+        return _Layout(
+            indices, constants, stored_indices, arrow_indices, self._prepare_steps(sources)
+        )
+
+    def _prepare_steps(self, sources: Mapping[str, object]) -> "Evaluator | None":
+        if not self._steps:
+            return None
+        from scatterfit.data.expressions.evaluation import create_evaluator  # Loads DuckDB.
+
+        config, features = self._config, self._features
+        context = HashingContext(
+            config, get_columns(config), features, False, TABLE_NAME, str, EntryCache()
+        )
+        return create_evaluator(self._steps, context, sources, "parquet")
+
+
+def _encode_array(array: Any) -> Any:
+    """A float32 has fewer exact integers than a Python float, so it must keep its type."""
+    if type(array) is np.ndarray and array.ndim == 1 and (code := _CODES.get(array.dtype)):
+        return msgspec.msgpack.Ext(code, array.tobytes())
+    is_numpy = type(array) is np.ndarray or isinstance(array, np.generic)
+    if is_numpy and (array.dtype.kind in "iubUTO" or array.dtype == np.float64):
+        return array.tolist()
+    raise TypeError(f"MessagePack has no form of {type(array)}")
+
+
+_encoder = msgspec.msgpack.Encoder(enc_hook=_encode_array, decimal_format="number")
+
+
+def _check_plain_types(columns: list[Any]) -> None:
+    """Raise `ValueError` for an object such as a date, which MessagePack turns into a string."""
+    lists = [c.tolist() for c in columns if isinstance(c, np.ndarray) and c.dtype.hasobject]
+    lists += (column for column in columns if not isinstance(column, np.ndarray))
+    msgspec.convert(lists, _PLAIN_COLUMNS)
