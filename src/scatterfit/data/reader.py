@@ -23,7 +23,7 @@ from scatterfit.data.labels.labelling_source import find_labelling_source
 from scatterfit.data.order.alignment import list_file_ends, locate_task
 from scatterfit.data.order.plan import ReadPlan, Window, split_window
 from scatterfit.data.sources.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
-from scatterfit.data.sources.reading import ReadAhead
+from scatterfit.data.sources.reading import FileReader, ReadAhead
 from scatterfit.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -35,6 +35,7 @@ CURSOR_CACHE_SIZE = 256 << 20
 MAX_CURSOR_SIZE = 32 << 20
 """About what a cursor holds of a large unit."""
 CACHED_HEAD_COUNT = 64
+MIN_WHOLE_FILE_FRACTION = 0.95
 
 Cursors = dict[tuple[int, int], Future[Cursor]]
 """Cursors by file index and offset. They save decoding the start of a unit, or awaiting a GET."""
@@ -66,6 +67,10 @@ class RangeReader:
         layout = self._layout
         if layout.is_streamed and end > WHOLE_FILE_SIZE and start <= layout.unit_size:
             content = stream_content(file, self._source, end)
+        elif self._needs_whole_file(file, file_range):
+            content = open_content(
+                FileReader(file, self._source, self._source.read_file(file, 0, file.size))
+            )
         elif file_range.size < file.size > WHOLE_FILE_SIZE:
             content = open_content(self._read_cached_head(file))
         else:
@@ -125,6 +130,16 @@ class RangeReader:
                         cursors[file_index, end] = opening
                 yield read_rows(start, end)
             del read_rows  # Frees the cursor before the next one is awaited.
+
+    def _needs_whole_file(self, file: InputFile, file_range: FileRange) -> bool:
+        """Return whether one request can replace those for the head, footer and row groups."""
+        layout = self._layout
+        has_all_columns = layout.read_fraction >= MIN_WHOLE_FILE_FRACTION
+        has_all_rows = file_range.size == file.size and not (
+            file.excluded_intervals or self._request.reads_heads
+        )
+        is_small = 0 < file.size <= MAX_CURSOR_SIZE
+        return layout.format == "parquet" and has_all_columns and has_all_rows and is_small
 
     def _observe_records(self, file_index: int, open_cursor: OpenCursor) -> OpenCursor:
         """Wrap the cursors of a file before the join and the labels' windows drop any rows."""

@@ -131,6 +131,12 @@ class KeyLayout:
     def get_heartbeat(self, launch_epoch: int, worker_index: int) -> Location:
         return self._get_record(f"liveness/{launch_epoch}/{worker_index}/heartbeat.json")
 
+    def get_lease(self, launch_epoch: int, worker_index: int) -> Location:
+        return self._get_striped(f"leases/{launch_epoch}/{worker_index:04}.json")
+
+    def get_churn(self, launch_epoch: int) -> Location:
+        return self._get_striped(f"leases/{launch_epoch}/churn.json")
+
     def get_task_attempt(
         self, start_epoch: int, generation: int, task: Task, attempt_index: int
     ) -> Location:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
@@ -13,10 +14,13 @@ from scatterfit.fleet.children import Children
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.claims import Claim, ClaimKind, ClaimLog, Heartbeat
 from scatterfit.protocol.failures import QUOTA_FAILURE
+from scatterfit.protocol.leases import Lease, LeaseLog
 from scatterfit.protocol.progress import MAX_CLOCK_ERROR_SECONDS, has_output_since
 from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Location
 from scatterfit.worker.exceptions import WorkerExit
+from scatterfit.worker.liveness.churn import ChurnAlarm
+from scatterfit.worker.liveness.takeover import SECONDS_PER_TAKEOVER
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Durations, Timeline
 
@@ -29,6 +33,10 @@ MAX_QUOTA_FAILURE_AGE_SECONDS = 60.0
 REPLACEMENT_TIMEOUT_SECONDS = 3.0
 """For a cold start and a claim. The waiting holder is silent, so this must precede a takeover."""
 REPLACEMENT_POLL_SECONDS = 0.25
+MAX_REPLACEMENT_DEATH_COUNT = 3
+"""After more deaths before a claim, only `REINVOCATION_DELAYS_SECONDS` apply."""
+RECLAIM_SECONDS = 2.0
+"""A holder that has not reclaimed its index this long after a takeover counts as a death."""
 
 
 class ClaimManager:
@@ -49,6 +57,9 @@ class ClaimManager:
         children: Children,
     ) -> None:
         self.claims = ClaimLog(run, invocation.launch_epoch)
+        self.leases = LeaseLog(run, invocation.launch_epoch)
+        worker_count = invocation.fleet.worker_count
+        self.alarm = ChurnAlarm(self.leases, worker_count, invocation.elapsed_seconds > 0)
         self.own_index = invocation.worker_index
         self.overlaps_predecessor = not invocation.is_predecessor_starved
         """Whether a handover to this invocation leaves the predecessor's attempt running."""
@@ -66,6 +77,7 @@ class ClaimManager:
         self._retry_start_times: dict[int, float] = {}
         self._superseded_indices: set[int] = set()
         self._replacement_waits: dict[int, asyncio.Task[None]] = {}
+        self._replacement_death_counts: Counter[Claim] = Counter()
         self._is_handing_over = False
         self._won_round_index = -1
         self._runtime = runtime
@@ -114,10 +126,33 @@ class ClaimManager:
         """Take over the index of each child whose death the platform reports, with no timeout."""
         while True:
             index = await self._children.failed_indices.get()
-            claim = await self.claims.find_latest(index)
-            is_served = claim is not None and claim.kind == "takeover"
-            if not is_served and self.get_attempt_count(claim) < max_attempt_count:
-                await self.take_over(index, claim)
+            self._scope.start(self._take_over_failed_child(index, max_attempt_count))
+
+    async def _take_over_failed_child(self, index: int, max_attempt_count: int) -> None:
+        claim = await self.claims.find_latest(index)
+        if claim is not None and claim.kind == "takeover":
+            await self._repeat_replacement(claim)
+            return
+        self.alarm.count_death()
+        if claim is not None and self.alarm.is_active() and (count := self.count_takeovers()):
+            await self.leases.write_lease(index, Lease(claim.invocation_id, 0, timeout_seconds=0))
+            await asyncio.sleep(SECONDS_PER_TAKEOVER * count)
+        if self.get_attempt_count(claim) < max_attempt_count:
+            await self._claim_and_replace(index, claim, is_eviction=False, is_counted=True)
+
+    async def _repeat_replacement(self, claim: Claim) -> None:
+        """Replace a replacement that has died before its claim."""
+        index = claim.worker_index
+        self._replacement_death_counts[claim] += 1
+        is_allowed = self._replacement_death_counts[claim] <= MAX_REPLACEMENT_DEATH_COUNT
+        if is_allowed and self.held.get(index) == claim:
+            await self._children.invoke(replace(self._create_invocation(), worker_index=index))
+
+    async def _count_confirmed_death(self, worker_index: int) -> None:
+        await asyncio.sleep(RECLAIM_SECONDS)
+        claim = await self.claims.find_latest(worker_index)
+        if claim is not None and claim.kind != "reclaim":
+            self.alarm.count_death()
 
     async def hand_over(self, has_progressed: bool) -> None:
         """Start the successor of this invocation."""
@@ -159,6 +194,13 @@ class ClaimManager:
 
     def list_taken_over_indices(self) -> list[int]:
         return [index for index in self.held if index != self.own_index]
+
+    def count_takeovers(self) -> int:
+        return sum(index != self.own_index for index in self.list_current_indices())
+
+    def is_staying(self) -> bool:
+        """Return whether this invocation holds its own index, and has started no successor."""
+        return self.own_index in self.list_current_indices() and not self._is_handing_over
 
     def list_current_indices(self) -> list[int]:
         """Return the held indices that are not known to have a newer claim."""
@@ -234,6 +276,7 @@ class ClaimManager:
             if not is_spurious_takeover or is_evicted or self._is_handing_over:
                 self._superseded_indices.add(worker_index)
                 return False
+            self.alarm.extend_renewal()  # It may have missed an alarm.
             await self._create_claim(worker_index, latest, "reclaim")
             latest = await self.claims.find_latest(worker_index)
         if worker_index == self.own_index:
@@ -246,10 +289,13 @@ class ClaimManager:
         return self._is_handing_over and claim.kind == "handover" and is_next
 
     async def _claim_and_replace(
-        self, worker_index: int, previous: Claim | None, is_eviction: bool
+        self, worker_index: int, previous: Claim | None, is_eviction: bool, is_counted: bool = False
     ) -> bool:
         if not await self._create_claim(worker_index, previous, "takeover", is_eviction):
             return False
+        is_death = previous is not None and previous.kind != "takeover" and not is_eviction
+        if is_death and not is_counted and self.alarm.is_enabled:
+            self._scope.start(self._count_confirmed_death(worker_index))
         # With working sets, a worker's memory is planned for its own slices only.
         is_waiting = self._run.get_open_stage().spec.has_working_sets
         invocation = replace(

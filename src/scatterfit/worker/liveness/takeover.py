@@ -17,6 +17,8 @@ FIRST_HEARTBEAT_SECONDS = 2.0
 MAX_SILENCE_SECONDS = 2.5 * FIRST_HEARTBEAT_SECONDS
 """A worker that has been busy for this long has written a heartbeat, or is dead."""
 LAUNCH_TIMEOUT_SECONDS = 5.0
+SECONDS_PER_TAKEOVER = 0.5
+"""For each index that a worker has taken over, it leaves the next one to others for this long."""
 SLOW_WORKER_GRACE_SECONDS = 1.5
 """A late worker is most likely alive if its death would have been reported, or in a small fleet."""
 
@@ -119,6 +121,6 @@ def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder 
         heartbeat_timeout = get_heartbeat_timeout(holder.heartbeat_interval_seconds)
         timeouts.append((holder.heartbeat_time, heartbeat_timeout))
     # Direct consumers with no extra work go first, so that few workers race for the claim.
-    stagger_seconds = 0.3 * task.depth + 0.5 * observer.takeover_count
+    stagger_seconds = 0.3 * task.depth + SECONDS_PER_TAKEOVER * observer.takeover_count
     due_time = max(time + seconds for time, seconds in timeouts) + stagger_seconds
     return max(due_time, holder.probe_time if holder else due_time) + grace_seconds

@@ -101,7 +101,7 @@ class EvaluationRound(Round):
         return Evaluator(spec.job.data, spec.job.training, spec.set_aside, self._history)
 
     def _can_exit_early(self) -> bool:
-        """The core workers stay to take over whatever the evaluation still lacks."""
+        """The core workers, and under churn all, stay to take over what the evaluation lacks."""
         worker = self._worker
-        is_core_worker = worker.supervisor.is_core_worker
-        return not (is_core_worker or worker.claim_manager.list_taken_over_indices())
+        is_needed = worker.supervisor.is_core_worker or worker.claim_manager.alarm.is_active()
+        return not (is_needed or worker.claim_manager.list_taken_over_indices())
