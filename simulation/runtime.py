@@ -23,7 +23,7 @@ from scatterfit.storage.interface import Store
 from scatterfit.worker.rounds.tasks import TaskOperations
 from scatterfit.worker.runtime import Item, Result, RowSource
 from simulation.inputs import Batch, SimulatedRowSource
-from simulation.loop import Process
+from simulation.loop import CURRENT_PROCESS, Process
 from simulation.models import MODEL_TYPES
 from simulation.real_job import RealRowSource
 from simulation.resources import Link, SharedResource
@@ -59,6 +59,13 @@ def track_row_tasks() -> AbstractContextManager[object]:
     return patch.object(TaskOperations, "scan_rows", scan_tracked_rows)
 
 
+def identify_environments() -> AbstractContextManager[object]:
+    def read_environment_id() -> str:
+        return cast(SimulatedRuntime, CURRENT_PROCESS.get()).environment_id
+
+    return patch("scatterfit.worker.liveness.starvation.read_environment_id", read_environment_id)
+
+
 class SimulatedRuntime(Process):
     """A model function runs at once, and then the caller waits for the CPU time that it charged."""
 
@@ -73,6 +80,7 @@ class SimulatedRuntime(Process):
         super().__init__(world.loop, name)
         self.world = world
         self.launcher_id = name
+        self.environment_id = name
         self.invocation = invocation
         self.is_function = is_function
         self.buckets: Sequence[str] = world.buckets

@@ -8,6 +8,7 @@ import pytest
 
 from scatterfit.config.job import LimitsConfig
 from simulation.faults import Fault
+from simulation.functions import FunctionPlatform
 from simulation.scenario import HeldBucket, Scenario, Workload
 from simulation.world import simulate
 from tests.simulation.test_scripted_faults import list_writes, simulate_and_check
@@ -112,6 +113,27 @@ def test_a_partitioned_worker_frees_the_only_slot_of_the_quota(bucket, shard_cou
         fault = Fault("partition", bucket=bucket, at_seconds=2 + 1.5 * seed)
         changes = {"shard_count": shard_count, "round_count": 3, "concurrency_quota": 1}
         simulate_and_check(SCENARIO, fault, seed=seed, **changes)
+
+
+@pytest.mark.parametrize("reuse_count", [1, 3])
+def test_a_successor_leaves_the_partitioned_environment_of_its_predecessor(
+    reuse_count, monkeypatch
+):
+    run_handler = FunctionPlatform._run_handler
+    reusing_workers = []
+
+    def run_in_reused_environment(platform, runtime):
+        is_successor = runtime.invocation and runtime.invocation.store_timeout_seconds
+        if is_successor and len(reusing_workers) < reuse_count:
+            runtime.unreachable_bucket = "bucket-0"
+            runtime.environment_id = runtime.invocation.blocked_environment_id
+            reusing_workers.append(runtime)
+        return run_handler(platform, runtime)
+
+    monkeypatch.setattr(FunctionPlatform, "_run_handler", run_in_reused_environment)
+    fault = Fault("partition", bucket="bucket-0", at_seconds=6)
+    simulate_and_check(SCENARIO, fault, shard_count=1, round_count=3, concurrency_quota=1)
+    assert len(reusing_workers) == reuse_count
 
 
 @pytest.mark.parametrize(("quota", "expected_count"), [(1, 2), (1000, 1)])

@@ -34,6 +34,8 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     """Whether that invocation has taken the index over, but leaves its tasks to this one."""
     store_timeout_seconds: float | None = None
     """For how long a successor that starts during an outage retries its first requests."""
+    blocked_environment_id: str | None = None
+    """The execution environment in which the store blocked the predecessor."""
     is_quota_probe: bool = False
     """Such an invocation exits at once. Its caller learns whether the quota had room for it."""
     durations: dict[str, float] = msgspec.field(default_factory=dict)

@@ -2,7 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sized
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence, Sized
 from contextlib import contextmanager, suppress
 from functools import partial
 from random import Random
@@ -30,6 +31,7 @@ from scatterfit.storage.interface import (
     get_directory_names,
     list_body_parts,
 )
+from scatterfit.storage.pacing import PACED_READS_PER_BUCKET_SECOND, Pacer
 
 Result = TypeVar("Result")
 Listing = TypeVar("Listing", bound=Sized)
@@ -60,10 +62,17 @@ class StoreClient:
         """The requests that are in flight, or that wait for a retry."""
         self.pending_reads: list[Location] = []
         """The objects of the GETs among them, oldest first."""
+        self._pacers: dict[str, Pacer] | None = None
         self._retried_errors: dict[object, str] = {}
         self._last_transfer_time = -math.inf
         self._downloads = Hedger(p95_latency_seconds=0.075, adaptation_rate=0.08)
         self._uploads = Hedger(p95_latency_seconds=0.095, adaptation_rate=0.4)
+
+    def share_rate_limits(self, client_count: int, striped_buckets: Sequence[str]) -> None:
+        """Pace large downloads after throttling, as one of `client_count` equal clients."""
+        share = PACED_READS_PER_BUCKET_SECOND / client_count
+        striped_pacers = dict.fromkeys(striped_buckets, Pacer(share * len(striped_buckets)))
+        self._pacers = defaultdict(partial(Pacer, share), striped_pacers)
 
     async def get(
         self,
@@ -85,9 +94,13 @@ class StoreClient:
             return data
 
         size = expected_size if byte_range is None else len(byte_range)
+        download: Callable[[], Awaitable[Buffer | None]]
+        download = partial(self._downloads.send, send_request, location, size)
+        if size and self._pacers is not None:
+            download = partial(self._pacers[location.bucket].send, download)
         self.pending_reads.append(location)
         try:
-            return await self.retry(lambda: self._downloads.send(send_request, location, size))
+            return await self.retry(download)
         finally:
             self.pending_reads.remove(location)
 

@@ -24,10 +24,12 @@ from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RunComplete, WorkerExit
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
+from scatterfit.worker.liveness.leases import LeaseKeeper
 from scatterfit.worker.liveness.starvation import (
     free_quota_when_blocked,
     hand_over_when_partitioned,
     hand_over_when_starved,
+    leave_blocked_environment,
 )
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.utilization import MeteredRowSource, UtilizationMeter
@@ -64,7 +66,9 @@ class Startup:
             raise WorkerExit("probed the concurrency quota")
         if self.invocation.store_timeout_seconds is not None:
             self.client.retry_timeout_seconds = self.invocation.store_timeout_seconds
+            self.scope.start(leave_blocked_environment(self.runtime, self.client, self.invocation))
         fleet = self.invocation.fleet
+        self.client.share_rate_limits(fleet.worker_count, self.runtime.buckets)
         self.scope.start(self._invoke_descendants())
         run = await self._read_run()
         self.run = run
@@ -165,6 +169,8 @@ class Startup:
         # Only a holder can show a sign of life.
         await claim_manager.join(is_ready=invocation.claims_at_once)
         self.scope.start(supervisor.enforce_idle_timeouts())
+        leases = LeaseKeeper(run, runtime.launcher_id, supervisor, claim_manager, self.progress)
+        self.scope.start(leases.start_tasks(self.scope))
         if not invocation.is_predecessor_starved:
             memory_mb = invocation.fleet.memory_mb
             self.scope.start(

@@ -3,12 +3,14 @@
 import asyncio
 import math
 from collections import deque
+from contextlib import suppress
 
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.protocol.leases import Churn, LeaseLog
 
-MIN_WORKER_COUNT = 16
-"""A smaller fleet seldom loses several workers in one round, and saves the polls."""
+MIN_LARGE_FLEET_SIZE = 16
+"""In a smaller fleet, a worker polls only for `SMALL_FLEET_POLL_SECONDS` after a known death."""
+SMALL_FLEET_POLL_SECONDS = 30.0
 POLL_SECONDS = 2.0
 WINDOW_SECONDS = 10.0
 """An alarm counts the deaths of this period, and lasts as long."""
@@ -18,7 +20,11 @@ MIN_DEATH_FRACTION = 0.03
 
 class ChurnAlarm:
     def __init__(self, log: LeaseLog, worker_count: int, is_late_joiner: bool) -> None:
-        self.is_enabled = worker_count >= MIN_WORKER_COUNT
+        self.is_large_fleet = worker_count >= MIN_LARGE_FLEET_SIZE
+        """Whether every live worker learns of an alarm within `POLL_SECONDS`."""
+        self.has_occurred = asyncio.Event()
+        self._worker_count = worker_count
+        self._death_time = -math.inf
         self._log = log
         self._min_death_count = max(MIN_DEATH_COUNT, MIN_DEATH_FRACTION * worker_count)
         self._samples = deque([] if is_late_joiner else [(get_monotonic_time(), Churn())])
@@ -28,7 +34,6 @@ class ChurnAlarm:
         self._renewal_end_time = -math.inf
 
     def is_active(self) -> bool:
-        """Return whether every live holder renews its lease, or will within `POLL_SECONDS`."""
         return get_monotonic_time() < self._alarm_time + WINDOW_SECONDS
 
     def requires_renewal(self) -> bool:
@@ -38,6 +43,7 @@ class ChurnAlarm:
     def extend_renewal(self) -> None:
         """Require renewals as after a new alarm, unless the launch has never had one."""
         if self._samples and self._samples[-1][1].alarm_count:
+            self.has_occurred.set()
             self._renewal_end_time = get_monotonic_time() + WINDOW_SECONDS + 2 * POLL_SECONDS
 
     def count_death(self) -> None:
@@ -48,10 +54,7 @@ class ChurnAlarm:
         """Poll the fleet's counters, and add the deaths that this worker has counted."""
         while True:
             if self._samples:
-                timer = asyncio.get_running_loop().call_later(POLL_SECONDS, self._has_death.set)
-                await self._has_death.wait()
-                self._has_death.clear()
-                timer.cancel()
+                await self._wait_for_next_poll()
             self._add_sample(churn := await self._log.read_churn())
             if self._unrecorded_count:
                 death_count = churn.death_count + self._unrecorded_count
@@ -60,15 +63,27 @@ class ChurnAlarm:
                 await self._log.write_churn(churn)
                 self._has_death.set()  # Only an alarm that the others can read may activate it.
 
+    async def _wait_for_next_poll(self) -> None:
+        has_recent_death = get_monotonic_time() < self._death_time + SMALL_FLEET_POLL_SECONDS
+        is_polling = self.is_large_fleet or has_recent_death
+        with suppress(TimeoutError):
+            async with asyncio.timeout(POLL_SECONDS if is_polling else None):
+                await self._has_death.wait()
+        self._has_death.clear()
+
     def _is_frequent(self, death_count: int) -> bool:
+        if not self.is_large_fleet:  # No worker sees enough deaths to measure their rate.
+            return death_count >= self._worker_count
         recent_count = death_count - self._samples[0][1].death_count
         return recent_count >= self._min_death_count / (2 if self.is_active() else 1)
 
     def _add_sample(self, churn: Churn) -> None:
         now = get_monotonic_time()
         samples = self._samples
+        if churn != (samples[-1][1] if samples else Churn()):
+            self._death_time = now
         samples.append((now, churn))
-        if len(samples) == 1:  # The last alarm has an unknown age.
+        if len(samples) == 1 or samples[-2][0] < now - 2 * POLL_SECONDS:  # Its age is unknown.
             self.extend_renewal()
         elif churn.alarm_count > samples[-2][1].alarm_count:
             self._alarm_time = now

@@ -294,7 +294,7 @@ class ClaimManager:
         if not await self._create_claim(worker_index, previous, "takeover", is_eviction):
             return False
         is_death = previous is not None and previous.kind != "takeover" and not is_eviction
-        if is_death and not is_counted and self.alarm.is_enabled:
+        if is_death and not is_counted:
             self._scope.start(self._count_confirmed_death(worker_index))
         # With working sets, a worker's memory is planned for its own slices only.
         is_waiting = self._run.get_open_stage().spec.has_working_sets

@@ -23,7 +23,9 @@ MAX_RENEWALS_PER_BUCKET_SECOND = 300
 WRITE_MARGIN_SECONDS = 0.3
 GAP_FACTOR = 1.5
 """A holder's timeout is at least this multiple of its longest recent gap between renewals."""
-GAP_SAMPLE_COUNT = 30
+GAP_SAMPLE_COUNT = 60
+MIN_GAP_SAMPLE_COUNT = 8
+ASSUMED_GAP_SECONDS = 1.0
 FIRST_LEASE_TIMEOUT_SECONDS = POLL_SECONDS + 1
 WATCHED_OFFSET_FRACTIONS = (0.13, 0.41, 0.77)
 """A worker watches the indices that are these fractions of the fleet after its own."""
@@ -59,33 +61,42 @@ class LeaseKeeper:
         max_rate = MAX_RENEWALS_PER_BUCKET_SECOND * len(run.keys.buckets)
         self._interval_seconds = max(RENEWAL_SECONDS, self._worker_count / max_rate)
         self._gaps: deque[float] = deque(maxlen=GAP_SAMPLE_COUNT)
-        self._renewal_time = get_monotonic_time()
+        self._write_start_times: dict[int, float] = {}
 
-    def start_tasks(self, scope: TaskScope) -> None:
-        if not self._alarm.is_enabled:
+    async def start_tasks(self, scope: TaskScope) -> None:
+        if self._worker_count == 1:
             return
         scope.start(self._alarm.exchange_counts())
-        scope.start(self._renew_leases())
+        await self._alarm.has_occurred.wait()
+        scope.start(self._renew_leases(scope))
         offsets = {1 + int(part * (self._worker_count - 1)) for part in WATCHED_OFFSET_FRACTIONS}
         for rank, offset in enumerate(sorted(offsets)):
             index = (self._claim_manager.own_index + offset) % self._worker_count
             scope.start(self._watch_index(index, rank))
 
-    async def _renew_leases(self) -> None:
-        claim_manager = self._claim_manager
+    async def _renew_leases(self, scope: TaskScope) -> None:
+        """A write that hangs delays no lease in another bucket."""
         for renewal_count in count():
+            lease = Lease(self._invocation_id, renewal_count, self._compute_own_timeout())
+            for index in self._claim_manager.list_current_indices():
+                if self._alarm.requires_renewal() and index not in self._write_start_times:
+                    self._write_start_times[index] = get_monotonic_time()
+                    scope.start(self._write_lease(index, lease))
             start_time = get_monotonic_time()
-            if self._alarm.requires_renewal():
-                lease = Lease(self._invocation_id, renewal_count, self._compute_own_timeout())
-                indices = claim_manager.list_current_indices()
-                await gather(claim_manager.leases.write_lease(index, lease) for index in indices)
-            now = get_monotonic_time()
-            self._gaps.append(now - self._renewal_time)
-            self._renewal_time = now
-            await asyncio.sleep(start_time + self._interval_seconds - now)
+            await asyncio.sleep(self._interval_seconds)
+            self._gaps.append(get_monotonic_time() - start_time)
+
+    async def _write_lease(self, worker_index: int, lease: Lease) -> None:
+        await self._claim_manager.leases.write_lease(worker_index, lease)
+        write_seconds = get_monotonic_time() - self._write_start_times.pop(worker_index)
+        self._gaps.append(self._interval_seconds + write_seconds)
 
     def _compute_own_timeout(self) -> float:
-        max_gap_seconds = max([get_monotonic_time() - self._renewal_time, *self._gaps])
+        end_time = get_monotonic_time() + self._interval_seconds
+        open_gaps = [end_time - start_time for start_time in self._write_start_times.values()]
+        max_gap_seconds = max([*open_gaps, *self._gaps], default=0.0)
+        if len(self._gaps) < MIN_GAP_SAMPLE_COUNT:
+            max_gap_seconds = max(max_gap_seconds, ASSUMED_GAP_SECONDS)
         return max(self._interval_seconds + WRITE_MARGIN_SECONDS, GAP_FACTOR * max_gap_seconds)
 
     def _is_watching(self) -> bool:
@@ -109,6 +120,8 @@ class LeaseKeeper:
             elif lease is not None and lease != state.lease:
                 start_time = get_monotonic_time() if lease.timeout_seconds else read_time
                 state = _LeaseState(lease, start_time, lease.timeout_seconds, lease.invocation_id)
+            elif get_monotonic_time() - read_time > WRITE_MARGIN_SECONDS:  # A slow bucket.
+                state = state._replace(start_time=get_monotonic_time())
             due_time = self._compute_expiry_time(state) + SECONDS_PER_RANK * rank
             due_time += SECONDS_PER_TAKEOVER * claim_manager.count_takeovers()
             if read_time >= due_time:
@@ -131,9 +144,13 @@ class LeaseKeeper:
         The round's monitor handles a holder that has exited, or that has no attempt left.
         """
         claim_manager = self._claim_manager
+        if holder_id is None and not self._alarm.is_large_fleet:
+            return None
         if (claim := await claim_manager.claims.find_latest(worker_index)) is not None:
-            if claim.kind == "reclaim" and holder_id != claim.invocation_id:
-                return holder_id  # Only its lease counts, since it may be unable to store one.
+            # A holder that has reclaimed its index may be unable to store a lease.
+            may_lack_lease = claim.kind == "reclaim" or not self._alarm.is_large_fleet
+            if may_lack_lease and holder_id != claim.invocation_id:
+                return holder_id
             if holder_id not in (None, claim.invocation_id):
                 return claim.invocation_id
             if await self._run.client.head(self._run.keys.get_report(claim.invocation_id)):

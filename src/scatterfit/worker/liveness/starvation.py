@@ -1,11 +1,16 @@
 """Replaces an invocation that lacks CPU time or a bucket, if no other worker could evict it."""
 
 import asyncio
+from contextlib import suppress
+from pathlib import Path
 from typing import NoReturn
+
+from msgspec.structs import replace
 
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
-from scatterfit.errors import StoreUnavailableError
+from scatterfit.errors import FunctionError, StoreUnavailableError
+from scatterfit.fleet.invocation import Invocation
 from scatterfit.storage.client import MAX_BACKOFF_SECONDS, StoreClient
 from scatterfit.storage.hedging import ATTEMPT_TIMEOUT_SECONDS
 from scatterfit.worker.exceptions import WorkerExit
@@ -19,6 +24,7 @@ MIN_CPU_FRACTION = 0.05
 MAX_STARVED_SECONDS = 10.0
 IDLE_DECAY_FRACTION = 0.25
 """The short waits of a starved worker undo little, and the long ones of a healthy worker all."""
+ENVIRONMENT_TIMEOUT_SECONDS = 15.0
 TICK_SECONDS = 0.5
 MAX_TIMER_DELAY_SECONDS = 0.05
 """A process that uses almost no CPU time wakes up later only if it is not being scheduled."""
@@ -104,8 +110,38 @@ async def free_quota_when_blocked(
             if await claim_manager.probe_quota():
                 await claim_manager.start_successor(
                     store_timeout_seconds=control.limits.stall_timeout_seconds
-                    - supervisor.get_partition_timeout()
+                    - supervisor.get_partition_timeout(),
+                    blocked_environment_id=read_environment_id(),
                 )
-                # After an error, the successor does not get this execution environment.
+                # After an error, the successor is more likely to get another execution environment.
                 raise StoreUnavailableError(f"a blocked worker freed the quota: {error}")
             blocked_seconds = 0.0
+
+
+def read_environment_id() -> str:
+    """Each environment of Lambda is a virtual machine, which a reset after an error keeps."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
+async def leave_blocked_environment(
+    runtime: Runtime, client: StoreClient, invocation: Invocation
+) -> None:
+    """Repeat `invocation` and exit if it is blocked in the same environment as its predecessor.
+
+    The repetitions share `store_timeout_seconds`.
+    """
+    remaining_seconds = (invocation.store_timeout_seconds or 0.0) - ENVIRONMENT_TIMEOUT_SECONDS
+    if remaining_seconds <= 0 or read_environment_id() != invocation.blocked_environment_id:
+        return
+    await asyncio.sleep(ENVIRONMENT_TIMEOUT_SECONDS)
+    if client.usage.downloaded_bytes == 0 and (error := client.get_retried_error()):
+        elapsed_seconds = invocation.elapsed_seconds + ENVIRONMENT_TIMEOUT_SECONDS
+        with suppress(FunctionError):
+            await runtime.invoke(
+                replace(
+                    invocation,
+                    store_timeout_seconds=remaining_seconds,
+                    elapsed_seconds=elapsed_seconds,
+                )
+            )
+            raise StoreUnavailableError(f"a blocked worker freed the quota: {error}")
