@@ -17,7 +17,7 @@ Result = TypeVar("Result")
 PACED_READS_PER_BUCKET_SECOND = 4400
 """S3 admits 5,500 in a new bucket. The rest is for records and hedges, which are not paced."""
 BURST_SECONDS = 1.0
-DECREASE_FACTOR = 0.6
+DECREASE_FACTOR = 0.9
 MIN_SHARE_FRACTION = 0.25
 INCREASE_FACTOR = 1.01
 """For each request that had to wait, so that a worker can use what the others leave."""

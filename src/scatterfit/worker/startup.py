@@ -169,6 +169,8 @@ class Startup:
         # Only a holder can show a sign of life.
         await claim_manager.join(is_ready=invocation.claims_at_once)
         self.scope.start(supervisor.enforce_idle_timeouts())
+        if control.restart_count and not invocation.elapsed_seconds:
+            claim_manager.alarm.count_deaths(control.launched_count)
         leases = LeaseKeeper(run, runtime.launcher_id, supervisor, claim_manager, self.progress)
         self.scope.start(leases.start_tasks(self.scope))
         if not invocation.is_predecessor_starved:

@@ -133,6 +133,18 @@ def test_a_shard_that_continues_downloads_each_byte_once(encoding):
     assert sizes[1] <= sizes[0] + 8 * 20  # Each further round adds one `OVERLAP_SIZE`.
 
 
+def test_a_parquet_file_that_is_needed_whole_takes_one_request():
+    dataset, storage = create_dataset(["parquet"] * 2)
+    training = ResolvedTraining(shard_count=1, round_count=1, schedule="equal")
+    request_counts = []
+    for read_fraction in (1, 0.5):
+        storage.read_sizes.clear()
+        dataset = replace(dataset, layout=replace(dataset.layout, read_fraction=read_fraction))
+        assert read_tasks(dataset, training, storage, is_cached=True) == [EXPECTED_ROWS]
+        request_counts.append(len(storage.read_sizes))
+    assert request_counts[0] == len(dataset.files) < request_counts[1]
+
+
 @patch("scatterfit.data.order.alignment.MIN_LARGE_FILE_SIZE", 1)
 @pytest.mark.parametrize("shard_count", [2, 3, 7])
 def test_tasks_that_are_aligned_with_files_have_each_row_once(shard_count):

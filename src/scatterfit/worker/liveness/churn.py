@@ -12,6 +12,7 @@ MIN_LARGE_FLEET_SIZE = 16
 """In a smaller fleet, a worker polls only for `SMALL_FLEET_POLL_SECONDS` after a known death."""
 SMALL_FLEET_POLL_SECONDS = 30.0
 POLL_SECONDS = 2.0
+POLL_TIMEOUT_SECONDS = 0.5
 WINDOW_SECONDS = 10.0
 """An alarm counts the deaths of this period, and lasts as long."""
 MIN_DEATH_COUNT = 3
@@ -24,6 +25,7 @@ class ChurnAlarm:
         """Whether every live worker learns of an alarm within `POLL_SECONDS`."""
         self.has_occurred = asyncio.Event()
         self._worker_count = worker_count
+        self._alarm_seconds = WINDOW_SECONDS * (1 if self.is_large_fleet else 2)
         self._death_time = -math.inf
         self._log = log
         self._min_death_count = max(MIN_DEATH_COUNT, MIN_DEATH_FRACTION * worker_count)
@@ -34,7 +36,11 @@ class ChurnAlarm:
         self._renewal_end_time = -math.inf
 
     def is_active(self) -> bool:
-        return get_monotonic_time() < self._alarm_time + WINDOW_SECONDS
+        """An overdue poll suspends the alarm, because the others may be unable to read it."""
+        now = get_monotonic_time()
+        if now >= self._alarm_time + self._alarm_seconds:
+            return False
+        return now < self._samples[-1][0] + POLL_SECONDS + POLL_TIMEOUT_SECONDS
 
     def requires_renewal(self) -> bool:
         """Return whether the alarm may be active for any other worker."""
@@ -44,10 +50,10 @@ class ChurnAlarm:
         """Require renewals as after a new alarm, unless the launch has never had one."""
         if self._samples and self._samples[-1][1].alarm_count:
             self.has_occurred.set()
-            self._renewal_end_time = get_monotonic_time() + WINDOW_SECONDS + 2 * POLL_SECONDS
+            self._renewal_end_time = get_monotonic_time() + self._alarm_seconds + 2 * POLL_SECONDS
 
-    def count_death(self) -> None:
-        self._unrecorded_count += 1
+    def count_deaths(self, death_count: int = 1) -> None:
+        self._unrecorded_count += death_count
         self._has_death.set()
 
     async def exchange_counts(self) -> None:

@@ -133,7 +133,7 @@ class ClaimManager:
         if claim is not None and claim.kind == "takeover":
             await self._repeat_replacement(claim)
             return
-        self.alarm.count_death()
+        self.alarm.count_deaths()
         if claim is not None and self.alarm.is_active() and (count := self.count_takeovers()):
             await self.leases.write_lease(index, Lease(claim.invocation_id, 0, timeout_seconds=0))
             await asyncio.sleep(SECONDS_PER_TAKEOVER * count)
@@ -152,7 +152,7 @@ class ClaimManager:
         await asyncio.sleep(RECLAIM_SECONDS)
         claim = await self.claims.find_latest(worker_index)
         if claim is not None and claim.kind != "reclaim":
-            self.alarm.count_death()
+            self.alarm.count_deaths()
 
     async def hand_over(self, has_progressed: bool) -> None:
         """Start the successor of this invocation."""

@@ -26,7 +26,10 @@ from scatterfit.worker.liveness.takeover import (
 from scatterfit.worker.rounds.waiting import Wait, Waiter
 from scatterfit.worker.timing import MERGE_PHASE, ROW_PHASE, STARTUP
 
+MAX_SEARCHER_COUNT = 75
 LATE_SEARCH_SECONDS = 5.0
+LATE_RANK_COUNT = 3
+"""This many further workers of each group start to search every `LATE_SEARCH_SECONDS`."""
 PROBE_TIMEOUT_SECONDS = 1.0
 EARLY_PROBE_SECONDS = 3.0
 """The probe at a takeover would miss a hang that has just ended, so another one precedes it."""
@@ -69,8 +72,10 @@ class TakeoverMonitor:
             commit_time = await self._read_write_time(location, parent.manifest.commit_time)
             self._start_time = min(self._start_time, commit_time)
         # A search reads many keys, so in a large fleet only a few workers per group search often.
-        stride = max(1, math.isqrt(worker.supervisor.control.launched_count) // 4)
-        delay_seconds = LATE_SEARCH_SECONDS if worker.claim_manager.own_index % stride else 0.0
+        worker_count = worker.supervisor.control.launched_count
+        stride = max(1, math.isqrt(worker_count) // 4, worker_count // MAX_SEARCHER_COUNT)
+        search_rank = worker.claim_manager.own_index % stride
+        delay_seconds = LATE_SEARCH_SECONDS * math.ceil(search_rank / LATE_RANK_COUNT)
         while True:
             await asyncio.sleep(TICK_SECONDS * random.uniform(0.5, 1.5))
             now = get_monotonic_time() - delay_seconds

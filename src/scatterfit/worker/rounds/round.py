@@ -24,6 +24,8 @@ from scatterfit.worker.rounds.waiting import Waiter, is_polling_eager
 from scatterfit.worker.timing import ROUND
 
 MAX_CHECK_INTERVAL_SECONDS = 6.0
+MAX_CHECKS_PER_SECOND = 250
+"""Of the whole fleet. Each check sends four or more requests to the bucket of the records."""
 
 
 class Round(ABC):
@@ -116,13 +118,16 @@ class Round(ABC):
         """Poll for changes often only while the round takes longer than usual."""
         typical_seconds = self._worker.durations.get_latest(ROUND, default=1.0)
         overdue_seconds = 0.5 if self._scheduler.is_repeat else 1.3 * typical_seconds + 0.3
-        await asyncio.sleep(min(overdue_seconds, MAX_CHECK_INTERVAL_SECONDS))
+        worker_count = self._worker.supervisor.control.launched_count
+        added_seconds = max(0.0, worker_count / MAX_CHECKS_PER_SECOND - 1)
+        offset_seconds = added_seconds * self._worker.claim_manager.own_index / worker_count
+        await asyncio.sleep(min(overdue_seconds, MAX_CHECK_INTERVAL_SECONDS) + offset_seconds)
         while True:
             await self._check_for_changes()
             waited_seconds = get_monotonic_time() - self._start_time
             interval = min(0.3 + 0.5 * math.sqrt(waited_seconds), 5.0)
             interval = max(interval, overdue_seconds - waited_seconds)
-            await asyncio.sleep(min(interval, MAX_CHECK_INTERVAL_SECONDS))
+            await asyncio.sleep(min(interval + added_seconds, MAX_CHECK_INTERVAL_SECONDS))
 
     async def _check_for_changes(self) -> None:
         """Raise if this worker's tasks in this round and generation have become pointless."""
