@@ -24,7 +24,6 @@ from scatterfit.emulator.client import get_run_usage
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.service.operations import operate_on_run
 
-KILLED_FRACTION = 0.05
 LATE_FAULTS = {"paused": "pause", "invisible": "delayed_visibility"}
 LATE_SECONDS = 60
 
@@ -34,7 +33,7 @@ def list_rules(arguments, random, fault_free_seconds):
         shard_index = random.randrange(arguments.worker_count)
         key = f"rounds/{arguments.round_count // 2:04}/0/contribution-{shard_index:04}"
         return [{"fault": LATE_FAULTS[arguments.variant], "key": key, "seconds": LATE_SECONDS}]
-    killed_count = round(KILLED_FRACTION * arguments.worker_count)
+    killed_count = round(arguments.killed_percent / 100 * arguments.worker_count)
     return [
         {
             "fault": "kill",
@@ -105,6 +104,7 @@ def main():
     parser.add_argument("variant", choices=["kills", "handover", *LATE_FAULTS])
     defaults = {
         "worker-count": 40,
+        "killed-percent": 5,
         "round-count": 12,
         "row-count": 2_000_000,
         "parameter-count": 1_000_000,

@@ -8,7 +8,7 @@ from collections import deque
 from itertools import count
 from typing import NamedTuple
 
-from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.protocol.leases import Lease
 from scatterfit.protocol.run import Run
 from scatterfit.worker.liveness.churn import POLL_SECONDS
