@@ -13,8 +13,10 @@ queues it, the worker invokes a successor and exits. That successor retries its 
 timeout, so it outlasts an outage as its predecessor would have. Of 78 simulated partitions at a full quota, 16 stalled
 before and none after. Of 94 outages and hangs, the same one stalled in both.
 
-The exit is an error, which discards the execution environment. With a normal exit, the emulator gave the next event the
-same unreachable environment.
+The exit is an error, after which the emulator discards the execution environment. With a normal exit, it gave the next event the
+same unreachable environment. Lambda only resets the environment, and may reuse it. A successor that finds the kernel's boot id of its
+predecessor, and can download nothing for 15 s, therefore repeats its invocation and exits too. That the boot id survives a reset was not
+checked on AWS. Without that comparison, successors also left during a real outage, the watchdog took the slot, and it restarted a healthy run.
 
 A long outage now costs up to eight short invocations per minute. At a full quota it replaces those workers, whose usage
 since their last entry is not recorded.
