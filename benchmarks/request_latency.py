@@ -41,8 +41,9 @@ def generate_table(row_count, seed, has_strings=True):
     numbers = random.lognormal(size=(5, row_count))
     logits = np.sin(ids).sum(axis=0) / 2 + np.log(numbers).sum(axis=0) / 3 - 3
     columns = dict(zip(NUMERIC + CATEGORICAL, [*numbers, *ids], strict=True))
-    for name in CATEGORICAL[5:] if has_strings else ():
-        columns[name] = [f"v{value * 40503 % 2**28:07x}" for value in columns[name].tolist()]
+    for name in CATEGORICAL[5:]:
+        values = columns[name] * 40503 % 10**8
+        columns[name] = values.astype(str) if has_strings else values
     for name in ("tags", "viewed"):
         offsets = np.append(0, random.integers(0, 11, row_count).cumsum())
         columns[name] = pa.ListArray.from_arrays(offsets, random.zipf(1.2, offsets[-1]) % 10**5)

@@ -23,6 +23,7 @@ def _compile_all_kernels() -> None:
     from concurrent.futures import ProcessPoolExecutor
 
     from scatterfit.data.join.warmup import compile_join_kernels
+    from scatterfit.models.serving.request_predictor import compile_request_kernels
 
     types = ["deepfm", "fm", "linear", *["dcn"] * bool(find_spec("torch"))]
     models = [*(ModelConfig(type=name) for name in types), ModelConfig(rank=1)]
@@ -32,6 +33,7 @@ def _compile_all_kernels() -> None:
         *(partial(factory.compile_kernels, model) for model in models),
         warmup.compile_kernels,
         compile_join_kernels,
+        compile_request_kernels,
         search.compile_kernels,
     ]
     with ProcessPoolExecutor(min(get_core_count(), len(groups))) as executor:

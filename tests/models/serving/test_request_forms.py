@@ -12,9 +12,10 @@ def predict_file(model, rows):
     return model.predict("rows.parquet").tolist()
 
 
-def test_rows_matrices_and_scalars():
-    model = export_model("model", {"serving_values": {"ad": 3}})
-    rows = generate_rows(20, 1).assign(site="b.org")
+@pytest.mark.parametrize("table", [{"type": "linear"}, {}, {"rank": 3}, {"type": "deepfm"}])
+def test_rows_matrices_and_scalars(table):
+    model = export_model("model", {"serving_values": {"ad": 3}}, table | {"parameter_count": 8000})
+    rows = generate_rows(130, 1).assign(site="b.org")
     expected = predict_file(model, rows)
     columns = rows.to_dict("list")
     for request in (

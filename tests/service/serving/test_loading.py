@@ -65,8 +65,9 @@ def test_missing_or_damaged_export_is_refused(platform, model_directory):
             scatterfit.load_model(url, platform=platform)
 
 
-def test_used_model_can_be_pickled(model_directory):
-    model = scatterfit.load_model(model_directory)
+def test_used_model_can_be_pickled(monkeypatch):
+    force_table_shards(monkeypatch)
+    model = export_model("model")
     rows = generate_rows(5).to_dict("list")
     expected = model.predict(rows)
     np.testing.assert_array_equal(pickle.loads(pickle.dumps(model)).predict(rows), expected)

@@ -19,6 +19,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tritonclient.utils import np_to_triton_dtype
 
 import scatterfit
+from scatterfit.service.serving.model_sources import open_model_source
 from tests.jobs import COMMAND
 from tests.released.sample_store import create_job
 from tests.service.serving.logs import BUCKET, export_model, force_table_shards, generate_rows
@@ -184,6 +185,16 @@ def test_each_response_under_load_is_that_of_one_whole_model(
         response = json.loads(text)
         assert status == 200, text
         assert response["outputs"][0]["data"] == expected[response["model_version"]]
+
+
+def test_sharded_model_of_a_registry_outlasts_its_temporary_files(tmp_path, platform, monkeypatch):
+    force_table_shards(monkeypatch)
+    scatterfit.train(create_job(tmp_path, 1, name="sharded"), "model", platform=platform)
+    with open_model_source("registry:sharded", False, platform) as source:
+        model = source.load_model()
+    assert len(model.mapped_table.shards) == 2
+    expected = scatterfit.load_model("model").predict(tmp_path / "holdout.csv")
+    np.testing.assert_array_equal(model.predict(tmp_path / "holdout.csv"), expected)
 
 
 def remove_nulls(table):

@@ -110,13 +110,13 @@ class ShiftDetector:
             items = [f"{shift.name!r} {shift.description}" for shift in shifts]
             _logger.warning("note: unlike in training, in %s %s", input_name, _join_items(items))
 
-    def observe_request(self, rows: RowBatch) -> None:
-        """Like `observe_batches`, for the first requests of a service and few of the others."""
+    def count_request(self, row_count: int) -> bool:
+        """Return whether to observe a request: one of the first, or one of few later ones."""
         self._request_count += 1
-        is_early = self._first_row_count < FIRST_CHECK_COUNT * MIN_ROW_COUNT
-        if is_early or self._request_count % REQUEST_CHECK_INTERVAL == 0:
-            self._first_row_count += min(rows.row_count, MIN_ROW_COUNT)
-            list(self.observe_batches([rows]))
+        if self._first_row_count >= FIRST_CHECK_COUNT * MIN_ROW_COUNT:
+            return self._request_count % REQUEST_CHECK_INTERVAL == 0
+        self._first_row_count += min(row_count, MIN_ROW_COUNT)
+        return True
 
     def observe_batches(self, batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
         """Yield the rows to predict, and then note the shifts of evenly spaced ones among them.

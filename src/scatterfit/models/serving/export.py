@@ -31,7 +31,12 @@ from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.profile.observed_values import apply_profile
 from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError, InvalidJobError
-from scatterfit.kernels.arrays import Floats, compute_tensor_digest
+from scatterfit.kernels.arrays import (
+    DIGEST_BLOCK_ROW_COUNT,
+    Floats,
+    allocate_rows,
+    compute_tensor_digest,
+)
 from scatterfit.kernels.digests import TABLE_NAME, compute_checksum_digest, sum_row_hashes
 from scatterfit.models.embeddings.sliced_version import SlicedVersion
 from scatterfit.models.interface.composite import CompositeReplica
@@ -64,7 +69,9 @@ from scatterfit.models.serving.table_shards import (
 )
 
 if TYPE_CHECKING:
+    from scatterfit.data.formats.requests.encoding import RequestEncoder
     from scatterfit.models.families.pytorch.network import Network
+    from scatterfit.models.serving.request_predictor import Result
 
 FORMAT_VERSION = FEATURE_VERSION
 """A model is written with its feature version, so that a reader without those rules refuses it."""
@@ -151,19 +158,48 @@ class TrainedModel:
         probabilities. Several labels give one column each, unless `label` selects one. `quoting`
         declares for CSV and TSV files what `data.quoting` does in a job.
         """
-        source = convert_rows(source, self.description.data)
-        if is_table(source) and self._hash_request and (rows := self._hash_request(source)):
-            self._shift_detector.observe_request(rows)
-            return predict_batches(self, [rows], label)
+        source = source if type(source) is dict else convert_rows(source, self.description.data)
+        if is_table(source) and (predictions := self._predict_request(source, label)) is not None:
+            return predictions
         return predict_batches(self, self._read_batches(source, quoting), label)
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy prepares its own kernels, which a pickle would compile again."""
+        return TrainedModel, (self.description, self.tensors, self.mapped_table, self.open_files)
+
+    def _predict_request(self, source: Any, label: str | None) -> NDArray[np.float64] | None:
+        """Return None for a request that only `_read_batches` can read or refuse."""
+        if self._encoder is None or (request := self._encoder.encode_request(source)) is None:
+            return None
+        if self._request_predictor is None or label is not None:
+            if (rows := request.hash_rows()) is None:
+                return None
+            if self._shift_detector.count_request(rows.row_count):
+                list(self._shift_detector.observe_batches([rows]))
+            return predict_batches(self, [rows], label)
+        kinds, hashes, predictions = self._request_predictor(*request.arguments)
+        if not request.accepts_result(kinds, hashes):
+            return None
+        if self._shift_detector.count_request(len(hashes)):
+            rows = RowBatch(np.zeros(len(hashes), np.float32), hashes)
+            list(self._shift_detector.observe_batches([rows]))
+        return predictions
+
     @cached_property
-    def _hash_request(self) -> Callable[[Any], RowBatch | None] | None:
-        from scatterfit.data.formats.requests.hasher import RequestHasher  # Loads pyarrow.
+    def _encoder(self) -> "RequestEncoder | None":
+        from scatterfit.data.formats.requests.encoding import RequestEncoder  # Loads pyarrow.
 
         if get_row_options(self.description.model).has_numeric_values:
             return None
-        return RequestHasher(prepare_config(self.description.data)).hash_rows
+        return RequestEncoder(prepare_config(self.description.data))
+
+    @cached_property
+    def _request_predictor(self) -> "Callable[..., Result] | None":
+        from scatterfit.models.serving.request_predictor import create_request_predictor
+
+        if len(self._heads) > 1 or get_features(self.description.data).list_fields:
+            return None
+        return create_request_predictor(self.predictor)
 
     def _read_batches(self, source: PredictionInput, quoting: Quoting | None) -> Iterator[RowBatch]:
         description = self.description
@@ -364,8 +400,20 @@ def _read_tensor_file(file: Path) -> tuple[ModelDescription, Tensors]:
     with safe_open(file, framework="numpy") as content:
         text = get_description(content)
         names = content.keys()
-        tensors = {name: content.get_tensor(name) for name in names}
+        tensors = {name: _read_tensor(content, name) for name in names}
     return verify_description(text, tensors), tensors
+
+
+def _read_tensor(content: Any, name: str) -> NDArray[Any]:
+    """Rows are read at random, so a table gets huge pages, and no row spans two cache lines."""
+    stored = content.get_slice(name)
+    if name != TABLE_NAME or stored.get_dtype() != "F32" or len(stored.get_shape()) != 2:
+        return cast(NDArray[Any], content.get_tensor(name))
+    table = allocate_rows(*stored.get_shape())
+    for start in range(0, len(table), DIGEST_BLOCK_ROW_COUNT):
+        rows = slice(start, min(start + DIGEST_BLOCK_ROW_COUNT, len(table)))
+        table[rows] = stored[rows]
+    return table
 
 
 def verify_description(text: bytes, tensors: Tensors) -> ModelDescription:

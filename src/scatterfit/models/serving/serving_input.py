@@ -94,7 +94,7 @@ def iterate_input_batches(
 
 def is_table(source: PredictionInput) -> bool:
     """Return whether `source` has rows in memory, as opposed to the names of files."""
-    return isinstance(source, Mapping) or hasattr(source, "__arrow_c_stream__")
+    return isinstance(source, (dict, Mapping)) or hasattr(source, "__arrow_c_stream__")
 
 
 def is_url(pattern: str) -> bool:

@@ -25,7 +25,7 @@ def convert_rows(source: Any, config: DataConfig) -> Any:
         raise InvalidInputError(
             f"the array has {source.shape[1]} columns, expected {len(names)}: {format_names(names)}"
         )
-    return dict(zip(names, source.T, strict=True))
+    return dict(zip(names, source.T.copy(), strict=True))
 
 
 def _transpose_rows(rows: Sequence[Any], defaults: Mapping[str, Any]) -> dict[Any, Sequence[Any]]:
@@ -46,6 +46,9 @@ def _transpose_rows(rows: Sequence[Any], defaults: Mapping[str, Any]) -> dict[An
 def count_rows(columns: Iterable[Any]) -> int | None:
     """Return the length of the first column that has a value for each row, if there is one."""
     for column in columns:
+        is_sequence = type(column) is list or (type(column) is np.ndarray and column.ndim)
+        if is_sequence and len(column) > 1:
+            return len(column)  # The abstract classes below take microseconds.
         if isinstance(column, Mapping):
             if (row_count := count_rows(column.values())) is not None:
                 return row_count

@@ -67,7 +67,7 @@ class DeepFmPredictor:
         logits = np.full(rows.row_count, self.bias, np.float32)
         minibatch = allocate_minibatch(self.network, rows, PREDICTED_BLOCK_ROW_COUNT, self.width)
         width = get_kernel_width(self.width)
-        _add_logits(view_read_only(self.table), width, self.network, rows, lists, minibatch, logits)
+        add_logits(view_read_only(self.table), width, self.network, rows, lists, minibatch, logits)
         if not np.isfinite(logits).all():
             raise ModelError("the model computes a non-finite logit")
         return logits
@@ -171,7 +171,7 @@ def _apply_layers(network: Network, activations: Floats) -> None:
 
 
 @kernel
-def _add_logits(
+def add_logits(
     table: Floats,
     width: int | None,
     network: Network,

@@ -42,7 +42,7 @@ def compute_logits(table: Floats, shape: RowShape, bias: float, batch: RowBatch)
     rows, lists = flatten_rows(batch, len(table))
     table, width = view_read_only(table), shape.parameter_count
     if shape.is_specialized:
-        _fill_logits(table, shape.group_count > 1, np.float32(bias), rows, lists, logits)
+        fill_logits(table, shape.group_count > 1, np.float32(bias), rows, lists, logits)
     else:
         _fill_logits_of_any_rank(table, width, np.float32(bias), rows, lists, logits)
     if not np.isfinite(logits).all():
@@ -116,7 +116,7 @@ def add_lists(
 
 
 @kernel
-def _fill_logits(
+def fill_logits(
     table: Floats,
     has_factors: bool,
     bias: np.float32,

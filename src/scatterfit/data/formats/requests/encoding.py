@@ -1,4 +1,4 @@
-"""Hashes the requests of one model, with everything prepared that does not depend on their rows."""
+"""Turns the requests of one model into arguments of `hash_request`, with little Python code."""
 
 import ctypes
 from collections.abc import Iterator, Mapping
@@ -15,6 +15,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.row_hashing import HashingContext
 from scatterfit.data.features.columns import get_columns, get_features
+from scatterfit.data.features.list_kernels import Hashes
 from scatterfit.data.formats.frames.conversion import (
     TABLE_NAME,
     convert_named_column,
@@ -40,20 +41,51 @@ if TYPE_CHECKING:
 
 MAX_ROW_COUNT = 20_000
 """Beyond this, the fixed cost of `TableConverter` is negligible, and its memory is bounded."""
+MAX_BOXED_VALUE_COUNT = 20_000
 MAX_LAYOUT_COUNT = 64
 
 _CODES = {
     np.dtype(name): ord(code)
     for name, code in zip(("i8", "u8", "i4", "u4", "f8", "f4"), "lLiIgf", strict=True)
 }
+_PLAIN_DTYPES = set(map(np.dtype, ("i8", "u8", "i4", "f8", "?", "O")))
 _PADDING = bytes(PADDING_SIZE)
 _NO_LABELS = np.broadcast_to(np.float32(np.nan), 1 << 30)
 _Value = str | int | float | bool | None
-_PLAIN_COLUMNS = list[list[list[_Value] | _Value] | _Value]
 _ERRORS = (InvalidInputError, TypeError, ValueError, OverflowError, pa.ArrowException)
 _get_address = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctypes.c_char_p)(
     ("PyCapsule_GetPointer", ctypes.pythonapi)
 )
+
+
+class _PlainColumns(msgspec.Struct, array_like=True):
+    """msgspec caches the analysis of a type only for a struct."""
+
+    columns: list[list[list[_Value] | _Value] | _Value]
+
+
+class EncodedRequest(NamedTuple):
+    arguments: tuple[Any, ...]
+    row_count: int
+    columns: list[Any]
+    """Those in the MessagePack message."""
+    capsules: object
+    """They own the Arrow structures whose addresses are among `arguments`."""
+
+    def accepts_result(self, kinds: int, hashes: Hashes) -> bool:
+        """Return whether this result of `hash_request` equals that of `TableConverter`."""
+        if kinds & UNSUPPORTED or len(hashes) != self.row_count:
+            return False
+        return not kinds & AMBIGUOUS or _has_plain_types(self.columns)
+
+    def hash_rows(self) -> RowBatch | None:
+        kinds, hashes, lengths, elements = hash_request(*self.arguments)
+        if not self.accepts_result(kinds, hashes):
+            return None
+        labels = _NO_LABELS[: self.row_count]
+        if not lengths.size:
+            return RowBatch(labels, hashes)
+        return RowBatch(labels, hashes, list_lengths=lengths, list_hashes=elements)
 
 
 class _Layout(NamedTuple):
@@ -69,8 +101,8 @@ class _Layout(NamedTuple):
     evaluator: "Evaluator | None"
 
 
-class RequestHasher:
-    """Thread-safe. Gives the hashes of `TableConverter`, or None if the caller must use that."""
+class RequestEncoder:
+    """Thread-safe. After any result of None, the caller must use `TableConverter` instead."""
 
     def __init__(self, config: DataConfig) -> None:
         self._config = config
@@ -85,17 +117,31 @@ class RequestHasher:
         self._has_lossy_types = any(rules.lossy_types for rules in features.value_rules.values())
         self._layouts: dict[tuple[Any, ...], _Layout | None] = {}
 
-    def hash_rows(self, request: Any) -> RowBatch | None:
+    def encode_request(self, request: Any) -> EncodedRequest | None:
         """An invalid request gives None too, so only `TableConverter` describes errors."""
         try:
             if isinstance(request, dict):
-                return self._hash_columns(request)
+                return self._encode_columns(request)
+            if is_data_frame(request, "pandas") and self._is_small_and_plain(request):
+                values = request.to_numpy(object, na_value=None).T.tolist()
+                return self._encode_columns(
+                    dict(zip(request.columns.tolist(), values, strict=True))
+                )
             batch = self._convert_frame(request)
-            return None if batch is None else self._hash_batch(batch)
+            return None if batch is None else self._encode_batch(batch)
         except _ERRORS:
             return None
 
-    def _hash_columns(self, request: dict[Any, Any]) -> RowBatch | None:
+    def _is_small_and_plain(self, frame: Any) -> bool:
+        """Return whether a pandas frame means the same as its values, which are faster to get."""
+        if self._steps or self._has_lossy_types or not frame.columns.is_unique:
+            return False
+        is_small = frame.size <= MAX_BOXED_VALUE_COUNT and not any(frame.index.names)
+        return is_small and all(
+            dtype in _PLAIN_DTYPES or dtype.type is str for dtype in set(frame.dtypes.tolist())
+        )
+
+    def _encode_columns(self, request: dict[Any, Any]) -> EncodedRequest | None:
         if (layout := self._get_layout(tuple(request))) is None:
             return None
         columns = [*request.values(), *layout.constants]
@@ -115,12 +161,12 @@ class RequestHasher:
             results = self._derive_columns(layout.evaluator, arrays, row_count)
             derived = pa.record_batch(results, self._derived_names)
         stored = [columns[index] for index in layout.stored_indices]
-        return self._call_kernel(stored, derived, self._derived_indices, row_count)
+        return self._pack_request(stored, derived, self._derived_indices, row_count)
 
     def _convert_frame(self, frame: Any) -> pa.RecordBatch | None:
         library = type(frame).__module__.partition(".")[0]
         is_arrow = isinstance(frame, pa.Table | pa.RecordBatch)
-        is_frame = is_data_frame(frame, "pandas") or is_data_frame(frame, "polars")
+        is_frame = not is_arrow and any(is_data_frame(frame, name) for name in ("pandas", "polars"))
         if not (is_arrow or is_frame) or not 0 < len(frame) <= MAX_ROW_COUNT:
             return None
         if is_frame:
@@ -132,7 +178,7 @@ class RequestHasher:
             batches = list(check_lossy_types(batches, self._config, library))
         return batches[0] if len(batches) == 1 else None
 
-    def _hash_batch(self, batch: pa.RecordBatch) -> RowBatch | None:
+    def _encode_batch(self, batch: pa.RecordBatch) -> EncodedRequest | None:
         names = batch.schema.names
         if (layout := self._get_layout(tuple(names))) is None:
             return None
@@ -142,7 +188,7 @@ class RequestHasher:
             if layout.evaluator:
                 columns += self._derive_columns(layout.evaluator, arrays, len(batch))
             batch = pa.record_batch(columns, [""] * len(columns))
-        return self._call_kernel([], batch, layout.arrow_indices, len(batch))
+        return self._pack_request([], batch, layout.arrow_indices, len(batch))
 
     def _derive_columns(
         self, evaluator: "Evaluator", arrays: dict[str, pa.Array], row_count: int
@@ -155,25 +201,15 @@ class RequestHasher:
             raise ValueError("an expression cannot read a row")
         return [result.arrays[name] for name in self._derived_names]
 
-    def _call_kernel(
+    def _pack_request(
         self, columns: list[Any], batch: pa.RecordBatch | None, indices: Integers, row_count: int
-    ) -> RowBatch | None:
+    ) -> EncodedRequest:
         _encoder.encode_into([*columns, _PADDING], content := bytearray())
-        message = np.frombuffer(content, np.uint8)
         schema = array = 0
-        if batch is not None:
-            capsules = batch.__arrow_c_array__()
+        if capsules := batch is not None and batch.__arrow_c_array__():
             schema, array = map(_get_address, capsules, (b"arrow_schema", b"arrow_array"))
-        kinds, hashes, lengths, elements = hash_request(
-            message, schema, array, indices, *self._program
-        )
-        if kinds & UNSUPPORTED or len(hashes) != row_count:
-            return None
-        if kinds & AMBIGUOUS:
-            _check_plain_types(columns)
-        if not lengths.size:
-            return RowBatch(_NO_LABELS[:row_count], hashes)
-        return RowBatch(_NO_LABELS[:row_count], hashes, list_lengths=lengths, list_hashes=elements)
+        arguments = (np.frombuffer(content, np.uint8), schema, array, indices, *self._program)
+        return EncodedRequest(arguments, row_count, columns, capsules)
 
     def _get_layout(self, keys: tuple[Any, ...]) -> _Layout | None:
         try:
@@ -232,8 +268,12 @@ def _encode_array(array: Any) -> Any:
 _encoder = msgspec.msgpack.Encoder(enc_hook=_encode_array, decimal_format="number")
 
 
-def _check_plain_types(columns: list[Any]) -> None:
-    """Raise `ValueError` for an object such as a date, which MessagePack turns into a string."""
+def _has_plain_types(columns: list[Any]) -> bool:
+    """Return False for an object such as a date, which MessagePack turns into a string."""
     lists = [c.tolist() for c in columns if isinstance(c, np.ndarray) and c.dtype.hasobject]
     lists += (column for column in columns if not isinstance(column, np.ndarray))
-    msgspec.convert(lists, _PLAIN_COLUMNS)
+    try:
+        msgspec.convert([lists], _PlainColumns)
+    except msgspec.ValidationError:
+        return False
+    return True

@@ -1,10 +1,11 @@
-"""`RequestHasher` gives the hashes of `TableConverter` or none, and accepts ordinary requests."""
+"""The request kernel gives the hashes of `TableConverter`, or for an unusual request none."""
 
 import datetime
 import random
 from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
@@ -13,7 +14,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, Field, ValueRules
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.features.notations import DISTINCT_NOTATIONS
-from scatterfit.data.formats.requests.hasher import RequestHasher
+from scatterfit.data.formats.requests.encoding import RequestEncoder
 from scatterfit.models.serving.serving_input import iterate_input_batches, prepare_config
 
 SMALL_INTEGERS = [0, 1, 7, -1, -33, 127, 200, 70_000, -(2**31), 2**24 + 1, 1_772_000_000]
@@ -60,9 +61,7 @@ def create_config(rng=None):
             kind = rng.choice(["text", "word", "integer", "instant"])
             rules[name] = ValueRules(kept_notations=notations, kind=kind)
     fields = tuple(Field(hash_key=index + 2, **item) for index, item in enumerate(keys))
-    features = FeatureSpec(
-        version=version, fields=fields, value_rules=rules
-    )
+    features = FeatureSpec(version=version, fields=fields, value_rules=rules)
     columns = {"numeric": ("count", "price"), "categorical": ("id", "tags"), "crosses": crosses}
     return DataConfig(train=(), features=features, serving_values={"site": "a"}, **columns)
 
@@ -82,8 +81,9 @@ def draw_column(rng, row_count, is_list):
 
 
 def check_request(config, request):
-    """Return whether the hasher supports `request`."""
-    if rows := RequestHasher(prepare_config(config)).hash_rows(request):
+    """Return whether the kernel supports `request`."""
+    encoded = RequestEncoder(prepare_config(config)).encode_request(request)
+    if rows := encoded and encoded.hash_rows():
         expected = concatenate_batches(list(iterate_input_batches(request, config)))
         for name in ("hashes", "list_lengths", "list_hashes"):
             np.testing.assert_array_equal(getattr(rows, name), getattr(expected, name))
@@ -110,6 +110,7 @@ def test_supported_request_has_the_hashes_of_the_table_converter(seed):
         except (TypeError, OverflowError, pa.ArrowException):
             continue
         outcomes.append(check_request(config, table[rng.randrange(row_count) :]))
+        outcomes.append(check_request(config, pd.DataFrame(columns)))
     assert 0.4 < np.mean(outcomes) < 0.9
 
 
@@ -121,7 +122,8 @@ def test_ordinary_requests_are_supported():
         columns,
         table,
         table.drop_columns("site"),
-        table.to_pandas(),
+        pd.DataFrame(columns),
+        table.to_pandas().astype({"price": "f4"}),
         pl.from_arrow(table),
         context | {"price": np.ones((300, 2), np.float32)[:, 0]},
         columns | {"tags": np.arange(900).reshape(300, 3)},
