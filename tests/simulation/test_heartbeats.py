@@ -52,3 +52,11 @@ def test_a_dead_worker_is_taken_over_without_a_clock_probe(skew_seconds):
     )
     world = simulate(replace(scenario, faults=faults, is_client_attached=False))
     assert list_writes(world, "0/0/claim-1")[0].time < 45
+
+
+def test_only_the_first_of_equal_tasks_of_a_few_seconds_has_a_heartbeat():
+    scenario = Scenario(workload=Workload(train_seconds=2.8), round_count=6)
+    world = simulate_and_check(scenario)
+    first_commit_time = list_writes(world, "manifests/0001.json")[0].time
+    assert max(write.time for write in list_writes(world, "heartbeat")) < first_commit_time
+    assert not list_writes(world, "claim-1")

@@ -14,6 +14,7 @@ from simulation.logs import LogSettings
 from simulation.real_job import INPUT_PREFIX
 from simulation.scenario import Scenario
 from simulation.world import simulate
+from tests.simulation.test_scripted_faults import list_writes
 
 LOGS = LogSettings(
     workload=Workload(click_rate=0.2),
@@ -58,3 +59,37 @@ def expected():
 def test_evaluation_is_that_of_a_run_without_faults(fault, expected):
     assert expected["metrics"]["auc"] is not None
     assert simulate_evaluation(fault) == expected
+
+
+SAMPLED_TABLES = {
+    "data": TABLES["data"],
+    "training": {"shard_count": 2, "round_count": 9, "epoch_count": 1},
+}
+SAMPLED = Scenario(
+    shard_count=2,
+    round_count=9,
+    real_job=RandomJob(SAMPLED_TABLES, LOGS),
+    constants={
+        "scatterfit.core.set_aside.SAMPLE_ROW_COUNT": 300,
+        "scatterfit.worker.rounds.set_aside.UPLOAD_INTERVAL_SECONDS": 1,
+    },
+)
+
+
+def test_one_upload_has_the_samples_of_several_rounds_and_none_is_read():
+    world = simulate(SAMPLED)
+    assert check_history(world.history) == []
+    requests = [request for request in world.history.requests if "set-aside/" in request.key]
+    assert {request.method for request in requests} == {"create", "delete"}
+    assert len({request.key for request in requests}) < SAMPLED.round_count
+
+
+@pytest.mark.parametrize("key", ["0006/0/contribution-0001", "evaluation-0001"])
+def test_a_replacement_recomputes_only_the_samples_since_the_last_upload(key):
+    world = simulate(replace(SAMPLED, faults=(Fault("kill", key),)))
+    assert check_history(world.history) == []  # The digest covers the fitted intercept.
+    uploads = list_writes(world, "set-aside/")
+    uploads = [upload for upload in uploads if upload.key.endswith("-0001")]
+    first_keys = [upload.key for upload in uploads if upload.agent == uploads[0].agent]
+    later_keys = [upload.key for upload in uploads if upload.agent != uploads[0].agent]
+    assert max(first_keys) < min(later_keys)

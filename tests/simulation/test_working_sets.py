@@ -3,10 +3,12 @@
 import math
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from simulation.faults import WRITES, Fault
 from simulation.scenario import Scenario, Workload
+from simulation.working_sets import ToyWorkingSetModel
 from tests.simulation.test_scripted_faults import list_writes, simulate_and_check
 
 ONE_LEVEL = Scenario(model="sum", has_working_sets=True, round_count=3, checkpoint_interval=2)
@@ -80,3 +82,20 @@ def test_rows_are_read_twice_only_if_they_do_not_fit():
     )
     assert retained == pytest.approx(broadcast, rel=0.1)  # Hedges differ.
     assert repeated == pytest.approx(2 * broadcast, rel=0.1)
+
+
+def test_a_slice_with_large_sections_pads_no_other_slot(monkeypatch):
+    gather_rows = ToyWorkingSetModel.gather_rows
+    size = 100_000
+
+    def gather_more_keys(model, slice_index, parameters, requests):
+        if slice_index == 0:
+            keys = (msgspec.msgpack.decode(request) + [0] * size for request in requests)
+            requests = list(map(msgspec.msgpack.encode, keys))
+        return gather_rows(model, slice_index, parameters, requests)
+
+    monkeypatch.setattr(ToyWorkingSetModel, "gather_rows", gather_more_keys)
+    world = simulate_and_check(ONE_LEVEL, round_count=5)
+    large, small = (list_writes(world, f"0003/0/next-rows-000{index}")[0] for index in (0, 1))
+    assert len(small.body) < size / 10
+    assert 4 * size < len(large.body) < 4.2 * size

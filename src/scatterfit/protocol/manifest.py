@@ -60,6 +60,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     payload_sizes: PayloadSizes = PayloadSizes()
     """Predicted for the next round."""
     measured_sizes: PayloadSizes = PayloadSizes()
+    slot_reductions: tuple[tuple[int, int], ...] = ()
+    """With working sets on one level: by how many bytes each slice's sections of the contributions,
+    and its responses, were smaller than the largest. A few slices hold all dense layers."""
     staged: tuple[bytes, ...] = ()
     """Only in version 0 of a run with a `kernel_version` below 4. Its digest covers this."""
     evaluation: Evaluation | None = None

@@ -2,6 +2,7 @@
 
 import math
 from contextlib import suppress
+from functools import cached_property
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.schedule import get_round_fraction, is_pilot_round
 from scatterfit.errors import CorruptObjectError
 from scatterfit.kernels.pages import map_pages
+from scatterfit.protocol.coverage import get_max_payload_sizes
 from scatterfit.protocol.manifest import Commit, Manifest
 from scatterfit.protocol.records import retry_corrupt_read
 from scatterfit.protocol.run import Run
@@ -67,6 +69,8 @@ class RoundOutputs:
         self.graph = self.stage.graph
         self.parent_digest = run.spec_digest if parent is None else parent.digest
         self._sizes = PayloadSizes() if parent is None else parent.manifest.payload_sizes
+        reductions = parent and parent.manifest.slot_reductions
+        self._slot_reductions = reductions or ((0, 0),) * len(self.graph.shards)
 
     def get_location(self, task: Task) -> Location:
         if task.step is Step.MANIFEST:
@@ -82,11 +86,12 @@ class RoundOutputs:
             return [_add_margin(self._sizes.delta), 0, 0]
         section_count = self.graph.get_node(task).section_count
         if task.step is Step.CONTRIBUTION:
-            return [_add_margin(self._sizes.contribution)] * section_count
+            return self._contribution_slot_sizes[:section_count]
         if task.step is Step.PARTIAL_SUM:
             return [_add_margin(self._sizes.partial_sum)] * section_count
         if task.step is Step.NEXT_ROWS:
-            return [_add_margin(self._sizes.delta)] * section_count
+            _, reduction = self._slot_reductions[task.shard_index]
+            return [_add_margin(max(self._sizes.delta - reduction, 0))] * section_count
         if task.step is Step.RELAYED_NEXT_ROWS:
             digest_size = DIGEST_SIZE * len(self.graph.get_node(task).input_shards)
             return [_add_margin(self._sizes.response + digest_size)] * section_count
@@ -109,6 +114,11 @@ class RoundOutputs:
         groups = [node.input_shards] * section_count if is_relay else slice_groups
         sizes = {length: _add_margin(part_size * length) for length in set(map(len, groups))}
         return [sizes[len(group)] for group in groups]
+
+    @cached_property
+    def _contribution_slot_sizes(self) -> list[int]:
+        size = self._sizes.contribution
+        return [_add_margin(max(size - reduction, 0)) for reduction, _ in self._slot_reductions]
 
     async def has_output(self, task: Task) -> bool:
         """Return whether the output of `task` exists, without reading or verifying it."""
@@ -279,6 +289,15 @@ def predict_response_sizes(
         predicted,
         delta=int(sizes.delta * float(following / sent) ** DEFAULT_GROWTH_EXPONENT),
         response=int(sizes.response * float(following / consumed) ** DEFAULT_GROWTH_EXPONENT),
+    )
+
+
+def compute_slot_reductions(headers: list[Header]) -> tuple[tuple[int, int], ...]:
+    """Return `Manifest.slot_reductions`, given the header of a response from each owner."""
+    largest = get_max_payload_sizes(headers)
+    return tuple(
+        (largest.contribution - sizes.contribution, largest.delta - sizes.delta)
+        for sizes in (header.payload_sizes for header in headers)
     )
 
 

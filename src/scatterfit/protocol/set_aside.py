@@ -1,7 +1,7 @@
 """Stores the rows that training tasks set aside. Imports no kernel.
 
-They depend on neither a version nor a generation, so every attempt writes the same bytes to one
-key. They are a cache: whoever finds them missing or damaged can compute them from the input.
+They depend on neither a version nor a generation, so every attempt sets the same rows aside.
+They are a cache: whoever finds them missing or damaged can compute them from the input.
 """
 
 from contextlib import suppress
@@ -17,11 +17,12 @@ from scatterfit.storage.interface import Location
 CHECKSUM_SIZE = 16
 
 
-async def write_set_aside(run: Run, round_index: int, shard_index: int, payload: Buffer) -> None:
+async def write_set_aside(run: Run, round_index: int, shard_index: int, payload: Buffer) -> bool:
+    """Return whether this call is known to have stored `payload`."""
     if run.unconfirmed_log_name is not None:
-        return  # No committed digest covers these rows, and a later evaluation would read them.
+        return False  # No committed digest covers these rows, which a later evaluation would read.
     location = run.keys.get_set_aside(round_index, shard_index)
-    await run.client.create(location, [_compute_checksum(location, payload), payload])
+    return await run.client.create(location, [_compute_checksum(location, payload), payload])
 
 
 async def read_set_aside(run: Run, round_index: int, shard_index: int) -> Buffer | None:

@@ -17,9 +17,10 @@ from scatterfit.worker.budget import MemoryBudget
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.utilization import UtilizationMeter
-from scatterfit.worker.prefetch import Prefetcher, RowKey
+from scatterfit.worker.prefetch import Prefetcher
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.runtime import Runtime
+from scatterfit.worker.set_aside_cache import SetAsideCache
 from scatterfit.worker.storage_ledger import StorageLedger
 from scatterfit.worker.timing import Durations, Progress, Timeline
 
@@ -68,8 +69,7 @@ class WorkerContext:
     """What the last update phase has read for a shard's next working set, by source and shard."""
     confirmation: asyncio.Task[None] | None = None
     """Ends once the store holds the manifest that this worker derived last."""
-    last_set_aside: dict[RowKey, bytes] = field(default_factory=dict)
-    """What the last round set aside and did not store. With one round, it is the whole sample."""
+    last_set_aside: SetAsideCache = field(default_factory=SetAsideCache)
 
     def __post_init__(self) -> None:
         self.slice_slots = asyncio.Semaphore(self.budget.merge_count)

@@ -19,6 +19,9 @@ MAX_ADVANCING_ATTEMPT_COUNT = 3
 """The first attempt, a takeover and its replacement. Later attempts postpone no stall."""
 MIN_RECORDED_ATTEMPT_SECONDS = 5.0
 """A shorter first attempt is not worth a write: its retries delay a stall by little."""
+TYPICAL_TASK_FACTOR = 1.25
+MAX_FIRST_HEARTBEAT_SECONDS = 3.5
+"""Observers wait for 1.5 times their own row phase, and at most for `MAX_SILENCE_SECONDS`."""
 PEAK_DECAY_FACTOR = 0.8
 """A slowdown that leads to no eviction, as of the whole fleet, costs only a few heartbeats."""
 
@@ -64,10 +67,11 @@ class HeartbeatWriter:
         """Show that a long task is alive, at intervals that double."""
         while True:
             busy_seconds = self._progress.get_busy_seconds()
+            first_seconds = self._get_first_heartbeat_seconds()
             if not self._progress.busy_count:
                 await asyncio.sleep(FIRST_HEARTBEAT_SECONDS / 2)
-            elif busy_seconds < FIRST_HEARTBEAT_SECONDS:
-                await asyncio.sleep(FIRST_HEARTBEAT_SECONDS - busy_seconds + 0.01)
+            elif busy_seconds < first_seconds:
+                await asyncio.sleep(first_seconds - busy_seconds + 0.01)
             else:
                 interval = min(busy_seconds, self._max_interval_seconds)
                 await self._write_heartbeat(interval)
@@ -103,6 +107,11 @@ class HeartbeatWriter:
             if is_slow(utilization, peak) and has_advanced and not is_long_task:
                 peak = Utilization(*(PEAK_DECAY_FACTOR * value for value in peak))
                 await self._write_heartbeat(FIRST_HEARTBEAT_SECONDS)
+
+    def _get_first_heartbeat_seconds(self) -> float:
+        """Nobody suspects a task of the typical duration, so it needs no heartbeat."""
+        seconds = TYPICAL_TASK_FACTOR * self._progress.typical_row_phase_seconds
+        return min(max(seconds, FIRST_HEARTBEAT_SECONDS), MAX_FIRST_HEARTBEAT_SECONDS)
 
     async def _write_heartbeat(self, interval_seconds: float) -> None:
         # A worker that was replaced during a pause exits, and postpones no stall of its successors.

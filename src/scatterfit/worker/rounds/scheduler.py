@@ -142,6 +142,7 @@ class ShardScheduler:
             worker.run.spec.job.training, schedule_index
         ):
             worker.durations.add_sample(ROW_PHASE, seconds)
+            worker.progress.typical_row_phase_seconds = worker.durations.get_typical(ROW_PHASE, 0.0)
 
     def _add_unread_shards(self, worker_indices: Iterable[int]) -> None:
         for index in worker_indices:

@@ -4,8 +4,10 @@ from collections.abc import AsyncIterator, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
+import msgspec
+
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import gather
+from scatterfit.core.concurrency import get_monotonic_time, map_concurrently
 from scatterfit.core.schedule import is_pilot_round
 from scatterfit.core.set_aside import MAX_TASK_SIZE
 from scatterfit.core.statistics import Statistics
@@ -19,6 +21,11 @@ if TYPE_CHECKING:
     from scatterfit.data.holdout.set_aside import RowSplitter, SetAsideRows
 
 MAX_READ_COUNT = 32
+MAX_CACHED_SIZE = 96 << 20
+"""If every task were as large as the largest one. The cache then holds under half of this."""
+UPLOAD_INTERVAL_SECONDS = 15.0
+"""After a death, the evaluation reads the shard's input of up to this time again."""
+MIN_REMAINING_SECONDS = 120.0
 
 
 def create_splitter(
@@ -32,18 +39,52 @@ def create_splitter(
 
 
 async def save_set_aside(worker: WorkerContext, key: RowKey, payload: bytes) -> None:
-    """Store `payload`, unless the evaluation round follows at once and finds it in memory."""
+    """Store `payload`, unless the evaluation or a later upload is likely to find it in memory."""
+    spec = worker.run.spec
+    round_index, shard_index = key
+    stage = worker.run.topology.get_stage(round_index)
+    if round_index not in _list_round_indices(spec, stage, shard_index):
+        return
+    cache = worker.last_set_aside
     own_shards = worker.get_shards(worker.claim_manager.own_index)
-    stage = worker.run.topology.get_stage(key.round_index)
-    if key.round_index == stage.rounds[-1] and list(own_shards) == [key.shard_index]:
-        worker.last_set_aside[key] = payload
-    elif key.round_index in _list_round_indices(worker.run.spec, stage, key.shard_index):
-        await _upload_payload(worker, key, payload)
+    is_evaluated_next = round_index == stage.rounds[-1] and list(own_shards) == [shard_index]
+    is_cached = is_evaluated_next or (
+        shard_index in own_shards and _fits_cache(spec, len(own_shards))
+    )
+    if not is_cached:
+        await _upload_payloads(worker, shard_index, {round_index: payload})
+        return
+    cache.add_payload(key, payload)
+    if not is_evaluated_next and _is_upload_due(worker, shard_index):
+        await _upload_payloads(worker, shard_index, cache.take_unstored(shard_index))
 
 
-async def _upload_payload(worker: WorkerContext, key: RowKey, payload: Buffer) -> None:
+def _fits_cache(spec: RunSpec, shard_count: int) -> bool:
+    """Return whether all rounds of that many shards set only a small sample aside."""
+    plan = spec.set_aside
+    assert plan is not None
+    size = plan.task_size * plan.round_count * shard_count
+    return plan.sample_stride > 1 and size <= MAX_CACHED_SIZE
+
+
+def _is_upload_due(worker: WorkerContext, shard_index: int) -> bool:
+    """An invocation that follows a fault, or that will soon hand over, postpones no upload."""
+    if not worker.invocation.is_first_launch:
+        return True
+    if worker.runtime.get_remaining_seconds() < MIN_REMAINING_SECONDS:
+        return True
+    upload_time = worker.last_set_aside.upload_times.get(shard_index, worker.timeline.start_time)
+    return get_monotonic_time() - upload_time >= UPLOAD_INTERVAL_SECONDS
+
+
+async def _upload_payloads(
+    worker: WorkerContext, shard_index: int, payloads: dict[int, Buffer]
+) -> None:
+    """Store the payload of each round index, under the key of the last one."""
+    data = msgspec.msgpack.encode(payloads)
     with worker.progress.mark_busy(), worker.progress.mark_uploading():
-        await write_set_aside(worker.run, *key, payload)
+        if await write_set_aside(worker.run, max(payloads), shard_index, data):
+            worker.storage_ledger.add_swept_object(len(data))
 
 
 async def iterate_set_aside(
@@ -56,10 +97,13 @@ async def iterate_set_aside(
         return
     round_indices = _list_round_indices(worker.run.spec, stage, shard_index)
     read_count = min(max(MAX_TASK_SIZE // plan.task_size, 1), MAX_READ_COUNT)
+    if _fits_cache(worker.run.spec, 1):  # A round's payload may be under any later key.
+        read_count = plan.round_count
     for start in range(0, len(round_indices), read_count):
         indices = round_indices[start : start + read_count]
-        payloads = await gather(_get_payload(worker, RowKey(i, shard_index)) for i in indices)
-        for index, payload in zip(indices, payloads, strict=True):
+        payloads = await _read_payloads(worker, shard_index, indices)
+        for index in indices:
+            payload = payloads.pop(index, None)
             key = RowKey(index, shard_index)
             earlier_history = history[: stage.get_schedule_index(index) - 1]
             yield decode_set_aside(payload or await _recompute_rows(worker, key, earlier_history))
@@ -73,8 +117,19 @@ def _list_round_indices(spec: RunSpec, stage: Stage, shard_index: int) -> range:
     return range(start if has_first_rows else start + 1, start + spec.set_aside.round_count)
 
 
-async def _get_payload(worker: WorkerContext, key: RowKey) -> Buffer | None:
-    return worker.last_set_aside.get(key) or await read_set_aside(worker.run, *key)
+async def _read_payloads(
+    worker: WorkerContext, shard_index: int, round_indices: range
+) -> dict[int, Buffer]:
+    """Return the payloads that are in memory, or intact under the keys of `round_indices`."""
+    payloads = worker.last_set_aside.get_payloads(shard_index)
+    objects = await map_concurrently(
+        lambda index: read_set_aside(worker.run, index, shard_index),
+        [index for index in round_indices if index not in payloads],
+        MAX_READ_COUNT,
+    )
+    for data in filter(None, objects):
+        payloads |= msgspec.msgpack.decode(data, type=dict[int, memoryview])
+    return payloads
 
 
 async def _recompute_rows(
@@ -89,5 +144,5 @@ async def _recompute_rows(
     finally:
         worker.prefetcher.release(key)
     payload = await worker.runtime.run_blocking(splitter.encode_rows)
-    await _upload_payload(worker, key, payload)
+    await _upload_payloads(worker, key.shard_index, {key.round_index: payload})
     return payload

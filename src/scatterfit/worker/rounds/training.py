@@ -22,6 +22,7 @@ from scatterfit.protocol.coverage import (
 from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_commit
 from scatterfit.protocol.outputs import (
     Deltas,
+    compute_slot_reductions,
     join_digests,
     predict_payload_sizes,
     predict_response_sizes,
@@ -165,9 +166,12 @@ class TrainingRound(Round):
         sizes = get_max_payload_sizes(headers)
         predicted = predict_payload_sizes(sizes, spec, self._parent, self._stage.base_round_index)
         update_digests = tuple(header.object_digest for header in headers)
+        slot_reductions: tuple[tuple[int, int], ...] = ()
         if self._stage.spec.has_working_sets:
             predicted = predict_response_sizes(predicted, sizes, spec.job.training, len(history))
             update_digests = ()  # Each shard group has read other objects.
+            if not self._stage.graph.grid.is_two_level:
+                slot_reductions = compute_slot_reductions(headers)
         return self._operations.create_manifest(
             sum_first_epoch(history, spec.job.training).skipped_row_count,
             slice_digests=tuple(digest for group in groups for digest in group.slice_digests),
@@ -177,6 +181,7 @@ class TrainingRound(Round):
             payload_sizes=predicted,
             revision=self._parent.revision,
             measured_sizes=sizes,
+            slot_reductions=slot_reductions,
         )
 
     async def _commit_version(self, expected: Commit) -> None:

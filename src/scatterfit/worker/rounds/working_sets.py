@@ -125,8 +125,10 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
             payloads = await operations.compute_in_thread(
                 task, partial(self._exchange.create_responses, *arguments)
             )
-            merged.inputs.clear()
             sizes = replace(merged.sizes, delta=get_max_size(payloads.views))
+            if not self._stage.graph.grid.is_two_level:
+                sizes = replace(sizes, contribution=get_max_size(merged.inputs))
+            merged.inputs.clear()
             await operations.write_output(task, payloads, merged.coverage, sizes)
 
     def _list_update_inputs(self) -> list[Task]:
