@@ -9,9 +9,11 @@ A case is SHARDSxROUNDS, and `:1` selects one merge level. Sizes and CPU times a
 import argparse
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from unittest.mock import patch
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import compute_cost
+from simulation.models import AppendingReplica
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
 
@@ -26,10 +28,10 @@ def create_workload(shard_count, round_count, cpu_factor):
     key_seconds = {"encode": 0.11, "sum": 0.083, "merge": 0.062, "gather": 0.058}
     key_seconds |= {"relay": 0.04, "apply": 0.034, "list": 0.042}
     return Workload(
-        byte_scale=64,
+        byte_scale=256,
         parameter_count=50_000_000,
         input_bytes=45.8e6 * rows,
-        chunk_bytes=8.4e6,
+        chunk_bytes=15e6,
         contribution_bytes=4e6 * keys,
         partial_sum_bytes=3.3e6 * keys,
         request_bytes=1.5e6 * keys,
@@ -39,6 +41,20 @@ def create_workload(shard_count, round_count, cpu_factor):
         train_seconds=0.9 * rows * cpu_factor,
         **{f"{name}_seconds": value * keys * cpu_factor for name, value in key_seconds.items()},
     )
+
+
+def add_stragglers(fraction):
+    """Lengthen each training by an exponential time, whose mean is `fraction` of it."""
+    train_shard = AppendingReplica.train_shard
+
+    def train_slowly(replica, *arguments):
+        runtime = replica._runtime
+        seconds = fraction * replica._workload.train_seconds
+        random = runtime.world.create_random(f"{runtime.launcher_id}/{len(arguments[-1])}")
+        runtime.charge_cpu(seconds * random.expovariate(1))
+        return train_shard(replica, *arguments)
+
+    return patch.object(AppendingReplica, "train_shard", train_slowly)
 
 
 def simulate_case(options, case):
@@ -56,7 +72,8 @@ def simulate_case(options, case):
         bucket_count=8,
         limits=LimitsConfig(max_cost_usd=100),
     )
-    snapshots = simulate(scenario).commit_snapshots
+    with add_stragglers(options.straggler_fraction):
+        snapshots = simulate(scenario).commit_snapshots
     start, end = (
         (item.time, compute_cost(item.usage), item.usage.requests)
         for item in (snapshots[MEASURED_ROUNDS.start], snapshots[MEASURED_ROUNDS.stop])
@@ -77,6 +94,7 @@ def main():
     parser.add_argument("cases", nargs="+")
     parser.add_argument("--memory-mb", type=int, default=1769)
     parser.add_argument("--cpu-factor", type=float, default=1.0)
+    parser.add_argument("--straggler-fraction", type=float, default=0.1)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     with ProcessPoolExecutor(4) as executor:
