@@ -11,7 +11,7 @@ from scatterfit.data.sources.content import READ_SIZE
 from scatterfit.models.interface.sizes import KEY_SIZE, ModelProfile
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
-from scatterfit.worker.budget import WORKING_SET_CONCURRENCY, MemoryBudget
+from scatterfit.worker.budget import WORKING_SET_CONCURRENCY, WORKING_SET_ROUND_COUNT, MemoryBudget
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 
 RELATIVE_ERROR = 1.75
@@ -170,7 +170,10 @@ def estimate_peak_bytes(
     """Return the peak resident size of a worker, given the `payloads` of the largest round."""
     count = fleet.worker_shard_count
     concurrent_count = min(count, budget.merge_count)
-    planned_fraction = sum(sorted(round_fractions)[-1 - PREFETCHED_ROUND_COUNT :])
+    held_count = (
+        WORKING_SET_ROUND_COUNT if payloads.has_working_sets else 1 + PREFETCHED_ROUND_COUNT
+    )
+    planned_fraction = sum(sorted(round_fractions)[-held_count:])
     planned_share = planned_fraction * count / fleet.shard_count
     parsed_bytes = train.row_count * train.record_size
     retained_bytes = min(budget.retained_bytes, count * payloads.task_row_count * train.record_size)

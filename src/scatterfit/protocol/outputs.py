@@ -69,8 +69,7 @@ class RoundOutputs:
         self.graph = self.stage.graph
         self.parent_digest = run.spec_digest if parent is None else parent.digest
         self._sizes = PayloadSizes() if parent is None else parent.manifest.payload_sizes
-        reductions = parent and parent.manifest.slot_reductions
-        self._slot_reductions = reductions or ((0, 0),) * len(self.graph.shards)
+        self._slot_reductions = dict(enumerate(parent.manifest.slot_reductions if parent else ()))
 
     def get_location(self, task: Task) -> Location:
         if task.step is Step.MANIFEST:
@@ -90,7 +89,7 @@ class RoundOutputs:
         if task.step is Step.PARTIAL_SUM:
             return [_add_margin(self._sizes.partial_sum)] * section_count
         if task.step is Step.NEXT_ROWS:
-            _, reduction = self._slot_reductions[task.shard_index]
+            _, reduction = self._slot_reductions.get(task.shard_index, (0, 0))
             return [_add_margin(max(self._sizes.delta - reduction, 0))] * section_count
         if task.step is Step.RELAYED_NEXT_ROWS:
             digest_size = DIGEST_SIZE * len(self.graph.get_node(task).input_shards)
@@ -118,7 +117,8 @@ class RoundOutputs:
     @cached_property
     def _contribution_slot_sizes(self) -> list[int]:
         size = self._sizes.contribution
-        return [_add_margin(max(size - reduction, 0)) for reduction, _ in self._slot_reductions]
+        reductions = (self._slot_reductions.get(index, (0, 0))[0] for index in self.graph.shards)
+        return [_add_margin(max(size - reduction, 0)) for reduction in reductions]
 
     async def has_output(self, task: Task) -> bool:
         """Return whether the output of `task` exists, without reading or verifying it."""

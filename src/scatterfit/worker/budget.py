@@ -11,6 +11,8 @@ STEP_CONCURRENCY = 8
 """Bounds the memory of a worker with many shards. A task waits only for earlier steps."""
 WORKING_SET_CONCURRENCY = 3
 """With working sets: one task downloads its rows, one trains and one uploads."""
+WORKING_SET_ROUND_COUNT = 2
+"""With working sets, the parsed rows of at most this many rounds are in memory."""
 WORKING_SET_FRACTION = 0.25
 """Of the memory beyond `RESERVED_BYTES`, for the working set and the payloads of a round."""
 OWNER_FRACTION = 0.6

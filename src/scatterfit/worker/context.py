@@ -69,7 +69,7 @@ class WorkerContext:
     """What the last update phase has read for a shard's next working set, by source and shard."""
     confirmation: asyncio.Task[None] | None = None
     """Ends once the store holds the manifest that this worker derived last."""
-    last_set_aside: SetAsideCache = field(default_factory=SetAsideCache)
+    set_aside_cache: SetAsideCache = field(default_factory=SetAsideCache)
 
     def __post_init__(self) -> None:
         self.slice_slots = asyncio.Semaphore(self.budget.merge_count)

@@ -76,7 +76,7 @@ async def _replace_model(worker: WorkerContext, stage: Stage) -> None:
         await worker.supervisor.restore_fleet(stage.base_round_index)
     worker.replica.cancel_advance()
     worker.slice_states.clear()
-    worker.last_set_aside.clear()
+    worker.set_aside_cache.clear()
     model = worker.scope.start(worker.runtime.load_model(worker.run, stage))
     worker.replica = ReplicaLoader(
         worker.runtime,

@@ -10,6 +10,7 @@ from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.core.schedule import is_pilot_round
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.topology import Step, Task
+from scatterfit.worker.budget import WORKING_SET_ROUND_COUNT
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT, RowKey
@@ -48,6 +49,7 @@ class ShardScheduler:
         """When the worker wrote the last contribution of its own shards."""
         self._served_indices: set[int] = set()
         self._unread_shards: list[int] = []
+        self._trained_shards: set[int] = set()
         self._semaphores: dict[Step, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(step_concurrency)
         )
@@ -74,8 +76,9 @@ class ShardScheduler:
         round_index = self._round_index
         own_index = claim_manager.own_index
         indices = claim_manager.list_current_indices() if claim_manager.has_joined else [own_index]
-        last_index = min(round_index + PREFETCHED_ROUND_COUNT, self._last_prefetched_index)
-        plan = [RowKey(round_index, shard) for shard in self._unread_shards]
+        last_index = min(round_index + self._count_prefetched_rounds(), self._last_prefetched_index)
+        untrained_shards = (s for s in self._unread_shards if s not in self._trained_shards)
+        plan = [RowKey(round_index, shard) for shard in untrained_shards]
         plan += (
             RowKey(later_round_index, shard)
             for later_round_index in range(round_index + 1, last_index + 1)
@@ -85,6 +88,17 @@ class ShardScheduler:
             for shard in worker.get_shards(index)
         )
         worker.prefetcher.set_plan(plan)
+
+    def record_training_end(self, shard_index: int) -> None:
+        """Let the prefetch use the CPU, now that a shard's contribution is computed."""
+        self._trained_shards.add(shard_index)
+        self.plan_prefetch()
+
+    def _count_prefetched_rounds(self) -> int:
+        """With working sets, training needs the next round, and the barriers parse one more."""
+        if not self._stage.spec.has_working_sets:
+            return PREFETCHED_ROUND_COUNT
+        return WORKING_SET_ROUND_COUNT if self._trained_shards else 1
 
     def _start_new_takeover(self, serve_shard: ShardFunction, worker_index: int) -> None:
         if worker_index not in self._served_indices:

@@ -45,7 +45,7 @@ async def save_set_aside(worker: WorkerContext, key: RowKey, payload: bytes) -> 
     stage = worker.run.topology.get_stage(round_index)
     if round_index not in _list_round_indices(spec, stage, shard_index):
         return
-    cache = worker.last_set_aside
+    cache = worker.set_aside_cache
     own_shards = worker.get_shards(worker.claim_manager.own_index)
     is_evaluated_next = round_index == stage.rounds[-1] and list(own_shards) == [shard_index]
     is_cached = is_evaluated_next or (
@@ -73,7 +73,7 @@ def _is_upload_due(worker: WorkerContext, shard_index: int) -> bool:
         return True
     if worker.runtime.get_remaining_seconds() < MIN_REMAINING_SECONDS:
         return True
-    upload_time = worker.last_set_aside.upload_times.get(shard_index, worker.timeline.start_time)
+    upload_time = worker.set_aside_cache.upload_times.get(shard_index, worker.timeline.start_time)
     return get_monotonic_time() - upload_time >= UPLOAD_INTERVAL_SECONDS
 
 
@@ -121,7 +121,7 @@ async def _read_payloads(
     worker: WorkerContext, shard_index: int, round_indices: range
 ) -> dict[int, Buffer]:
     """Return the payloads that are in memory, or intact under the keys of `round_indices`."""
-    payloads = worker.last_set_aside.get_payloads(shard_index)
+    payloads = worker.set_aside_cache.get_payloads(shard_index)
     objects = await map_concurrently(
         lambda index: read_set_aside(worker.run, index, shard_index),
         [index for index in round_indices if index not in payloads],

@@ -109,6 +109,7 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
     async def _write_contribution(
         self, task: Task, updates: Sequence[Buffer], statistics: Statistics
     ) -> None:
+        self._scheduler.record_training_end(task.shard_index)
         if (requests := self._next_requests.pop(task, None)) is None:
             list_no_keys = partial(self._exchange.model.list_keys, ())
             requests = await self._operations.compute_in_thread(task, list_no_keys)
