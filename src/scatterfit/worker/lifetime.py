@@ -1,6 +1,7 @@
 """The end of an invocation's lifetime: the handover to its successor, and its exit."""
 
 import asyncio
+from contextlib import suppress
 from typing import NoReturn
 
 from scatterfit.core.concurrency import gather
@@ -69,4 +70,7 @@ async def _wait_for_handover_time(worker: WorkerContext) -> None:
         spare_seconds = worker.runtime.get_remaining_seconds() - lead_seconds
         if spare_seconds <= 0 and worker.claim_manager.has_joined:
             return
-        await asyncio.sleep(max(0.1, spare_seconds / 2))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(max(0.1, spare_seconds / 2)):
+                await worker.progress.is_straggler.wait()
+            return

@@ -35,6 +35,7 @@ from scatterfit.worker.rounds.merging import merge_slice
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskRunner
 from scatterfit.worker.rounds.set_aside import create_splitter, save_set_aside
+from scatterfit.worker.rounds.stragglers import record_delay
 from scatterfit.worker.rounds.tasks import get_max_size, translate_corruption
 from scatterfit.worker.slices import start_restoration
 from scatterfit.worker.timing import MERGE_PHASE, ROUND
@@ -201,3 +202,6 @@ class TrainingRound(Round):
         end_time = get_monotonic_time()
         durations.add_sample(MERGE_PHASE, end_time - self._scheduler.row_phase_end_time)
         durations.add_sample(ROUND, end_time - self._start_time)
+        if not self._scheduler.is_repeat:
+            has_waited = Step.CONTRIBUTION in self._waiter.awaited_steps
+            self._worker.scope.start(record_delay(self._worker, self.outputs, has_waited))

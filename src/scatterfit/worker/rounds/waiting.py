@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from scatterfit.core.concurrency import get_monotonic_time, map_concurrently
 from scatterfit.core.grid import Grid
-from scatterfit.protocol.topology import Task
+from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.timing import Durations, Progress
 
 Result = TypeVar("Result")
@@ -58,6 +58,8 @@ class Waiter:
     ) -> None:
         self.waits: list[Wait] = []
         self.present: set[Task] = set()
+        self.awaited_steps: set[Step] = set()
+        """The steps of which a poll has found an output missing."""
         self._durations = durations
         self._progress = progress
         self._random = random
@@ -88,6 +90,7 @@ class Waiter:
             nonlocal ready_time
             while (result := await read_input(task)) is None:
                 self._progress.has_waited_for_others |= not self._is_own_task(task)
+                self.awaited_steps.add(task.step)
                 ready_time = get_monotonic_time()
                 poll_count = 1 if is_probe else len(wait.pending)
                 await asyncio.sleep(self._get_poll_interval(start_time, poll_count))
