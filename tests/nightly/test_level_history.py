@@ -20,7 +20,9 @@ def write_weekly_streams(has_site_change=False):
     days = (rows.ts - START).dt.days
     rows["weekday"] = days % 7
     rows.loc[has_site_change & (days >= FRIDAY - 7) & (rows.site < 18), "site"] |= 1
-    rates = (0.25 + 0.3 * (rows.site % 2)) * np.where(rows.weekday > 4, 0.7, 1) ** (not has_site_change)
+    rates = (0.25 + 0.3 * (rows.site % 2)) * np.where(rows.weekday > 4, 0.7, 1) ** (
+        not has_site_change
+    )
     rows["converted"] = rows.clicked & (np.random.default_rng(1).random(len(rows)) < rates)
     impressions, events = split_streams(rows)
     Path("rows").mkdir()
@@ -31,7 +33,11 @@ def write_weekly_streams(has_site_change=False):
 
 @pytest.mark.parametrize(
     ("features", "workers", "has_site_change"),
-    [([*FEATURES, "weekday"], {}, False), (FEATURES, {"update": "working-sets"}, False), (FEATURES, {}, True)],
+    [
+        ([*FEATURES, "weekday"], {}, False),
+        (FEATURES, {"update": "working-sets"}, False),
+        (FEATURES, {}, True),
+    ],
     ids=["weekday feature", "no weekday feature", "change that a feature explains"],
 )
 def test_conversion_head_is_calibrated_for_the_serving_day(features, workers, has_site_change):

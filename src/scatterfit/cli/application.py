@@ -7,6 +7,7 @@ from typing import Annotated, Any
 
 import typer
 
+from scatterfit.config.nightly import parse_date
 from scatterfit.config.overrides import parse_override
 
 app = typer.Typer(
@@ -35,7 +36,7 @@ def accept_global_options(
 
 
 def create_date_option(help_text: str) -> Any:
-    return typer.Option(parser=date.fromisoformat, metavar="YYYY-MM-DD", help=help_text)
+    return typer.Option(parser=parse_date, metavar="YYYY-MM-DD[THH]", help=help_text)
 
 
 def parse_overrides(assignments: list[str] | None) -> dict[str, Any]:

@@ -19,6 +19,7 @@ from scatterfit.cli.application import (
 from scatterfit.cli.comparison import print_comparison
 from scatterfit.cli.display import print_json, print_table
 from scatterfit.cli.escaping import print_error
+from scatterfit.config.nightly import format_date
 from scatterfit.errors import FAILED_CHECK_EXIT_STATUS
 from scatterfit.nightly.registry import DamagedEntry, RegistryEntry
 from scatterfit.service.scheduling.history import DateStatus, ScheduleStatus
@@ -39,7 +40,7 @@ def schedule_job(
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
-    """Run a job every day at its `schedule.time`. This replaces a schedule of the same name."""
+    """Run a job at the times of its `[schedule]`. This replaces a schedule of the same name."""
     overrides = parse_overrides(assignments)
     status = scatterfit.schedule(job, first_date=first_date, overrides=overrides, platform=platform)
     _print_schedules([status], is_json)
@@ -102,7 +103,7 @@ def export_model(
     if is_json:
         print_json(entry)
     else:
-        print(f"exported model {entry.number} of {entry.date} to {directory}")
+        print(f"exported model {entry.number} of {format_date(entry.run_date)} to {directory}")
 
 
 @registry_app.command("rollback")
@@ -142,7 +143,7 @@ def _describe_entry(entry: RegistryEntry | DamagedEntry) -> tuple[object, ...]:
     origin = "by hand" if entry.is_manual else "gate"
     if entry.restored_number:
         origin = f"rollback to {entry.restored_number}"
-    return entry.number, entry.date, entry.run_id, origin
+    return entry.number, format_date(entry.run_date), entry.run_id, origin
 
 
 def _print_schedules(statuses: list[ScheduleStatus], is_json: bool) -> None:
@@ -153,8 +154,14 @@ def _print_schedules(statuses: list[ScheduleStatus], is_json: bool) -> None:
         if status.error is not None:
             print(f"{status.name}: damaged: {status.error}; to repair it: scatterfit schedule JOB")
             continue
-        print(f"{status.name}: every day at {status.time} UTC from {status.first_date}")
-        rows = [(day.date, day.state, day.run_id, _describe_outcome(day)) for day in status.dates]
+        assert status.first_date is not None
+        hour_count = status.interval_hours or 24
+        period = {1: "hour", 24: "day"}.get(hour_count, f"{hour_count} hours")
+        first_date = format_date(status.first_date)
+        print(f"{status.name}: every {period} at {status.time} UTC from {first_date}")
+        rows = [
+            (format_date(d.date), d.state, d.run_id, _describe_outcome(d)) for d in status.dates
+        ]
         if rows:
             print_table([("DATE", "STATE", "RUN", "OUTCOME"), *rows])
 
@@ -164,7 +171,7 @@ def _describe_outcome(day: DateStatus) -> str | None:
         return day.promotion.format_outcome() + ", and rolled back" * (day.outcome == "rolled_back")
     remedy = None
     if day.state in ("missed", "failed", "damaged"):
-        remedy = f"to repeat it: scatterfit train JOB --date {day.date}"
+        remedy = f"to repeat it: scatterfit train JOB --date {format_date(day.date)}"
     elif day.state in ("stalled", "cancelled"):
         remedy = f"to continue it: scatterfit resume {day.run_id}"
     return "; ".join(filter(None, (day.reason, remedy))) or None

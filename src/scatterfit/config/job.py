@@ -20,10 +20,15 @@ from scatterfit.config.model_types import (
     load_model_type,
 )
 from scatterfit.config.nightly import (
+    Hour,
     RegistryConfig,
+    RunDate,
     ScheduleConfig,
+    format_date,
     get_utc_date,
     has_date_template,
+    join_date,
+    split_date,
 )
 from scatterfit.config.overrides import Overrides, apply_overrides
 from scatterfit.config.platform import FunctionConfig, StoreConfig
@@ -81,6 +86,8 @@ class Job(ConfigSection, frozen=True, kw_only=True):
     """The prefix of the run id: up to 40 letters, digits, `_`, `.` and `-`."""
     date: datetime.date | None = None
     """The value of `{date}`, and the date in the registry. The default is today, UTC."""
+    hour: Hour | None = None
+    """The hour of `date`, with which `{date}` is an instant. An hourly schedule implies it."""
     warm_start_run: str | None = None
     """The id of a succeeded run whose model and optimizer state this job continues from."""
     warm_start_version: Annotated[int, msgspec.Meta(ge=1)] | None = None
@@ -104,6 +111,11 @@ class Job(ConfigSection, frozen=True, kw_only=True):
                 "the [registry] table requires data.holdout, data.holdout_range or "
                 "data.holdout_fraction, and binary labels"
             )
+
+    @property
+    def run_date(self) -> RunDate | None:
+        """The value of `{date}`."""
+        return self.date and join_date(self.date, self.hour)
 
 
 class ResolvedJob(Job, frozen=True, kw_only=True):
@@ -134,6 +146,11 @@ def apply_tuned_settings(job: Job, tuned: TunedSettings) -> Job:
     training = replace(job.training, tuned=tuned, **tuned.get_training_values())
     data = replace(job.data, crosses=job.data.crosses or tuned.crosses)
     return replace(job, data=data, training=training)
+
+
+def has_same_date(job: Job, other: Job) -> bool:
+    """Return whether two jobs are for one date. A day equals its first hour."""
+    return (job.date, job.hour or 0) == (other.date, other.hour or 0)
 
 
 def list_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
@@ -215,18 +232,28 @@ def load_job(
 ) -> Job:
     """Return a validated job with absolute input paths and expanded date templates.
 
-    `source` is a job file, a `dict` of its tables or a `Job`. `date` overrides `Job.date`.
+    `source` is a job file, a `dict` of its tables or a `Job`. `date`, a day or an instant,
+    overrides `Job.date` and `Job.hour`.
     `overrides` replaces keys like `--set`, as in `{"training.round_count": 8}`.
     """
     job = load_job_template(source, overrides, date)
-    date = date or job.date
-    if date is None and job.registry is None and not uses_date(job.data):
+    if not (date or job.date) and job.registry is None and not uses_date(job.data):
         return job
-    today = get_utc_date(time.time())
-    date = date or today
-    if job.registry is not None and (date - today).days > 1:
-        raise InvalidJobError(f"date {date} is in the future: its model would block earlier dates")
-    return replace(job, date=date, data=expand_dates(job.data, date))
+    date = _choose_date(job, date)
+    day, hour = split_date(date)
+    if job.registry is not None and (day - get_utc_date(time.time())).days > 1:
+        raise InvalidJobError(
+            f"date {format_date(date)} is in the future: its model would block earlier dates"
+        )
+    return replace(job, date=day, hour=hour, data=expand_dates(job.data, date))
+
+
+def _choose_date(job: Job, date: RunDate | None) -> RunDate:
+    is_hourly = job.schedule is not None and job.schedule.is_hourly
+    now = datetime.datetime.fromtimestamp(time.time(), datetime.UTC)
+    default = join_date(now.date(), now.hour if is_hourly and job.hour is None else job.hour)
+    day, hour = split_date(date or job.run_date or default)
+    return join_date(day, (hour or 0) if is_hourly else hour)
 
 
 def is_frame(value: object) -> bool:
@@ -311,7 +338,7 @@ def load_job_template(
         if getattr(job.data, key):
             raise InvalidJobError(f"data.{key} is set by inspection: remove it from the job")
     try:
-        data = expand_value_dates(job.data, date or job.date or get_utc_date(time.time()))
+        data = expand_value_dates(job.data, _choose_date(job, date))
         check_new_job(data)
         for step in list_steps(data, data.list_feature_columns(), has_filter=False):
             if has_date_template(job.data.derived[str(step.name)]):

@@ -11,11 +11,15 @@ from scatterfit.config.section import ConfigSection, PositiveFloat
 from scatterfit.errors import InvalidJobError
 
 Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
+Hour = Annotated[int, msgspec.Meta(ge=0, le=23)]
 
 MAX_DATE_RANGE_DAYS = 366
 
+RunDate = datetime.date
+"""The value of `{date}`: a day, or for an hourly run a `datetime` in UTC."""
+
 _TEMPLATE = re.compile(
-    r"\{date(?P<first>[+-]\d{1,4})?(?P<range>\.\.date(?P<last>[+-]\d{1,4})?)?"
+    r"\{date(?P<first>[+-]\d{1,4}h?)?(?P<range>\.\.date(?P<last>[+-]\d{1,4}h?)?)?"
     r"(?::(?P<format>[^{}]+))?\}"
 )
 _DIRECTIVE = re.compile(r"%[-_0^#]?(.)")
@@ -26,14 +30,47 @@ class ScheduleConfig(ConfigSection, frozen=True, kw_only=True):
 
     time: Annotated[str, msgspec.Meta(pattern=r"\A([01][0-9]|2[0-3]):[0-5][0-9]\Z")]
     """The time of day in UTC, as `"HH:MM"`."""
+    interval_hours: Literal[1, 2, 3, 4, 6, 8, 12, 24] = 24
+    """The hours between two runs. Below 24, `{date}` is the start of the run's hour."""
+    wait_for: Annotated[str, msgspec.Meta(pattern=r"\A[\w.-]*\w\Z", max_length=100)] | None = None
+    """The name of a file, such as `"_SUCCESS"`, that every selected partition must have."""
+    wait_for_partitions: bool = True
+    """Whether a run waits while dated partitions that each of the last runs had are missing."""
     max_delay_seconds: Annotated[float, msgspec.Meta(gt=0, le=86_400)] = 3600.0
     """A date that has no outcome this long after `time` is reported as `missing`. This stops
     neither its run nor the retries of its submission."""
 
-    def get_due_date(self, now: float) -> datetime.date:
+    @property
+    def is_hourly(self) -> bool:
+        return self.interval_hours < 24
+
+    @property
+    def interval(self) -> datetime.timedelta:
+        return datetime.timedelta(hours=self.interval_hours)
+
+    def get_due_date(self, now: float) -> RunDate:
         """Return the last date whose start time is not after `now`, in Unix seconds."""
         hours, minutes = map(int, self.time.split(":"))
-        return get_utc_date(now - 3600 * hours - 60 * minutes)
+        if not self.is_hourly:
+            return get_utc_date(now - 3600 * hours - 60 * minutes)
+        hour = int(now - 60 * minutes) // 3600
+        hour -= (hour - hours) % self.interval_hours
+        return datetime.datetime.fromtimestamp(3600 * hour, datetime.UTC)
+
+    def get_due_time(self, date: RunDate) -> float:
+        """Return the Unix time at which `date` of this schedule becomes due."""
+        hours, minutes = map(int, self.time.split(":"))
+        return get_instant(date).timestamp() + 60 * minutes + 3600 * hours * (not self.is_hourly)
+
+    def get_first_date(self, start: RunDate) -> RunDate:
+        """Return the first date of this schedule that is not before `start`."""
+        date = self.get_due_date(self.get_due_time(start))
+        return date + self.interval if get_instant(date) < get_instant(start) else date
+
+    def convert_date(self, date: RunDate) -> RunDate:
+        """Return a day as its midnight if this schedule is hourly, and otherwise the reverse."""
+        instant = get_instant(date)
+        return instant if self.is_hourly or instant.hour else instant.date()
 
 
 class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
@@ -83,6 +120,36 @@ def get_utc_date(time: float) -> datetime.date:
     return datetime.datetime.fromtimestamp(time, datetime.UTC).date()
 
 
+def get_instant(date: RunDate) -> datetime.datetime:
+    """Return the start of `date` in UTC, by which days and hours are compared."""
+    if not isinstance(date, datetime.datetime):
+        date = datetime.datetime.combine(date, datetime.time())
+    return date.replace(tzinfo=date.tzinfo or datetime.UTC).astimezone(datetime.UTC)
+
+
+def join_date(day: datetime.date, hour: int | None) -> RunDate:
+    """Return the date that a record stores as `day` and `hour`."""
+    return day if hour is None else get_instant(day).replace(hour=hour)
+
+
+def split_date(date: RunDate) -> tuple[datetime.date, int | None]:
+    """The inverse of `join_date`. An instant stands for its hour."""
+    instant = get_instant(date)
+    return instant.date(), instant.hour if isinstance(date, datetime.datetime) else None
+
+
+def parse_date(text: str) -> RunDate:
+    """Return an ISO 8601 day or instant. Raises `ValueError` for other text."""
+    try:
+        return datetime.date.fromisoformat(text)
+    except ValueError:
+        return datetime.datetime.fromisoformat(text)
+
+
+def format_date(date: RunDate) -> str:
+    return date.isoformat().replace("+00:00", "Z")
+
+
 def has_date_template(pattern: str) -> bool:
     return "{date" in pattern
 
@@ -91,15 +158,19 @@ def has_date_range(pattern: str) -> bool:
     return any(match["range"] for match in _TEMPLATE.finditer(pattern))
 
 
-def index_expanded_days(pattern: str, date: datetime.date) -> dict[str, datetime.date | None]:
-    """Return the day of each expansion of `pattern`, or None if it names several, as `%Y/%m`."""
-    offsets = {(int(m["first"] or 0), bool(m["range"])) for m in _TEMPLATE.finditer(pattern)}
-    day = datetime.date(2001, 1, 1)
-    paths = {expand_date_templates(pattern, day + datetime.timedelta(i)) for i in range(3)}
-    has_day = len(offsets) == 1 and len(paths) == 3
+def index_expanded_days(pattern: str, date: RunDate) -> dict[str, datetime.date | None]:
+    """Return the day of each expansion of `pattern`, or None if it names no single whole day."""
+    matches = {
+        (_parse_offset(m["first"]), bool(m["range"])): m for m in _TEMPLATE.finditer(pattern)
+    }
+    expand_date_templates(pattern, date)  # Raises for an invalid template.
+    match = next(iter(matches.values()))
+    has_day = len(matches) == 1 and not _has_hours(match, date)
+    days = (datetime.date(2001, 1, day) for day in (1, 2, 3))
+    has_day = has_day and len({expand_date_templates(pattern, day) for day in days}) == 3
     return {
         expand_date_templates(pattern, date, index): (
-            date + datetime.timedelta(min(offsets)[0] + index) if has_day else None
+            _shift_date(match, date, index) if has_day else None
         )
         for index in range(_count_days(pattern))
     }
@@ -119,7 +190,7 @@ def expand_date_ranges(patterns: Iterable[str], date: datetime.date) -> tuple[st
 
 def _count_days(pattern: str) -> int:
     counts = {
-        int(match["last"] or 0) - int(match["first"] or 0) + 1
+        (_parse_offset(match["last"]) - _parse_offset(match["first"])) // _get_step(match) + 1
         for match in _TEMPLATE.finditer(pattern)
         if match["range"]
     }
@@ -129,33 +200,54 @@ def _count_days(pattern: str) -> int:
     if not 1 <= day_count <= MAX_DATE_RANGE_DAYS:
         raise InvalidJobError(
             f"{pattern}: a date range must start with its earlier date and have at most "
-            f"{MAX_DATE_RANGE_DAYS} days"
+            f"{MAX_DATE_RANGE_DAYS} days or hours"
         )
     return day_count
 
 
-def expand_date_templates(pattern: str, date: datetime.date, day_index: int = 0) -> str:
-    """Replace `{date}`, `{date-1}` and `{date-1:%Y/%m/%d}`, and a range by its day `day_index`."""
+def _parse_offset(text: str | None) -> datetime.timedelta:
+    text = text or "0"
+    return datetime.timedelta(hours=int(text[:-1]) if text.endswith("h") else 24 * int(text))
 
-    def format_date(match: re.Match[str]) -> str:
+
+def _has_hour_offset(match: re.Match[str]) -> bool:
+    return any(offset and offset.endswith("h") for offset in match.group("first", "last"))
+
+
+def _has_hours(match: re.Match[str], date: RunDate) -> bool:
+    return isinstance(date, datetime.datetime) or _has_hour_offset(match)
+
+
+def _get_step(match: re.Match[str]) -> datetime.timedelta:
+    return datetime.timedelta(hours=1 if _has_hour_offset(match) else 24)
+
+
+def _shift_date(match: re.Match[str], date: RunDate, step_index: int) -> RunDate:
+    offset = _parse_offset(match["first"]) + _get_step(match) * step_index * bool(match["range"])
+    return (get_instant(date) if _has_hours(match, date) else date) + offset
+
+
+def expand_date_templates(pattern: str, date: RunDate, step_index: int = 0) -> str:
+    """Replace `{date}`, `{date-1h}` and `{date-1:%Y/%m/%d}`, and a range by step `step_index`."""
+
+    def expand_template(match: re.Match[str]) -> str:
         # A whole clock, as in a timestamp's literal, means midnight.
         directives = set(_DIRECTIVE.findall(match["format"] or ""))
-        if directives.intersection("HIkl") and "M" not in directives:
+        if directives.intersection("HIkl") and not ("M" in directives or _has_hours(match, date)):
             raise InvalidJobError(
                 f"{pattern}: {{date}} is a day, so %H would always be midnight; write "
-                "the hour itself, or * for all hours of a path"
+                "the hour itself, or * for all hours of a path, or set schedule.interval_hours"
             )
-        offset = int(match["first"] or 0) + (day_index if match["range"] else 0)
         try:
-            shifted = date + datetime.timedelta(offset)
+            shifted = _shift_date(match, date, step_index)
         except OverflowError:
             raise InvalidJobError(f"{pattern}: {match[0]} is out of range for {date}") from None
-        return shifted.strftime(match["format"] or "%Y-%m-%d")
+        return shifted.strftime(match["format"]) if match["format"] else format_date(shifted)
 
-    expanded = _TEMPLATE.sub(format_date, pattern)
+    expanded = _TEMPLATE.sub(expand_template, pattern)
     if has_date_template(expanded):
         raise InvalidJobError(
-            f"{pattern}: invalid date template; expected {{date}}, {{date-1}}, {{date-1:%Y%m%d}} "
-            "or {date-7..date-1}"
+            f"{pattern}: invalid date template; expected {{date}}, {{date-1}}, {{date-6h}}, "
+            "{date-1:%Y%m%d} or {date-7..date-1}"
         )
     return expanded

@@ -25,7 +25,7 @@ async def read_chain(model: Run) -> Chain:
     If the record is damaged, or of an earlier release and thus absent, it is derived from the specs
     of the ancestors. The next warm start stores the result.
     """
-    runs = [(model.spec, await _read_row_counts(model), await _read_cutoffs(model))]
+    runs = [(model.spec, await read_row_counts(model), await _read_cutoffs(model))]
     chain = None
     while (run_id := model.spec.job.warm_start_run) and not (chain := await _read_record(model)):
         try:
@@ -33,14 +33,14 @@ async def read_chain(model: Run) -> Chain:
         except (CorruptObjectError, InvalidJobError) as error:
             _logger.warning("note: the training rows of ancestor %s are unknown: %s", run_id, error)
             break
-        runs.append((model.spec, await _read_row_counts(model), await _read_cutoffs(model)))
+        runs.append((model.spec, await read_row_counts(model), await _read_cutoffs(model)))
     chain = chain or Chain()
     for spec, counts, cutoffs in reversed(runs):
         chain = await asyncio.to_thread(add_run, chain, spec, counts, cutoffs)
     return chain
 
 
-async def _read_row_counts(model: Run) -> RowCounts | None:
+async def read_row_counts(model: Run) -> RowCounts | None:
     if not msgspec.json.decode(model.spec.inputs, type=Inputs).train.has_row_counts:
         return None
     counts = (await read_model(model, read_evaluation)).profile.get(PROFILE_KEY)

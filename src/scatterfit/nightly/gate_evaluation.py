@@ -7,7 +7,9 @@ from itertools import compress
 from operator import not_
 
 import msgspec
+from msgspec.structs import replace
 
+from scatterfit.config.nightly import format_date, get_instant
 from scatterfit.errors import (
     CorruptObjectError,
     IncomparableModelsError,
@@ -19,7 +21,9 @@ from scatterfit.errors import (
     ObjectMissingError,
     WorkerImageError,
 )
+from scatterfit.nightly.chain_storage import read_chain, read_row_counts
 from scatterfit.nightly.gate import Comparison, list_label_failures, mark_evaluated_labels
+from scatterfit.nightly.hourly_rows import list_hourly_row_failures
 from scatterfit.nightly.input_checks import (
     TrainingInput,
     describe_training_input,
@@ -104,6 +108,10 @@ async def evaluate_gate(
     failures = failures or list_label_failures(config, data, evaluation, history, comparison)
     recent_inputs = await _adopt_recent_models(run, registry, last_number)
     own_input = await _read_training_input(run)
+    if run.spec.job.hour is not None and recent_inputs and (counts := await read_row_counts(run)):
+        chain_counts = (await read_chain(run)).counts
+        failures += list_hourly_row_failures(config, counts.hours, chain_counts.hours)
+        config = replace(config, min_row_ratio=0.0) if run.spec.job.warm_start_run else config
     failures += list_input_failures(config, own_input, recent_inputs)
     if recent_inputs:
         open_names = compress(data.label_names, map(not_, mark_evaluated_labels(data, evaluation)))
@@ -144,19 +152,22 @@ async def _can_score(run: Run, compare_runs: CompareRuns) -> bool:
 
 
 async def _list_date_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
-    date = run.spec.job.date
+    date = run.spec.job.run_date
     assert date
     latest = await registry.find_latest(last_number, lambda entry: isinstance(entry, RegistryEntry))
-    if isinstance(latest, RegistryEntry) and latest.date > date:
-        return [f"model {latest.number} is for {latest.date}, later than {date}"]
-    if isinstance(latest, RegistryEntry) and latest.date == date:
+    if not isinstance(latest, RegistryEntry):
+        return []
+    text = format_date(date)
+    if get_instant(latest.run_date) > get_instant(date):
+        return [f"model {latest.number} is for {format_date(latest.run_date)}, later than {text}"]
+    if get_instant(latest.run_date) == get_instant(date):
         request = KeyLayout(latest.run_id, run.spec.buckets).manual_request
         is_chosen = latest.is_manual or await run.client.head(request)
         # The ids of one job's runs sort by their time of submission.
         is_superseded = is_chosen or latest.run_id > run.spec.run_id
         verdict = await read_latest_verdict(run) if is_superseded else None
         if verdict and not verdict.is_final and latest.number > (verdict.incumbent_number or 0):
-            return [f"model {latest.number} was promoted for {date} while this verdict was open"]
+            return [f"model {latest.number} was promoted for {text} while this verdict was open"]
     return []
 
 

@@ -4,7 +4,8 @@ import asyncio
 from collections import defaultdict
 from contextlib import suppress
 
-from scatterfit.config.job import list_patterns
+from scatterfit.config.job import has_same_date, list_patterns
+from scatterfit.config.nightly import format_date
 from scatterfit.data.order.intervals import intersect_intervals, subtract_intervals
 from scatterfit.data.order.times import merge_intervals
 from scatterfit.errors import CorruptObjectError, InvalidJobError
@@ -21,6 +22,7 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
     if spec.job.warm_start_run is None or spec.last_model_number in (None, last_number):
         return []
     ancestor_id = None
+    date = spec.job.run_date and format_date(spec.job.run_date)
     with suppress(CorruptObjectError, InvalidJobError):  # The comparison reports a lost incumbent.
         async for entry in registry.iterate_lineage(last_number):
             run_id = registry.get_run_id(entry)
@@ -32,7 +34,7 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
             if not await asyncio.to_thread(_can_replace, spec, other):
                 return [
                     f"model {entry.number} was promoted after this run chose its base, and has "
-                    f"trained on rows that this run lacks: train {spec.job.date} again"
+                    f"trained on rows that this run lacks: train {date} again"
                 ]
             if (ancestor_id := other.job.warm_start_run) is None:
                 break
@@ -55,7 +57,7 @@ def _can_replace(spec: RunSpec, other: RunSpec) -> bool:
         return True
     times = (merge_intervals(*(file.intervals for file in group)) for group in (files, other_files))
     return (
-        spec.job.date == other.job.date
+        has_same_date(spec.job, other.job)
         and (spec.listing_time or 0) > (other.listing_time or 0)
         and set(list_patterns(other_config.train)) <= set(list_patterns(config.train))
         and config.train_range == other_config.train_range

@@ -120,6 +120,7 @@ async def describe_model(run: Run, number: int) -> RegistryEntry:
     return RegistryEntry(
         number=number,
         date=job.date,
+        hour=job.hour,
         run_id=run.spec.run_id,
         warm_start_run=job.warm_start_run,
         model_digest=evaluation.model_digest,

@@ -20,6 +20,7 @@ from typing import Any
 import msgspec
 
 from scatterfit.config.job import NAME_PATTERN
+from scatterfit.config.nightly import RunDate, join_date
 from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.core.metrics import Metrics
 from scatterfit.errors import (
@@ -67,6 +68,13 @@ class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the model was promoted by hand instead of by the gate."""
     restored_number: int | None = None
     """In a rollback, the number under which the model was promoted."""
+    hour: int | None = None
+    """The hour of `date`, for an hourly run."""
+
+    @property
+    def run_date(self) -> RunDate:
+        """The run's value of `{date}`."""
+        return join_date(self.date, self.hour)
 
 
 class DamagedEntry(msgspec.Struct, frozen=True):

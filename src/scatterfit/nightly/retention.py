@@ -5,6 +5,7 @@ import re
 from collections.abc import Sequence
 from contextlib import suppress
 
+from scatterfit.config.nightly import get_instant
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError, InvalidJobError, StoreError
 from scatterfit.fleet.watchdog import list_active_runs
@@ -80,7 +81,7 @@ async def _list_kept_runs(registry: Registry, last_number: int, keep_count: int)
         kept_ids.add(registry.get_run_id(entry))
         entries += [entry] if isinstance(entry, RegistryEntry) else []
         has_previous = any(other.model_digest != entries[0].model_digest for other in entries)
-        has_base = any(other.date < entries[0].date for other in entries)
+        has_base = any(get_instant(e.run_date) < get_instant(entries[0].run_date) for e in entries)
         if len(kept_ids) >= keep_count and has_previous and has_base:
             break
     last_entries = await map_concurrently(

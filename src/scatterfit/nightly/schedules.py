@@ -6,6 +6,7 @@ import re
 import msgspec
 
 from scatterfit.config.job import NAME_PATTERN, Job
+from scatterfit.config.nightly import RunDate, ScheduleConfig, join_date, parse_date, split_date
 from scatterfit.nightly.registry import check_job_name
 from scatterfit.protocol.records import encode_record, read_record
 from scatterfit.storage.client import StoreClient
@@ -20,11 +21,24 @@ class Schedule(msgspec.Struct, frozen=True):
     first_date: datetime.date
     is_quoting_declared: bool = False
     """False in the schedules of earlier releases, which stored the default `data.quoting` too."""
+    first_hour: int | None = None
 
-    def get_due_date(self, now: float) -> datetime.date | None:
+    @property
+    def config(self) -> ScheduleConfig:
         assert self.job.schedule is not None
-        date = self.job.schedule.get_due_date(now)
-        return date if date >= self.first_date else None
+        return self.job.schedule
+
+    def get_first_date(self) -> RunDate:
+        return self.config.get_first_date(join_date(self.first_date, self.first_hour))
+
+    def get_due_date(self, now: float) -> RunDate | None:
+        date = self.config.get_due_date(now)
+        return date if date >= self.get_first_date() else None
+
+    def list_dates(self, last_date: RunDate, max_count: int) -> list[RunDate]:
+        """Return the schedule's dates up to `last_date`, newest first."""
+        dates = (last_date - index * self.config.interval for index in range(max_count))
+        return [date for date in dates if date >= self.get_first_date()]
 
 
 class Submission(msgspec.Struct, frozen=True):
@@ -38,8 +52,10 @@ class SubmissionError(msgspec.Struct, frozen=True):
 class SubmissionKeys:
     """The keys of one date of one schedule."""
 
-    def __init__(self, bucket: str, name: str, date: datetime.date) -> None:
-        prefix = f"submissions/{check_job_name(name)}/{date}/"
+    def __init__(self, bucket: str, name: str, date: RunDate) -> None:
+        day, hour = split_date(date)
+        suffix = "" if hour is None else f"T{hour:02}"
+        prefix = f"submissions/{check_job_name(name)}/{day}{suffix}/"
         self.attempt_prefix = Location(bucket, f"{prefix}attempts/")
         self.submission = Location(bucket, f"{prefix}run.json")
         """Write-once: it decides which of several stored specs becomes the date's run."""
@@ -68,10 +84,10 @@ async def read_schedule(client: StoreClient, bucket: str, name: str) -> Schedule
     return await read_record(client, get_schedule_location(bucket, name), Schedule)
 
 
-async def list_submitted_dates(client: StoreClient, bucket: str, name: str) -> set[datetime.date]:
+async def list_submitted_dates(client: StoreClient, bucket: str, name: str) -> set[RunDate]:
     """Return the dates whose submission was attempted, or whose outcome was logged."""
     listing = await client.list_objects(Location(bucket, f"submissions/{check_job_name(name)}/"))
-    return {datetime.date.fromisoformat(info.key.split("/")[2]) for info in listing}
+    return {parse_date(info.key.split("/")[2]) for info in listing}
 
 
 async def list_schedule_names(client: StoreClient, bucket: str) -> list[str]:

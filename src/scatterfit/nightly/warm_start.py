@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.features import Field
 from scatterfit.config.job import Job, apply_tuned_settings
+from scatterfit.config.nightly import get_instant
 from scatterfit.core.rows import InputSummary
 from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.data.features.columns import get_features
@@ -46,8 +47,9 @@ async def list_bases(client: StoreClient, buckets: Sequence[str], job: Job) -> l
         return [await _open_named_base(client, buckets, job, job.warm_start_run)]
     if job.warm_start_version is not None:
         raise InvalidJobError("warm_start_version needs warm_start_run")
-    if not may_warm_start(job) or job.date is None:
+    if not may_warm_start(job) or job.run_date is None:
         return []
+    instant = get_instant(job.run_date)
     bases: list[Run] = []
     registry = Registry(client, buckets, job.name)
     async for entry in registry.iterate_lineage(await registry.find_last_number()):
@@ -57,9 +59,10 @@ async def list_bases(client: StoreClient, buckets: Sequence[str], job: Job) -> l
                 "To train from the beginning, set registry.warm_start = false"
             )
         is_replaced = bases and bases[-1].spec.job.warm_start_run != entry.run_id
-        if entry.date < job.date or (entry.date == job.date and not is_replaced):
+        entry_instant = get_instant(entry.run_date)
+        if entry_instant < instant or (entry_instant == instant and not is_replaced):
             bases.append(await open_model(client, buckets, entry.run_id))
-        if entry.date < job.date:
+        if entry_instant < instant:
             break
     return bases
 

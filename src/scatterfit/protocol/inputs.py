@@ -76,7 +76,13 @@ class Inputs(msgspec.Struct, frozen=True):
             events = {name: convert_input(stream) for name, stream in join.events.items()}
             join = replace(join, rows=convert_input(join.rows), events=events)
         holdout = self.holdout and convert_input(self.holdout)
-        return replace(self, train=convert_input(self.train), holdout=holdout, join=join, model_files=tuple(map(convert_file, self.model_files)))
+        return replace(
+            self,
+            train=convert_input(self.train),
+            holdout=holdout,
+            join=join,
+            model_files=tuple(map(convert_file, self.model_files)),
+        )
 
 
 async def read_input_range(client: StoreClient, file: InputFile, start: int, end: int) -> Buffer:

@@ -7,8 +7,10 @@ from collections.abc import Awaitable, Callable
 from typing import Literal, get_args
 
 import msgspec
+from msgspec.structs import replace
 
-from scatterfit.config.job import Job, list_patterns, load_job
+from scatterfit.config.job import Job, has_same_date, list_patterns, load_job
+from scatterfit.config.nightly import format_date, get_instant
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError
 from scatterfit.nightly.registry import Registry, RegistryEntry
@@ -23,7 +25,6 @@ from scatterfit.service.operations import list_run_ids, map_runs, read_listed_st
 from scatterfit.service.status import RunResult, State
 
 HISTORY_DATE_COUNT = 14
-SECONDS_PER_DAY = 86_400
 
 GoodOutcome = Literal["promoted", "awaiting_approval", "succeeded"]
 BadOutcome = Literal[
@@ -38,6 +39,7 @@ class DateStatus(msgspec.Struct, frozen=True, kw_only=True):
     """A due date. A run that `train` started for the date counts like a scheduled one."""
 
     date: datetime.date
+    """An instant if the schedule is hourly."""
     state: State | Literal["pending", "missed", "unavailable"]
     """The state of the run. Without one, the last due date is `pending`, and others `missed`.
     A date is `unavailable` if its run was scheduled or promoted, but has no readable spec now."""
@@ -55,6 +57,7 @@ class DateStatus(msgspec.Struct, frozen=True, kw_only=True):
 class ScheduleStatus(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     time: str | None = None
+    interval_hours: int | None = None
     first_date: datetime.date | None = None
     dates: list[DateStatus] = []
     """The last `HISTORY_DATE_COUNT` due dates, newest first."""
@@ -68,23 +71,23 @@ class ScheduleStatus(msgspec.Struct, frozen=True, kw_only=True):
         day = next((day for day in self.dates if day.outcome), None)
         if day is None or not day.needs_attention():
             return None
-        return f"the outcome of {self.name} for {day.date} is {day.outcome}"
+        return f"the outcome of {self.name} for {format_date(day.date)} is {day.outcome}"
 
 
 async def describe_schedule(connection: Connection, stored: Schedule, now: float) -> ScheduleStatus:
     job = stored.job
     assert job.schedule is not None
     due_date = job.schedule.get_due_date(now)
-    next_date = due_date + datetime.timedelta(1)
+    next_date = due_date + job.schedule.interval
     next_keys = SubmissionKeys(connection.buckets[0], job.name, next_date)
     if await connection.client.head(next_keys.started_marker):  # At an earlier `schedule.time`.
         due_date = next_date
-    dates = [due_date - datetime.timedelta(index) for index in range(HISTORY_DATE_COUNT)]
-    dates = [date for date in dates if date >= stored.first_date]
+    dates = stored.list_dates(due_date, HISTORY_DATE_COUNT)
     return ScheduleStatus(
         name=job.name,
         time=job.schedule.time,
-        first_date=stored.first_date,
+        interval_hours=job.schedule.interval_hours,
+        first_date=stored.get_first_date(),
         dates=await describe_dates(connection, job, dates, now),
     )
 
@@ -96,15 +99,17 @@ async def describe_dates(
     assert job.schedule is not None
     if not dates:
         return []
-    # A date can be trained one day early, and can be due for nearly a day.
-    day_count = (job.schedule.get_due_date(now) - min(dates)).days + 3
-    runs = await _read_job_runs(connection, job, now - day_count * SECONDS_PER_DAY)
+    # A date can be trained one interval early, and can be due for nearly one.
+    age = job.schedule.get_due_date(now) - min(dates) + 3 * job.schedule.interval
+    runs = await _read_job_runs(connection, job, now - age.total_seconds())
     numbers = [run.promotion.model_number for run in runs if run.promotion]
     min_number = min(filter(None, numbers), default=math.inf)
     lineage, undone_entries = await _read_lineage(connection, job, min_number)
     run_ids = {run.run_id for run in runs}
     statuses = [
-        DateStatus(date=entry.date, state="unavailable", run_id=entry.run_id, outcome="rolled_back")
+        DateStatus(
+            date=entry.run_date, state="unavailable", run_id=entry.run_id, outcome="rolled_back"
+        )
         for entry in undone_entries
         if entry.run_id not in run_ids and entry.run_id not in lineage
     ]
@@ -114,6 +119,7 @@ async def describe_dates(
         for run_id, date in lineage.items()
         if date is not None and run_id not in run_ids
     )
+    statuses = [replace(s, date=job.schedule.convert_date(s.date)) for s in statuses]
     statuses = _omit_unapproved_repetitions(statuses)
     ranks = {run_id: rank for rank, run_id in enumerate(reversed(lineage), start=1)}
     indices = {status.run_id: index for index, status in enumerate(statuses)}
@@ -145,7 +151,7 @@ async def describe_dates(
             submission = await _describe_submission(connection, job, date, now)
             status = submission if status is None or submission.reason else status
         is_missing = status.outcome is None and date <= last_overdue_date
-        return msgspec.structs.replace(status, outcome="missing") if is_missing else status
+        return replace(status, outcome="missing") if is_missing else status
 
     return await map_concurrently(describe_date, dates)
 
@@ -173,14 +179,15 @@ async def find_superseding_run(
     assert job.schedule is not None
     if job.registry is None:
         return None
-    due_time = datetime.datetime.fromisoformat(f"{date}T{job.schedule.time}Z").timestamp()
-    scheduled_paths = set(list_patterns(load_job(job, date).data.train))
+    due_time = job.schedule.get_due_time(date)
+    dated_job = load_job(job, date)
+    scheduled_paths = set(list_patterns(dated_job.data.train))
 
     async def read_candidate(connection: Connection, run: Run) -> RunResult | None:
         spec = run.spec
         registry = spec.job.registry
         start_time = spec.listing_time or spec.submit_time
-        if registry is None or spec.job.date != date or start_time < due_time:
+        if registry is None or not has_same_date(spec.job, dated_job) or start_time < due_time:
             return None
         status = await read_listed_status(connection, run)
         has_other_input = scheduled_paths.isdisjoint(list_patterns(spec.job.data.train))
@@ -205,11 +212,12 @@ async def _find_lost_promotion(
 ) -> DateStatus | None:
     """Return a promoted run of `date` that the first bucket has lost, with its submission."""
     lineage, undone_entries = await _read_lineage(connection, job, math.inf)
-    run_dates = lineage | {entry.run_id: entry.date for entry in undone_entries}
+    run_dates = lineage | {entry.run_id: entry.run_date for entry in undone_entries}
     min_run_id = f"{job.name}-{time.strftime('%Y%m%d-%H%M%S', time.gmtime(due_time))}"
     for run_id, run_date in run_dates.items():
         spec = KeyLayout(run_id, connection.buckets).spec
-        if run_date == date and run_id >= min_run_id and not await connection.client.head(spec):
+        has_date = run_date and get_instant(run_date) == get_instant(date)
+        if has_date and run_id >= min_run_id and not await connection.client.head(spec):
             outcome: Outcome = "promoted" if run_id in lineage else "rolled_back"
             return DateStatus(date=date, state="unavailable", run_id=run_id, outcome=outcome)
     return None
@@ -274,7 +282,7 @@ async def _read_lineage(
             skipped_numbers.difference_update(range(entry.number))
             break
         if run_id := registry.get_run_id(entry):
-            lineage.setdefault(run_id, entry.date if isinstance(entry, RegistryEntry) else None)
+            lineage.setdefault(run_id, entry.run_date if isinstance(entry, RegistryEntry) else None)
     entries = await map_concurrently(registry.read_entry, sorted(skipped_numbers))
     return lineage, [entry for entry in entries if isinstance(entry, RegistryEntry)]
 
@@ -286,11 +294,11 @@ async def _read_job_runs(
 
     async def read_job_run(connection: Connection, run: Run) -> RunResult | None:
         other = run.spec.job
-        if other.date is None:
+        if other.run_date is None:
             return None
         if job.registry is not None and other.registry is None:
             # The schedule may have submitted it before the job gained its registry.
-            keys = SubmissionKeys(connection.buckets[0], job.name, other.date)
+            keys = SubmissionKeys(connection.buckets[0], job.name, other.run_date)
             stored = await read_intact_copy(connection.client, keys.submission, Submission)
             if stored is None or stored.record.run_id != run.spec.run_id:
                 return None

@@ -6,6 +6,7 @@ import os
 import time
 
 from scatterfit.config.job import JobSource, list_input_patterns, load_job, load_job_template
+from scatterfit.config.nightly import get_instant, split_date
 from scatterfit.config.overrides import Overrides
 from scatterfit.core.concurrency import run_coroutine
 from scatterfit.errors import CorruptObjectError, InvalidJobError
@@ -41,16 +42,17 @@ def schedule(
     overrides: Overrides | None = None,
     platform: PlatformSource = None,
 ) -> ScheduleStatus:
-    """Store or replace the daily schedule of `job`.
+    """Store or replace the schedule of `job`.
 
-    `first_date` defaults to that of the replaced schedule, or else to the next `schedule.time`.
+    `first_date` defaults to that of a replaced schedule with this interval, or else to the next.
     `overrides` are those of `load_job`, and are stored with the job.
     """
     template = load_job_template(job, overrides)
     if template.schedule is None or template.date is not None:
         raise InvalidJobError("a scheduled job needs a [schedule] table and no `date` key")
+    interval = template.schedule.interval
     due_date = template.schedule.get_due_date(time.time())
-    next_date = due_date + datetime.timedelta(1)
+    next_date = due_date + interval
     data = load_job(template, next_date).data
     paths = list_input_patterns(data)
 
@@ -62,12 +64,16 @@ def schedule(
         bucket = connection.buckets[0]
         try:
             previous = await read_schedule(client, bucket, template.name)
-            default_date = previous.first_date if previous else next_date
+            default_date = next_date
+            if previous and previous.config.interval == interval:
+                default_date = previous.get_first_date()
         except CorruptObjectError:  # This is the repair. The damage may have prevented a due date.
             default_date = min(
-                [due_date, *await list_submitted_dates(client, bucket, template.name)]
+                [due_date, *await list_submitted_dates(client, bucket, template.name)],
+                key=get_instant,
             )
-        stored = Schedule(template, first_date or default_date, bool(template.data.quoting))
+        day, hour = split_date(first_date or default_date)
+        stored = Schedule(template, day, bool(template.data.quoting), hour)
         await write_schedule(client, bucket, stored)
         return await describe_schedule(connection, stored, time.time())
 

@@ -1,6 +1,6 @@
 """Prints one JSON line for each outcome of a scheduled date to the function's log."""
 
-import datetime
+import math
 
 import msgspec
 
@@ -16,17 +16,18 @@ OPPOSITE_OUTCOMES = {"promoted": "rolled_back", "rolled_back": "promoted"}
 
 
 async def log_outcomes(connection: Connection, name: str, now: float) -> None:
-    """Log the new outcomes of the last two due dates, since a date can end after the next is due.
+    """Log the new outcomes of the last due dates, since a date can end after the next is due.
 
     The line precedes its marker, so a crash or a concurrent call repeats it and never loses it.
     """
     schedule = await read_schedule(connection.client, connection.buckets[0], name)
     if schedule is None or (due_date := schedule.get_due_date(now)) is None:
         return
+    config = schedule.config
+    date_count = 1 + math.ceil(config.max_delay_seconds / config.interval.total_seconds())
     keys_by_date = {
         date: SubmissionKeys(connection.buckets[0], name, date)
-        for date in (due_date - datetime.timedelta(1), due_date)
-        if date >= schedule.first_date
+        for date in reversed(schedule.list_dates(due_date, date_count))
     }
     registry = Registry(connection.client, connection.buckets, name)
     last_number = await registry.find_last_number() if schedule.job.registry else 0

@@ -22,6 +22,7 @@ from scatterfit.protocol.records import (
 )
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection
+from scatterfit.service.scheduling.completeness import check_input_complete
 from scatterfit.service.scheduling.history import find_superseding_run
 from scatterfit.service.submission.preparation import prepare_spec
 from scatterfit.service.submission.start import activate_run, store_run
@@ -42,6 +43,7 @@ async def submit_scheduled_job(connection: Connection, name: str, date: datetime
                 if other.outcome:
                     await client.create(keys.started_marker, b"")
                 return other.run_id
+            await check_input_complete(connection, job, date)
             submission = await _store_submission(connection, keys, load_job(job, date))
         run_id = submission.run_id
         billed_client = connection.create_billed_client(run_id)

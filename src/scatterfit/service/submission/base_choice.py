@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import PurePath
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.job import Job, list_patterns
+from scatterfit.config.job import Job, has_same_date, list_patterns
 from scatterfit.config.nightly import has_date_range
 from scatterfit.core.input_files import FileSource
 from scatterfit.nightly.chain import Chain, add_run, describe_row_filter, get_comparable_kind
@@ -30,7 +30,7 @@ def check_date_range(job: Job, base: Job) -> None:
     has_range = any(has_date_range(templates[p][0]) for p in job.data.train if p in templates)
     is_window = base.warm_start_run is None and len(list_patterns(base.data.train)) > 1
     is_declared = job.warm_start_run or job.data.train_range
-    if has_range and is_window and base.date != job.date and not is_declared:
+    if has_range and is_window and not has_same_date(base, job) and not is_declared:
         raise UnusableBaseError("data.train has a date range. Use data.train_range to continue it")
 
 

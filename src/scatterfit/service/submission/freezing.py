@@ -6,7 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.job import Job, apply_tuned_settings
+from scatterfit.config.job import Job, apply_tuned_settings, has_same_date
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource
 from scatterfit.data.order.times import get_time_kind
@@ -78,16 +78,16 @@ async def _freeze_warm_start(
     with ThreadBridge() as bridge:
         source = ClientStorage(connection.client, bridge)
         for base in await list_bases(connection.client, connection.buckets, job):
-            has_same_date = job.warm_start_run is None and base.spec.job.date == job.date
+            is_same_date = job.warm_start_run is None and has_same_date(base.spec.job, job)
             try:
-                if has_same_date and await asyncio.to_thread(
+                if is_same_date and await asyncio.to_thread(
                     repeats_run, job, selection, base, source
                 ):
                     continue
                 frozen = await _continue_chain(job, selection, base, source)
                 break
             except UnusableBaseError as error:
-                if not has_same_date:
+                if not is_same_date:
                     reject_base(job, selection, base, error)
                     return None
                 replaced_runs.append(base)
@@ -104,7 +104,7 @@ async def _continue_chain(
     selection = await asyncio.to_thread(continuation.select_unseen_rows, base.spec)
     summary = await read_base_summary(job, base)
     job, inputs = adopt_base(*await _inspect_job(job, base.client, selection, base), base, summary)
-    inputs = await add_level_forecast(inputs, job.date, base)
+    inputs = await add_level_forecast(inputs, job.date if job.hour is None else None, base)
     train = await asyncio.to_thread(continuation.limit_held_out_rows, inputs.train)
     chain = await asyncio.to_thread(continuation.update_record)
     return FrozenJob(await pin_unnamed_base(job, base), replace(inputs, train=train), chain)

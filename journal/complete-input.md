@@ -1,0 +1,39 @@
+# Complete input and hourly dates
+
+## Waiting for partitions
+
+A night that lacked 8 of its 24 hours was promoted. It had two thirds of the usual rows, as a quiet Sunday has, so no bound on
+the row count separates the two.
+
+| Option | Outcome |
+| --- | --- |
+| A stricter `min_row_ratio` | Refuses holidays, and a refusal is final although the logs may arrive minutes later |
+| Require 24 hours | Blocks logs that never have a night hour, and misses a lost region |
+| Compare file names | The number of `part-N` files follows the traffic |
+| **Compare dated directories with those of the last 7 runs, relative to each run's date** | Needs no new record, so runs of `train --date` and of earlier releases count. It costs 7 specs and one more listing for each attempt |
+
+Only the chosen option was built. Its plain form waits for ever in four cases, so these are left out:
+
+- A fixed dated path, such as a holdout, does not move with the date.
+- A permanent gap moves through a range as the date advances. It is awaited only until one run has accepted it.
+- A backfill has read late records in partitions after its own date.
+- A run with other paths or ranges says nothing about this job.
+
+A marker counts in a parent only if that has the same date. Spark writes `_SUCCESS` at a table's root, where yesterday's
+marker would vouch for today's files.
+
+Logs without dated paths have no partitions, and a first run has nothing to compare with. With `data.train_range`, the next run
+trains the files that such a run has missed.
+
+## Hourly dates
+
+| Option | Outcome |
+| --- | --- |
+| Make every `date` an instant | Changes the JSON of all released commands, and msgspec cannot decode a union of a date and an instant |
+| **Store an optional `hour` beside `date`** | Earlier records decode unchanged, and a day orders as its midnight, so a nightly chain can continue hourly |
+
+`{date-1}` stays one day, so a job keeps its window when it becomes hourly. The interval must divide 24, because `schedule.time`
+would otherwise drift. Catching up needed no code, since the chain's record already excludes the trained rows of a range.
+
+The gate's median of the last 7 runs would refuse each night's quiet hours. An hourly warm start is compared with the same hours
+of earlier days instead, which the chain's record already counts.
