@@ -38,6 +38,28 @@ def test_night_that_lost_a_sixth_of_its_training_clicks_is_refused():
     )
 
 
+@pytest.mark.parametrize(
+    ("old_auc", "new_auc", "is_refused"),
+    [
+        pytest.param(0.9238, 0.9811, False, id="ten times the rows"),
+        pytest.param(0.9368, 0.9860, False, id="linear to deepfm"),
+        pytest.param(0.6920, 0.8164, False, id="the strongest feature"),
+        pytest.param(0.9950, 1.0, False, id="deterministic labels"),
+        pytest.param(0.8164, 0.9505, True, id="noisy leak"),
+        pytest.param(0.9811, 1.0, True, id="leak beside strong features"),
+    ],
+)
+def test_implausible_gain_is_refused(old_auc, new_auc, is_refused):
+    comparison = Comparison(Metrics(0.1, 0.3, new_auc, 1.0), Metrics(0.3, 0.9, old_auc, 1.0))
+    evaluation = Evaluation(model_digest="", metrics=comparison.candidate)
+    history = [Statistics()]
+    failures = list_gate_failures(RegistryConfig(), evaluation, history, comparison)
+    assert ["registry.max_auc_gain_share" in text for text in failures] == [True] * is_refused
+    assert not list_gate_failures(
+        RegistryConfig(max_auc_gain_share=1), evaluation, history, comparison
+    )
+
+
 def test_groups_without_rows_are_ignored():
     assert estimate_ratio_error([0.3, None, None], [0.2, None, None]) == 0
 

@@ -103,6 +103,9 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     """The bound on the holdout log loss, relative to the incumbent's on the same rows. A difference
     that only the intercepts cause is left to `max_calibration_ratio`. Sampling noise may exceed the
     bound by two standard errors, up to 0.003."""
+    max_auc_gain_share: Probability = 0.6
+    """The share of the incumbent's distance to a perfect AUC, plus a margin of up to 0.03, that a
+    model may gain. More counts as a leaked label. 1 allows any gain."""
     min_incumbent_auc: Probability = 0.55
     """Below this AUC of the incumbent on the new holdout, the labels count as corrupt."""
     max_incumbent_calibration_ratio: Annotated[float, msgspec.Meta(ge=1, le=1e12)] = 1.75

@@ -15,6 +15,9 @@ from scatterfit.protocol.manifest import Evaluation
 
 MAX_NOISE_ALLOWANCE = 0.003
 """A small holdout, whose noise is larger, must not let a clearly worse model pass."""
+MIN_AUC_MARGIN = 0.01
+MAX_AUC_MARGIN = 0.03
+"""Near a perfect AUC, an honest change can remove most of the remaining distance."""
 
 
 class Comparison(NamedTuple):
@@ -137,6 +140,12 @@ def _compute_loss_ratio(comparison: Comparison) -> float | None:
     return comparison.candidate.log_loss / comparison.incumbent.log_loss
 
 
+def compute_auc_gain_share(old_auc: float, new_auc: float) -> float:
+    """Return the gain relative to the largest possible one. See journal/implausible-gains.md."""
+    distance = 1 - old_auc
+    return (new_auc - old_auc) / (distance + min(max(distance / 2, MIN_AUC_MARGIN), MAX_AUC_MARGIN))
+
+
 def _list_comparison_checks(
     config: RegistryConfig, comparison: Comparison
 ) -> Iterator[tuple[str, float | None, str]]:
@@ -145,6 +154,13 @@ def _list_comparison_checks(
     if exceeds_loss_ratio(config, comparison):
         loss_ratio = _compute_loss_ratio(comparison)
         yield "holdout log loss relative to the incumbent", loss_ratio, "max_log_loss_ratio"
+    if comparison.candidate.auc is not None and incumbent.auc is not None:
+        yield (
+            f"AUC rose from {incumbent.auc:.4f} to {comparison.candidate.auc:.4f}, as if a feature "
+            "leaked the label: its share of the possible gain",
+            compute_auc_gain_share(incumbent.auc, comparison.candidate.auc),
+            "max_auc_gain_share",
+        )
     yield "incumbent's AUC on this holdout", incumbent.auc, "min_incumbent_auc"
     yield (
         "incumbent's calibration ratio on this holdout",
