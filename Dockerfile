@@ -4,7 +4,13 @@
 # Empty, unless `--build-context user-code=DIR` replaces it.
 FROM scratch AS user-code
 
-FROM python:3.11-slim
+# The kernels target a baseline CPU, so their cache is valid on whichever one Lambda provides.
+FROM python:3.11-slim AS base-arm64
+ENV NUMBA_CPU_NAME=neoverse-n1 NUMBA_CPU_FEATURES=+neon
+FROM python:3.11-slim AS base-amd64
+ENV NUMBA_CPU_NAME=x86-64-v3 NUMBA_CPU_FEATURES=+avx2
+
+FROM base-${TARGETARCH}
 
 # "torch" adds PyTorch, for the model types dcn and torch.
 ARG EXTRAS=""
@@ -19,12 +25,9 @@ COPY src /build/src
 RUN pip install --no-cache-dir --constraint /build/image.lock "/build${EXTRAS:+[$EXTRAS]}" \
     && rm -r /build
 
-# The kernels target x86-64-v3, so their cache is valid on whichever CPU Lambda provides.
 # MALLOC_ARENA_MAX keeps a warm process from growing: see journal/aws-review.md.
 # Arrow's own allocator would retain memory for each reading thread: see journal/worker-cpu.md.
-ENV NUMBA_CPU_NAME=x86-64-v3 \
-    NUMBA_CPU_FEATURES=+avx2 \
-    NUMBA_CACHE_DIR=/var/task/numba \
+ENV NUMBA_CACHE_DIR=/var/task/numba \
     OMP_NUM_THREADS=1 \
     OPENBLAS_NUM_THREADS=1 \
     MKL_NUM_THREADS=1 \

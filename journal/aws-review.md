@@ -58,6 +58,19 @@ Correct as they were: one winner and 412 for `If-None-Match: *`, also on complet
 
 S3's ETag is a digest of the content, so rewriting the same bytes keeps it, while the emulator's changes. The watchdog detects life by changed ETags. That holds on S3, because each heartbeat contains its time. docs/reference/store-emulator.md lists the differences that remain. One more is cautious: LIST shares the limit of GET.
 
+## Alarms and account rules
+
+| Decision | Reason |
+| --- | --- |
+| A metric filter on the outcome lines, and no call to SNS | The functions need no further right or client, and the emulator prints the same lines |
+| A second alarm on the watchdog's invocations minus its errors, with missing data as a breach | The watchdog reports missing nights, so nothing would report the watchdog. A damaged schedule fails each invocation too |
+| The topic is not encrypted | CloudWatch cannot publish to a topic with the AWS managed key (18), and a message has only the alarm's name and state |
+| Tags are in the template | `--print-template` then has them. They count against its 51,200 bytes, so `deploy` checks the size |
+| `kms:Decrypt` and `kms:GenerateDataKey` on the buckets' key | A multipart upload needs both (18) |
+| x86 stays the default | arm64 has a 20% lower list price, but its image was never built and its speed never measured |
+| TCP keep-alive after 60 s | `tcp_keepalive` alone uses Linux's default of two hours, so a synchronous invocation would be silent for up to 15 minutes |
+| An error ends the process, and nothing relies on a new environment | Only `/tmp` outlasts the process. Workers write nothing there, and a submission uses directories with random names |
+
 ## Known differences that remain
 
 - The emulator delivers a queued event as soon as there is capacity. Lambda backs off from 1 s to 5 minutes (8), so a job above the quota is slower on AWS.
@@ -83,3 +96,4 @@ S3's ETag is a digest of the content, so rewriting the same bytes keeps it, whil
 15. ceph/s3-tests: `test_multipart_upload_empty`
 16. Third-party copies of S3's list of error codes
 17. Known behavior of S3, for which no page was opened
+18. Excerpts of the AWS Knowledge Center: `cloudwatch-configure-alarm-sns`, `s3-large-file-encryption-kms-key` and `lambda-ecr-image`

@@ -51,6 +51,21 @@ def deploy_stack(
     bucket_count: Annotated[
         int, typer.Option(help="The number of buckets, up to 24. Never lower it.")
     ] = DEFAULT_BUCKET_COUNT,
+    architecture: Annotated[
+        str, typer.Option(help="That of the image: x86_64 or arm64.")
+    ] = "x86_64",
+    alarm_email: Annotated[
+        list[str] | None, typer.Option(metavar="ADDRESS", help="Gets the alarms. Repeatable.")
+    ] = None,
+    tag: Annotated[
+        list[str] | None, typer.Option(metavar="KEY=VALUE", help="A resource tag. Repeatable.")
+    ] = None,
+    permissions_boundary: Annotated[
+        str | None, typer.Option(metavar="ARN", help="The policy that bounds the roles.")
+    ] = None,
+    bucket_kms_key: Annotated[
+        str | None, typer.Option(metavar="ARN", help="The KMS key of the stack's buckets.")
+    ] = None,
     output: Annotated[Path, typer.Option(metavar="FILE", help="The platform file.")] = Path(
         "platform.toml"
     ),
@@ -79,6 +94,11 @@ def deploy_stack(
             "allows_model_deletion": allows_model_deletion,
             "memory_sizes_mb": memory_mb,
             "lifetimes_seconds": lifetime_seconds,
+            "architecture": architecture,
+            "alarm_emails": alarm_email,
+            "tags": dict(text.partition("=")[::2] for text in tag or ()),
+            "permissions_boundary_arn": permissions_boundary,
+            "bucket_kms_key_arn": bucket_kms_key,
         }
         values = {"image": image, "name": name, "bucket_count": bucket_count}
         values |= {key: value for key, value in settings.items() if value}

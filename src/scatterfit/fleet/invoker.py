@@ -28,6 +28,8 @@ MAX_ATTEMPT_COUNT = 6
 RETRY_SECONDS = 0.05
 THROTTLED_RETRY_SECONDS = 1.0
 MAX_RESPONSE_SECONDS = 920
+KEEP_ALIVE_SECONDS = 60
+"""A NAT gateway drops a silent connection long before a synchronous invocation responds."""
 MAX_REJECTION_SECONDS = 6.0
 ACTIVATION_POLL_SECONDS = 2.0
 ACTIVATION_ATTEMPT_COUNT = 60
@@ -175,6 +177,9 @@ class LambdaLauncher:
                         max_pool_connections=CONCURRENCY,
                         proxies={} if is_loopback_endpoint(self._function.endpoint) else None,
                         connect_timeout=5,
+                        tcp_keepalive=True,
+                        tcp_keepalive_idle=KEEP_ALIVE_SECONDS,
+                        tcp_keepalive_interval=KEEP_ALIVE_SECONDS,
                         read_timeout=MAX_RESPONSE_SECONDS if is_synchronous else 20,
                         retries={"mode": "standard", "total_max_attempts": 1},
                     ),

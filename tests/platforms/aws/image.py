@@ -34,7 +34,8 @@ class Image:
         text = text.replace("/tmp/", f"{directory}/tmp/").replace("/var/task", str(task_directory))
         last = dict(re.findall(r"^([A-Z]+) (.*)", text.replace(" /usr/local/lib", ""), re.M))
         self.command = json.loads(last["ENTRYPOINT"]) + json.loads(last["CMD"])
-        self.variables = dict(item.split("=", 1) for item in shlex.split(last["ENV"])) | {
+        assignments = shlex.split(" ".join(re.findall(r"^ENV (.*)", text, re.M)))  # amd64 is last.
+        self.variables = dict(item.split("=", 1) for item in assignments) | {
             "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
             "VIRTUAL_ENV": sys.prefix,
             "TMPDIR": str(directory / "tmp"),

@@ -16,6 +16,7 @@ from tests.jobs import run_command
 
 IMAGE = "123456789012.dkr.ecr.eu-west-1.amazonaws.com/scatterfit:1"
 KMS_KEY = "arn:aws:kms:eu-west-1:123456789012:key/1234abcd"
+BOUNDARY = "arn:aws:iam::123456789012:policy/boundary"
 DEPLOYMENT = Deployment(
     image=IMAGE,
     log_locations=("s3://ads/logs/",),
@@ -44,6 +45,39 @@ def test_printed_template_passes_cfn_lint(tmp_path):
     assert json.loads(text) == create_template(DEPLOYMENT)
     assert cfnlint.api.lint(text, regions=["eu-west-1"]) == []
     assert not list(tmp_path.iterdir())
+
+
+def test_template_with_every_option_passes_cfn_lint(tmp_path):
+    options = f"""--image {IMAGE} --name ads --logs s3://ads/logs --kms-key {KMS_KEY}0
+        --glue-table iceberg://prod/ads.clicks --allow-model-deletion --memory-mb 2048
+        --lifetime-seconds 300 --bucket-count 2 --architecture arm64 --alarm-email a@example.com
+        --tag team=ads --tag rule=a=b --permissions-boundary {BOUNDARY}
+        --bucket-kms-key {KMS_KEY}"""
+    text = run_command(tmp_path, "deploy", *options.split(), "--print-template").stdout
+    assert cfnlint.api.lint(text, regions=["eu-west-1"]) == []
+    resources = {name: item["Properties"] for name, item in json.loads(text)["Resources"].items()}
+    untagged_names = {name for name in resources if "Tags" not in resources[name]}
+    assert untagged_names == {
+        "OutcomeFilter",
+        "Schedule",
+        "WatchdogEvents",
+        "Worker2048Mb300SEvents",
+    }
+    assert resources["Bucket1"]["Tags"][1] == {"Key": "rule", "Value": "a=b"}
+    assert KMS_KEY in json.dumps(resources["Bucket1"]["BucketEncryption"])
+    assert f'"kms:GenerateDataKey"], "Resource": ["{KMS_KEY}"]' in json.dumps(
+        resources["FunctionRole"]
+    )
+    for name in ("FunctionRole", "ScheduleRole"):
+        assert resources[name]["PermissionsBoundary"] == BOUNDARY
+    assert resources["Watchdog"]["Architectures"] == ["arm64"]
+    assert resources["AlarmTopic"]["Subscription"][0]["Endpoint"] == "a@example.com"
+
+
+def test_alarms_notify_the_topic_and_a_silent_watchdog_is_a_breach():
+    alarms = [resource["Properties"] for resource in list_resources("CloudWatch::Alarm")]
+    assert [alarm["AlarmActions"] for alarm in alarms] == [[{"Ref": "AlarmTopic"}]] * 2
+    assert [alarm["TreatMissingData"] for alarm in alarms] == ["notBreaching", "breaching"]
 
 
 def test_functions_allow_recursion_and_are_not_retried():
@@ -118,6 +152,8 @@ def test_largest_deployment_fits_the_size_limits():
         name="n" * 24,
         allows_model_deletion=True,
         bucket_count=24,
+        bucket_kms_key_arn=KMS_KEY.replace("eu-west-1", "ap-southeast-2"),
+        tags={f"key{index}": "v" * 20 for index in range(5)},
         memory_sizes_mb=tuple(range(10000, 10012)),
     )
     assert len(msgspec.json.encode(create_template(deployment))) <= 51_200
@@ -134,6 +170,9 @@ def test_largest_deployment_fits_the_size_limits():
         (["--image", IMAGE, "--logs", "s3://ads/day_*"], "without wildcards"),
         (["--image", IMAGE, "--name", "Ads"], "name"),
         (["--image", IMAGE, "--region", "us-east-1"], "the image is in eu-west-1"),
+        (["--image", IMAGE, "--tag", "a={{resolve:ssm:secret}}"], "tag 'a'"),
+        (["--image", IMAGE, *(f"--tag={index}={'v' * 256}" for index in range(20))], "--tag"),
+        (["--image", IMAGE, "--bucket-kms-key", KMS_KEY.replace("eu-", "us-")], "region eu-west-1"),
         ([], "--image is required"),
     ],
 )

@@ -1,7 +1,7 @@
 """What to deploy, and the names that follow from it without a call to AWS."""
 
 import re
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -22,6 +22,10 @@ _IMAGE_URI = re.compile(
 _LOG_LOCATION = re.compile(r"s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[^*?${}\x00-\x1f]*)?")
 _GLUE_TABLE = r"\Aiceberg://[A-Za-z0-9_-]+/[A-Za-z0-9_-]+\.[A-Za-z0-9_-]+\Z"
 _KMS_KEY_ARN = r"\Aarn:aws:kms:[a-z0-9-]+:\d{12}:key/[a-z0-9-]+\Z"
+_POLICY_ARN = r"\Aarn:aws:iam::(\d{12}|aws):policy/[\w+=,.@/-]+\Z"
+_TAG_KEY = re.compile(r"(?!(?i:aws:))[\w .:/=+@-]{1,128}")
+_TAG_VALUE = re.compile(r"[\w .:/=+@-]{1,256}")
+MAX_TAG_COUNT = 50
 
 
 class Deployment(ConfigSection, frozen=True, kw_only=True):
@@ -51,9 +55,30 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
         DEFAULT_LIFETIMES_SECONDS
     )
     """There is one function for each pair of a memory size and a lifetime."""
+    architecture: Literal["x86_64", "arm64"] = "x86_64"
+    """The instruction set of the image. `arm64` costs 20% less per second, but its speed on Lambda
+    is not measured (journal/aws-review.md). Use it if `doctor` reports a similar CPU speed."""
+    alarm_emails: tuple[Annotated[str, msgspec.Meta(pattern=r"\A[\w.+'-]+@[\w.-]+\Z")], ...] = ()
+    """The addresses that subscribe to the topic of the alarms."""
+    tags: Annotated[dict[str, str], msgspec.Meta(max_length=MAX_TAG_COUNT)] = msgspec.field(
+        default_factory=dict
+    )
+    """The tags of every resource that supports them."""
+    permissions_boundary_arn: Annotated[str, msgspec.Meta(pattern=_POLICY_ARN)] | None = None
+    """The managed policy that bounds the stack's roles."""
+    bucket_kms_key_arn: Annotated[str, msgspec.Meta(pattern=_KMS_KEY_ARN)] | None = None
+    """The key that encrypts new objects in the stack's buckets, instead of SSE-S3."""
 
     def __post_init__(self) -> None:
-        self._parse_image()
+        region = self._parse_image()[1]
+        if self.bucket_kms_key_arn and self.bucket_kms_key_arn.split(":")[3] != region:
+            raise ValueError(f"the key {self.bucket_kms_key_arn} must be in the region {region}")
+        for key, value in self.tags.items():
+            if not (_TAG_KEY.fullmatch(key) and _TAG_VALUE.fullmatch(value)):
+                raise ValueError(
+                    f"tag {key!r} = {value!r} must have 1 to 128 and 1 to 256 letters, digits, "
+                    "spaces or characters of _.:/=+@-, and its key must not start with aws:"
+                )
         for location in self.log_locations:
             if not _LOG_LOCATION.fullmatch(location):
                 raise ValueError(

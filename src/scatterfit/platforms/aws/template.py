@@ -5,6 +5,8 @@ import itertools
 import msgspec
 
 from scatterfit.config.platform import get_function_name
+from scatterfit.errors import InvalidJobError
+from scatterfit.platforms.aws.alarms import create_alarm_resources
 from scatterfit.platforms.aws.roles import (
     Json,
     create_function_role,
@@ -21,6 +23,12 @@ WATCHDOG_EVENT_AGE_SECONDS = 60
 WORKER_EVENT_AGE_SECONDS = 900
 """Lambda's default of 6 hours would start throttled workers long after their run has ended."""
 LOG_RETENTION_DAYS = 30
+MAX_TEMPLATE_SIZE = 51_200
+UNTAGGABLE_TYPES = (
+    "AWS::Lambda::EventInvokeConfig",
+    "AWS::Logs::MetricFilter",
+    "AWS::Scheduler::Schedule",
+)
 
 
 def create_template(deployment: Deployment) -> Json:
@@ -28,7 +36,8 @@ def create_template(deployment: Deployment) -> Json:
     platform = deployment.get_platform()
     function = platform.function
     resources = {
-        f"Bucket{index}": _create_bucket(name) for index, name in enumerate(platform.store.buckets)
+        f"Bucket{index}": _create_bucket(name, deployment.bucket_kms_key_arn)
+        for index, name in enumerate(platform.store.buckets)
     }
     worker_names = []
     for limits in itertools.product(function.memory_sizes_mb, function.lifetimes_seconds):
@@ -52,10 +61,37 @@ def create_template(deployment: Deployment) -> Json:
         },
     }
     header = {"AWSTemplateFormatVersion": "2010-09-09", "Description": DESCRIPTION}
-    return {**header, "Resources": resources}
+    resources |= create_alarm_resources(deployment)
+    for resource in resources.values():
+        resource["Properties"] |= _list_common_properties(deployment, resource["Type"])
+    template = {**header, "Resources": resources}
+    if (size := len(msgspec.json.encode(template))) > MAX_TEMPLATE_SIZE:
+        raise InvalidJobError(
+            f"the template has {size} bytes, and CloudFormation allows {MAX_TEMPLATE_SIZE}: "
+            "use fewer or shorter --tag options"
+        )
+    return template
 
 
-def _create_bucket(name: str) -> Json:
+def _list_common_properties(deployment: Deployment, resource_type: str) -> Json:
+    properties: Json = {}
+    if deployment.tags and resource_type not in UNTAGGABLE_TYPES:
+        properties["Tags"] = [
+            {"Key": key, "Value": value} for key, value in deployment.tags.items()
+        ]
+    if deployment.permissions_boundary_arn and resource_type == "AWS::IAM::Role":
+        properties["PermissionsBoundary"] = deployment.permissions_boundary_arn
+    return properties
+
+
+def _create_encryption(key_arn: str) -> Json:
+    """Without a bucket key, each request of a fleet would be billed and throttled by KMS too."""
+    default = {"SSEAlgorithm": "aws:kms", "KMSMasterKeyID": key_arn}
+    rule = {"ServerSideEncryptionByDefault": default, "BucketKeyEnabled": True}
+    return {"ServerSideEncryptionConfiguration": [rule]}
+
+
+def _create_bucket(name: str, key_arn: str | None) -> Json:
     blocks = "BlockPublicAcls", "BlockPublicPolicy", "IgnorePublicAcls", "RestrictPublicBuckets"
     abort_rule = {"Status": "Enabled", "AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 1}}
     return {
@@ -66,6 +102,7 @@ def _create_bucket(name: str) -> Json:
             "BucketName": name,
             "PublicAccessBlockConfiguration": dict.fromkeys(blocks, True),
             "LifecycleConfiguration": {"Rules": [abort_rule]},
+            **({"BucketEncryption": _create_encryption(key_arn)} if key_arn else {}),
         },
     }
 
@@ -80,7 +117,7 @@ def _create_function(deployment: Deployment, name: str, memory_mb: int, seconds:
             "FunctionName": name,
             "PackageType": "Image",
             "Code": {"ImageUri": deployment.image},
-            "Architectures": ["x86_64"],
+            "Architectures": [deployment.architecture],
             "MemorySize": memory_mb,
             "Timeout": seconds,
             "Role": get_arn("FunctionRole"),
