@@ -12,11 +12,12 @@ the row count separates the two.
 | Compare file names | The number of `part-N` files follows the traffic |
 | **Compare dated directories with those of the last 7 runs, relative to each run's date** | Needs no new record, so runs of `train --date` and of earlier releases count. It costs 7 specs and one more listing for each attempt |
 
-Only the chosen option was built. Its plain form waits for ever in four cases, so these are left out:
+Only the chosen option was built. Its plain form waits for ever in five cases, so these are left out:
 
 - A fixed dated path, such as a holdout, does not move with the date.
 - A permanent gap moves through a range as the date advances. It is awaited only until one run has accepted it.
 - A backfill has read late records in partitions after its own date.
+- A rare event, such as a conversion, has hours without a file. If the earlier runs had such gaps, the join's counts decide.
 - A run with other paths or ranges says nothing about this job.
 
 A marker counts in a parent only if that has the same date. Spark writes `_SUCCESS` at a table's root, where yesterday's

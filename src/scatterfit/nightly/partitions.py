@@ -1,14 +1,17 @@
 """Compares the dated partitions of runs. See journal/complete-input.md."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import chain, islice
+from itertools import chain, islice, pairwise
 from typing import NamedTuple
 
 from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, format_time
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.date_notations import DATE_DIGITS, find_time_unit
 from scatterfit.data.order.path_times import assign_path_times, get_directory
+
+DENSE_PARTITION_COUNT = 168
 
 _DATE_AND_HOUR = re.compile(
     rf"{DATE_DIGITS}(?:[-T_/ ]?(?:(?:h|hr|hour)[-_]?)?(?P<hour>[01][0-9]|2[0-3])(?=[/.]|:00|\Z))?"
@@ -89,6 +92,18 @@ def list_missing_partitions(
         for part in expected - run.partitions
         if part in last or part.start_time >= end_times[part.series]
     )
+
+
+def list_sparse_series(partitions: Iterable[Partition]) -> set[str]:
+    """Return the series that have a gap among their last `DENSE_PARTITION_COUNT` partitions."""
+    series = defaultdict(list)
+    for part in sorted(partitions):
+        series[part.series].append(part)
+    return {
+        name
+        for name, parts in series.items()
+        if any(a.end_time < b.start_time for a, b in pairwise(parts[-DENSE_PARTITION_COUNT:]))
+    }
 
 
 def list_marker_directories(file_name: str) -> Iterable[str]:

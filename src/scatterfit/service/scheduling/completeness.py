@@ -21,6 +21,7 @@ from scatterfit.nightly.partitions import (
     assign_partitions,
     list_marker_directories,
     list_missing_partitions,
+    list_sparse_series,
 )
 from scatterfit.nightly.registry import Registry
 from scatterfit.protocol.inputs import Inputs
@@ -117,12 +118,14 @@ def _check_partitions(
         else:
             fixed |= parts
     earlier = [run._replace(partitions=run.partitions - fixed) for run in earlier]
+    rare_series = _list_rare_events(job, listing, earlier)
     missing = [
         part
         for part in list_missing_partitions(RunPartitions(time, present), earlier)
         # A backfill has also read the late records in partitions after its date.
         if (part.end_time <= time or part.series not in growing_series)
         and (job.hour is None or part.duration == MICROSECONDS_PER_HOUR)
+        and part.series not in rare_series
     ]
     if missing:
         raise InvalidInputError(
@@ -130,6 +133,13 @@ def _check_partitions(
             f"dates: {_join_names([part.describe() for part in missing])}. If they will not "
             "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
         )
+
+
+def _list_rare_events(job: Job, listing: Listing, earlier: Sequence[RunPartitions]) -> set[str]:
+    """An hour of a rare event may have no file. The join refuses an unlikely gap by its counts."""
+    patterns = (path for events in job.data.events.values() for path in events.input)
+    series = {part.series for pattern in patterns for _, part in listing[pattern] if part}
+    return series & list_sparse_series({part for run in earlier for part in run.partitions})
 
 
 def _select_files(job: Job, listing: Listing) -> list[InputFile]:

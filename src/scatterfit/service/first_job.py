@@ -1,0 +1,76 @@
+"""Proposes a job file from the schema of an input. The user reviews it before any run."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+import pyarrow as pa
+import tomli_w
+
+from scatterfit.config.data import CRITEO_FIELD_COUNTS, MAX_FIELD_COUNT
+from scatterfit.data.date_notations import find_time_unit, is_time_name
+from scatterfit.data.schema import fold_name, format_names, parse_partitions
+from scatterfit.errors import InvalidInputError
+
+HEADER = (
+    "# Review the columns. Remove each one that is only known after the click,\n"
+    "# and list a number under numeric only if its magnitude matters.\n"
+)
+FEATURE_ROLES = ("numeric", "categorical")
+
+_WORD = re.compile(r"[A-Z]?[a-z0-9]+|[A-Z0-9]+(?![a-z])")
+_ROW_ID = re.compile(r"((row|impression|request|event|auction) )?(uu)?id|index level 0|")
+_QUANTITY = re.compile(
+    r"i[0-9]+|(n|num) .*|(.* )?(count|cnt|price|amount|cost|bid|age|duration|seconds|score|rating)"
+)
+
+
+def format_first_job(pattern: str, label: str, file_name: str, schema: pa.Schema) -> str:
+    """Return the TOML of a job on `pattern`, whose file `file_name` has `schema`."""
+    partitions = [pa.field(key, pa.string()) for key in parse_partitions(file_name)]
+    fields = {fold_name(field.name): field for field in [*partitions, *_flatten_fields(schema)]}
+    data: dict[str, object] = {"train": pattern, "holdout_fraction": 0.1}
+    if fold_name(label) not in fields:
+        if len(schema) == 1 + sum(CRITEO_FIELD_COUNTS) and schema.names[0] in ("0", "1"):
+            return "# Criteo text needs no column names.\n" + tomli_w.dumps({"data": data})
+        raise InvalidInputError(
+            f"{file_name}: no column is named {label!r}: pass --label with one of "
+            f"{format_names([field.name for field in fields.values()])}. Text without a header "
+            "needs a job file with data.column_names"
+        )
+    data["label"] = fields.pop(fold_name(label)).name
+    roles = defaultdict(list)
+    for field in fields.values():
+        role = _choose_role(field)
+        roles[role if len(roles[role]) < MAX_FIELD_COUNT else "too many"].append(field.name)
+    features = {role: roles.pop(role) for role in FEATURE_ROLES if role in roles}
+    if not features:
+        raise InvalidInputError(f"{file_name}: no column besides {label!r} can be a feature")
+    notes = (f"# Left out as {role}: {', '.join(map(ascii, roles[role]))}\n" for role in roles)
+    return HEADER + "".join(notes) + tomli_w.dumps({"data": data | features})
+
+
+def _flatten_fields(fields: Iterable[pa.Field]) -> Iterator[pa.Field]:
+    for field in fields:
+        yield from _flatten_fields(field.flatten()) if pa.types.is_struct(field.type) else [field]
+
+
+def _choose_role(field: pa.Field) -> str:
+    """An integer is categorical by default, because binning an identifier loses all of it."""
+    words = " ".join(_WORD.findall(field.name)).lower() or field.name
+    kind = field.type
+    if pa.types.is_nested(kind):
+        is_plain_list = hasattr(kind, "value_type") and not pa.types.is_nested(kind.value_type)
+        return "categorical" if is_plain_list else "unsupported types"
+    if pa.types.is_null(kind):
+        return "unsupported types"
+    is_cyclic = find_time_unit(field.name) in (None, "hour", "weekday")
+    is_time = pa.types.is_timestamp(kind) or pa.types.is_date(kind)
+    if is_time or (is_time_name(field.name) and not is_cyclic):
+        return "times (see data.time)"
+    if _ROW_ID.fullmatch(words):
+        return "row ids (see data.row_id)"
+    is_fraction = pa.types.is_floating(kind) or pa.types.is_decimal(kind)
+    is_quantity = pa.types.is_integer(kind) and _QUANTITY.fullmatch(words)
+    is_numeric = is_fraction or is_quantity or pa.types.is_temporal(kind)
+    return "numeric" if is_numeric and words.split()[-1:] != ["id"] else "categorical"
