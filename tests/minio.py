@@ -40,7 +40,10 @@ def find_minio():
 
 @contextmanager
 def start_minio(directory, buckets=("scatterfit",)):
-    """Run MinIO on `directory` with `buckets` created, and yield (StoreConfig, Credentials)."""
+    """Run MinIO on `directory` with `buckets` created, and yield (StoreConfig, Credentials).
+
+    It uses TLS if `certificates/` in `directory` has `public.crt` and `private.key`.
+    """
     with reserve_port("127.0.0.1") as port:
         yield from run_minio(directory, buckets, f"127.0.0.1:{port}")
 
@@ -55,13 +58,15 @@ def run_minio(directory, buckets, address):
     }
     command = [find_minio(), "server", "--quiet", "--address", address]
     command += ["--certs-dir", directory / "certificates", directory / "data"]
+    scheme = "https" if (directory / "certificates/public.crt").exists() else "http"
+    endpoint = f"{scheme}://{address}"
     with subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL) as process:
         try:
-            client = create_s3_client(f"http://{address}", credentials)
+            client = create_s3_client(endpoint, credentials)
             wait_until_ready(client, process)
             for bucket in buckets:
                 client.create_bucket(Bucket=bucket)
-            yield StoreConfig(buckets=tuple(buckets), endpoint=f"http://{address}"), credentials
+            yield StoreConfig(buckets=tuple(buckets), endpoint=endpoint), credentials
         finally:
             process.kill()
 

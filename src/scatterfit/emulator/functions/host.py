@@ -17,7 +17,7 @@ from scatterfit.emulator.functions.process import RuntimeProcess
 from scatterfit.emulator.functions.runtime_api import handle_runtime_request
 from scatterfit.emulator.http import start_http_server
 
-_INHERITED_PREFIXES = ("PYTHON", "NUMBA_", "LD_LIBRARY_PATH")
+_INHERITED_PREFIXES = ("PYTHON", "NUMBA_", "LD_LIBRARY_PATH", "SSL_CERT_", "AWS_CA_BUNDLE")
 _THREAD_COUNT_VARIABLES = (
     "OMP_NUM_THREADS",
     "OPENBLAS_NUM_THREADS",
@@ -101,11 +101,11 @@ class FunctionHost:
 
 
 def _get_inherited_variables() -> dict[str, str]:
-    """Return the variables that locate code. Workers run in another working directory."""
+    """Return the variables that locate code and certificates. Workers run in another directory."""
     variables = {
         name: value for name, value in os.environ.items() if name.startswith(_INHERITED_PREFIXES)
     }
-    for name in variables.keys() & {"PYTHONPATH", "NUMBA_CACHE_DIR"}:
+    for name in variables.keys() & {"PYTHONPATH", "NUMBA_CACHE_DIR", "SSL_CERT_FILE", "AWS_CA_BUNDLE"}:
         paths = filter(None, variables[name].split(os.pathsep))
         variables[name] = os.pathsep.join(str(Path(path).absolute()) for path in paths)
     return variables

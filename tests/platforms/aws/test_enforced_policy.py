@@ -1,0 +1,93 @@
+"""The fortnight job at a small size, on MinIO over TLS, with only the rights of the role."""
+
+import json
+import tomllib
+from pathlib import Path
+
+import boto3
+import pytest
+import trustme
+from botocore.exceptions import ClientError
+from msgspec.structs import replace
+
+import scatterfit
+from scatterfit.config.platform import Credentials, PlatformConfig
+from scatterfit.platforms.aws.settings import Deployment
+from scatterfit.platforms.aws.template import create_template
+from tests.jobs import run_command
+from tests.minio import create_s3_client, start_minio
+from tests.platforms.aws.test_template import IMAGE
+
+DEPLOYMENT = Deployment(
+    image=IMAGE, log_locations=("s3://ads/train",), bucket_count=2, allows_model_deletion=True
+)
+
+
+def write_certificates(directory, monkeypatch):
+    directory.mkdir(parents=True)
+    authority = trustme.CA()
+    certificate = authority.issue_cert("127.0.0.1")
+    certificate.cert_chain_pems[0].write_to_path(directory / "public.crt")
+    certificate.private_key_pem.write_to_path(directory / "private.key")
+    authority.cert_pem.write_to_path(directory.parent / "authority.pem")
+    for name in ("SSL_CERT_FILE", "AWS_CA_BUNDLE"):
+        monkeypatch.setenv(name, str(directory.parent / "authority.pem"))
+
+
+def assume_function_role(endpoint, credentials):
+    """Return session credentials that MinIO limits to the template's statements on S3."""
+    role = create_template(DEPLOYMENT)["Resources"]["FunctionRole"]["Properties"]
+    policy = role["Policies"][0]["PolicyDocument"]
+    policy["Statement"] = [s for s in policy["Statement"] if s["Action"][0].startswith("s3:")]
+    session = boto3.session.Session(credentials.access_key_id, credentials.secret_access_key)
+    keys = session.client("sts", endpoint_url=endpoint, region_name="us-east-1").assume_role(
+        RoleArn="arn:aws:iam::123456789012:role/worker",
+        RoleSessionName="worker",
+        Policy=json.dumps(policy),
+    )["Credentials"]
+    return Credentials(
+        access_key_id=keys["AccessKeyId"],
+        secret_access_key=keys["SecretAccessKey"],
+        session_token=keys["SessionToken"],
+    )
+
+
+def upload_streams(client, directory):
+    """Return the generator's job as a nightly one on the uploaded logs."""
+    run_command(directory, "generate", "demo", "--workload=streams", "--row-count=300000")
+    for path in filter(Path.is_file, (directory / "demo/train").rglob("*")):
+        key = str(path.relative_to(directory / "demo"))
+        client.put_object(Bucket="ads", Key=key, Body=path.read_bytes())
+    job = tomllib.loads((directory / "demo/job.toml").read_text().replace('"train/', '"s3://ads/train/'))
+    del job["data"]["holdout"]
+    job["data"] |= {"train_range": ["{date-15}", "{date-1}"], "holdout_range": ["{date-1}", "{date}"]}
+    job["data"]["label_cutoff"] = "{date}"
+    # A day of this size has too few conversions for the default bound.
+    registry = {"keep_count": 1, "max_normalized_entropy": 1.5}
+    return job | {"registry": registry, "workers": {"count": 2}, "training": {"shard_count": 2}}
+
+
+@pytest.mark.slow
+def test_nights_of_the_fortnight_job_need_only_the_rights_of_the_role(tmp_path, monkeypatch):
+    buckets = DEPLOYMENT.get_platform().store.buckets
+    write_certificates(tmp_path / "minio/certificates", monkeypatch)
+    with start_minio(tmp_path / "minio", [*buckets, "ads"]) as (store, root_credentials):
+        assert store.endpoint.startswith("https://127.0.0.1:")
+        job = upload_streams(create_s3_client(store.endpoint, root_credentials), tmp_path)
+        credentials = assume_function_role(store.endpoint, root_credentials)
+        platform = PlatformConfig(store=replace(store, buckets=buckets), credentials=credentials)
+        run_ids = [None]
+        for day in (14, 15, 16):
+            result = scatterfit.train(job | {"date": f"2026-03-{day}"}, platform=platform)
+            assert (result.promotion.failures, result.warm_start_run) == ((), run_ids[-1])
+            run_ids.append(result.run_id)
+        reference = scatterfit.train_reference(job | {"date": "2026-03-16"}, platform=platform)
+        assert result.model_digest == reference.model_digest
+
+        client = create_s3_client(store.endpoint, credentials)
+        models = client.list_objects_v2(Bucket=buckets[0], Prefix="models/")["Contents"]
+        assert {item["Key"].split("/")[1] for item in models} == set(run_ids[2:])
+        with pytest.raises(ClientError, match="AccessDenied"):
+            client.put_object(Bucket="ads", Key="train/new", Body=b"")
+        with pytest.raises(ClientError, match="AccessDenied"):
+            client.delete_object(Bucket=buckets[0], Key="registry/job/000001.json")
