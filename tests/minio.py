@@ -27,6 +27,7 @@ def create_s3_client(endpoint, credentials, **options):
         region_name="us-east-1",
         aws_access_key_id=credentials.access_key_id,
         aws_secret_access_key=credentials.secret_access_key,
+        aws_session_token=credentials.session_token,
         config=botocore.config.Config(retries={"total_max_attempts": 1}, **options),
     )
 

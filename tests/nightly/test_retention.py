@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from random import Random
 
@@ -80,31 +81,36 @@ def test_live_run_keeps_its_base_and_only_an_old_run_of_the_registry_expires(
     asyncio.run(run_and_cancel())
 
 
-def test_kill_at_any_deletion_loses_no_kept_model_and_the_next_call_finishes():
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_kill_at_any_request_of_a_deletion_loses_no_kept_model(is_applied):
     deployment = create_deployment(4)
     store = deployment.store
     objects = dict(store.objects)
     entries = asyncio.run(deployment.list_entries())
+    names = [name for name, value in vars(MemoryStore).items() if asyncio.iscoroutinefunction(value)]
 
-    async def delete_until_killed(*arguments):
-        if next(remaining_requests, None) is None:
+    async def send_until_killed(name, *arguments, **keywords):
+        index = next(request_indices)
+        if index < kill_index + is_applied:
+            response = await getattr(MemoryStore, name)(store, *arguments, **keywords)
+        if index >= kill_index:
             raise StoreError("the caller was killed")
-        await MemoryStore.delete(store, *arguments)
+        return response
 
-    for request_count in count():
-        remaining_requests = iter(range(request_count))
+    for kill_index in count():
+        request_indices = count()
         store.objects = dict(objects)
-        store.delete = delete_until_killed
-        with suppress(StoreError):
+        with pytest.MonkeyPatch.context() as patch, suppress(StoreError):
+            for name in names:
+                patch.setattr(store, name, partial(send_until_killed, name))
             asyncio.run(delete_runs(deployment))
             break
-        del store.delete
         assert asyncio.run(deployment.list_entries()) == entries
         for entry in entries[-2:]:
             asyncio.run(deployment.assert_model_is_readable(entry))
         asyncio.run(delete_runs(deployment))
         assert list_stored_days(deployment) == [4, 5]
-    assert request_count >= 6
+    assert kill_index > 30
 
 
 def test_rollback_that_races_with_the_deletion_fails_or_keeps_its_model():

@@ -65,6 +65,9 @@ class ToyUploader:
     async def upload_object(self, location, size, read_range):
         await self.client.put(location, read_range(0, size))
 
+    async def abort_upload(self, upload):
+        raise AssertionError("no upload is incomplete")
+
     async def list_incomplete_uploads(self, bucket):
         return []
 
