@@ -1,4 +1,7 @@
-"""The command that predicts a run."""
+"""The commands that precede a run: they predict it, and check the platform."""
+
+from pathlib import Path
+from typing import Annotated
 
 import typer
 
@@ -15,6 +18,7 @@ from scatterfit.cli.application import (
 from scatterfit.cli.display import format_bill, format_requests, print_json, print_table
 from scatterfit.cli.escaping import print_error
 from scatterfit.errors import InvalidJobError
+from scatterfit.service.doctor.results import Diagnosis
 
 SHOWN_STEP_COUNT = 4
 
@@ -39,6 +43,55 @@ def plan_job(
     raise typer.Exit(InvalidJobError.exit_status if plan.refusals else 0)
 
 
+@app.command("doctor")
+def check_platform(
+    job_path: Annotated[
+        Path | None, typer.Argument(metavar="JOB", help="A job file whose needs are checked too.")
+    ] = None,
+    date: DateOption = None,
+    assignments: SetOption = None,
+    is_json: JsonOption = False,
+    platform: PlatformOption = None,
+) -> None:
+    """Invoke the function once, and check that it can run a job. Exits with 1 if it cannot."""
+    from scatterfit.service.api.diagnosis import doctor
+
+    overrides = parse_overrides(assignments)
+    job = scatterfit.load_job(job_path, date, overrides=overrides) if job_path else None
+    diagnosis = doctor(job, platform=platform)
+    if is_json:
+        print_json(diagnosis)
+    else:
+        print_diagnosis(diagnosis)
+    raise typer.Exit(0 if diagnosis.is_healthy else 1)
+
+
+def print_diagnosis(diagnosis: Diagnosis) -> None:
+    rows: list[tuple[str, ...]] = []
+    for check in diagnosis.checks:
+        rows.append((check.state, check.name, check.detail))
+        if check.remedy:
+            rows.append(("", "  remedy", check.remedy))
+    print_table(rows)
+
+
+def _list_storage_rows(plan: "scatterfit.Plan") -> list[tuple[str, str]]:
+    if (quote := plan.storage) is None:
+        return []
+    growth_usd = quote.monthly_growth_usd
+    return [
+        ("stored per run", f"{quote.bytes_per_run / 1e6:,.1f} MB"),
+        (
+            "  keeping all",
+            f"${growth_usd:.4f} a month after one month, and ${12 * growth_usd:.4f} after a year",
+        ),
+        (
+            f"  keeping {quote.keep_count}",
+            f"${quote.retained_monthly_usd:.4f} a month, with registry.keep_count",
+        ),
+    ]
+
+
 def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
     steps = sorted(plan.step_seconds.items(), key=lambda item: -item[1])[:SHOWN_STEP_COUNT]
     cluster = plan.cluster
@@ -52,12 +105,13 @@ def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
         ("workers", f"{plan.worker_count} of {plan.memory_mb} MB"),
         ("update", plan.update),
         ("peak memory", f"{plan.peak_memory_mb} MB"),
-        ("time", f"{plan.wall_seconds:.1f} s"),
+        ("time", f"{plan.total_seconds:.1f} s, of which workers run {plan.wall_seconds:.1f} s"),
         ("longest steps", ", ".join(f"{name} {seconds:.1f} s" for name, seconds in steps)),
         ("invocations", f"{plan.invocation_count:,}"),
         ("requests", format_requests(plan.requests)),
         ("bill", format_bill(plan.cost_usd)),
         ("  for the join", format_bill(plan.join_cost_usd) if plan.join_cost_usd else None),
+        *_list_storage_rows(plan),
         (
             "rented cluster",
             f"${cluster.cost_usd:.4f} for {cluster.vcpu_count} vCPUs and "
