@@ -74,7 +74,9 @@ def generate_hour(hour, seed=0, has_leak=False, row_count=None):
     """The traffic at midnight is a fifth of that at noon. A row's time identifies it."""
     random = np.random.default_rng([(hour - START) // HOUR, seed])
     row_count = row_count or round(900 - 600 * np.cos(hour.hour * np.pi / 12))
-    rows = pd.DataFrame(random.integers(0, [8, 50, 2], (row_count, 3)), columns=JOB["data"]["categorical"])
+    rows = pd.DataFrame(
+        random.integers(0, [8, 50, 2], (row_count, 3)), columns=JOB["data"]["categorical"]
+    )
     rows["label"] = (random.random(row_count) < 0.04 + 0.5 * (rows.ad % 2)).astype(int)
     offsets = 2 * np.sort(random.choice(1_800_000_000, row_count, replace=False)) + seed
     rows["ts"] = (pd.Timestamp(hour) + pd.to_timedelta(offsets, "us")).as_unit("us")
@@ -114,7 +116,9 @@ class Month:
         self.interval = HOUR
         overrides = RANGES | {"schedule.interval_hours": 1, "schedule.max_delay_seconds": 1800}
         first_date = self.instant + HOUR
-        scatterfit.schedule("job.toml", first_date=first_date, overrides=overrides, platform=self.platform)
+        scatterfit.schedule(
+            "job.toml", first_date=first_date, overrides=overrides, platform=self.platform
+        )
 
     def add_late_file(self):
         self._write_hour(self.instant - 2 * DAY, seed=1, row_count=50)
@@ -123,7 +127,9 @@ class Month:
     def compact_day(self):
         directory = Path(f"logs/dt={(self.instant - 3 * DAY).date()}")
         paths = sorted(directory.rglob("*.parquet"))
-        pd.concat(map(pd.read_parquet, paths), ignore_index=True).to_parquet(directory / "all.parquet")
+        pd.concat(map(pd.read_parquet, paths), ignore_index=True).to_parquet(
+            directory / "all.parquet"
+        )
         for path in paths:
             path.unlink()
         self.run_healthy()
@@ -134,7 +140,9 @@ class Month:
         self._write_logs(self.instant)
         # The watchdog spaces its retries by the store's clock, which is not scripted.
         asyncio.run(self.connection.client.delete([self._get_keys().error]))
-        asyncio.run(invoke_action(self.connection, Submit("clicks", *split_date(self._get_date())), 3008))
+        asyncio.run(
+            invoke_action(self.connection, Submit("clicks", *split_date(self._get_date())), 3008)
+        )
         self._expect_outcome("promoted")
 
     def omit_hours(self):

@@ -87,7 +87,9 @@ def test_kill_at_any_request_of_a_deletion_loses_no_kept_model(is_applied):
     store = deployment.store
     objects = dict(store.objects)
     entries = asyncio.run(deployment.list_entries())
-    names = [name for name, value in vars(MemoryStore).items() if asyncio.iscoroutinefunction(value)]
+    names = [
+        name for name, value in vars(MemoryStore).items() if asyncio.iscoroutinefunction(value)
+    ]
 
     async def send_until_killed(name, *arguments, **keywords):
         index = next(request_indices)

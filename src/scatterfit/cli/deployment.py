@@ -3,6 +3,7 @@
 import json
 import shlex
 import sys
+from contextlib import redirect_stdout
 from pathlib import Path
 from typing import Annotated
 
@@ -10,7 +11,9 @@ import typer
 
 import scatterfit
 from scatterfit.cli.application import SetOption, app, parse_overrides
+from scatterfit.cli.plan import print_diagnosis
 from scatterfit.config.job import Job, convert_table, load_job_template
+from scatterfit.config.platform import PlatformConfig
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.aws.settings import DEFAULT_BUCKET_COUNT, DEFAULT_NAME, Deployment
 from scatterfit.platforms.aws.template import create_template
@@ -79,7 +82,7 @@ def deploy_stack(
         str | None, typer.Option(help="For --remove. Default: the image's, else the profile's.")
     ] = None,
 ) -> None:
-    """Set up AWS. This creates or updates the buckets, functions, roles and watchdog."""
+    """Set up AWS. This creates or updates the stack, and then runs `doctor`."""
     if is_removing and is_printing:
         raise InvalidJobError("--remove excludes --print-template")
     if assignments and not job:
@@ -116,8 +119,20 @@ def deploy_stack(
         _print_template(deployment, jobs)
     else:
         print(f"deploying stack {name} to {region}, which takes some minutes", file=sys.stderr)
-        scatterfit.deploy(deployment, output, jobs)
+        platform = scatterfit.deploy(deployment, output, jobs)
         print(f"export {PLATFORM_VARIABLE}={shlex.quote(str(output.absolute()))}")
+        _check_platform(platform, jobs)
+
+
+def _check_platform(platform: PlatformConfig, jobs: list[Job]) -> None:
+    """Run `doctor`. Standard output keeps only the line that a shell evaluates."""
+    from scatterfit.service.api.diagnosis import doctor
+
+    diagnoses = [doctor(job, platform=platform) for job in jobs] or [doctor(platform=platform)]
+    with redirect_stdout(sys.stderr):
+        for diagnosis in diagnoses:
+            print_diagnosis(diagnosis)
+    raise typer.Exit(0 if all(diagnosis.is_healthy for diagnosis in diagnoses) else 1)
 
 
 def _print_template(deployment: Deployment, jobs: list[Job]) -> None:

@@ -4,7 +4,6 @@ from typing import Annotated
 
 import typer
 
-import scatterfit
 from scatterfit.cli.application import PlatformOption, app
 
 
@@ -17,4 +16,6 @@ def print_first_job(
     platform: PlatformOption = None,
 ) -> None:
     """Print a job file that trains on INPUT. Review its columns before you train."""
-    print(scatterfit.init(source, label, platform=platform), end="")
+    from scatterfit.service.api.initialization import init
+
+    print(init(source, label, platform=platform), end="")

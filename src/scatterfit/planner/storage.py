@@ -30,7 +30,7 @@ def quote_storage(job: PlannedJob, prediction: Prediction) -> StorageQuote | Non
     keep_count = (job.registry and job.registry.keep_count) or EXAMPLE_KEEP_COUNT
     return StorageQuote(
         bytes_per_run=round(size),
-        monthly_growth_usd=run_usd * DAYS_PER_MONTH,
+        monthly_growth_usd=run_usd * DAYS_PER_MONTH * 24 / job.schedule.interval_hours,
         keep_count=keep_count,
         retained_monthly_usd=run_usd * max(keep_count, 2),  # The target of a rollback stays too.
     )

@@ -7,6 +7,7 @@ from functools import partial
 
 import msgspec
 
+from scatterfit.config.nightly import format_date, join_date, split_date
 from scatterfit.config.platform import (
     UNFINISHED_RUNS_RESPONSE,
     FunctionConfig,
@@ -41,6 +42,7 @@ class Promote(msgspec.Struct, frozen=True, tag="promote"):
 class Submit(msgspec.Struct, frozen=True, tag="submit"):
     name: str
     date: datetime.date
+    hour: int | None = None
 
 
 class ServiceEvent(msgspec.Struct, frozen=True, kw_only=True):
@@ -63,8 +65,9 @@ async def handle_action(
     if isinstance(action, Submit):
         from scatterfit.service.scheduling.submission import submit_scheduled_job
 
-        run_id = await submit_scheduled_job(connection, action.name, action.date)
-        return f"the run of {action.name} for {action.date} is {run_id}"
+        date = join_date(action.date, action.hour)
+        run_id = await submit_scheduled_job(connection, action.name, date)
+        return f"the run of {action.name} for {format_date(date)} is {run_id}"
     if isinstance(action, Promote):
         from scatterfit.service.runs.promotion import repair_and_promote
 
@@ -134,7 +137,7 @@ async def request_submission(connection: Connection, name: str, now: float) -> N
         return
     if await claim_attempt(client, keys.attempt_prefix, now, MAX_SUBMISSION_RETRY_SECONDS):
         memory_mb = max(connection.platform.function.memory_sizes_mb, default=SUBMISSION_MEMORY_MB)
-        await invoke_action(connection, Submit(name, date), memory_mb)
+        await invoke_action(connection, Submit(name, *split_date(date)), memory_mb)
 
 
 async def request_promotion(connection: Connection, run_id: str, now: float) -> None:

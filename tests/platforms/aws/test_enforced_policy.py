@@ -2,6 +2,7 @@
 
 import json
 import tomllib
+from contextlib import ExitStack
 from pathlib import Path
 
 import boto3
@@ -14,9 +15,11 @@ import scatterfit
 from scatterfit.config.platform import Credentials, PlatformConfig
 from scatterfit.platforms.aws.settings import Deployment
 from scatterfit.platforms.aws.template import create_template
+from scatterfit.platforms.selection import open_platform
 from tests.jobs import run_command
 from tests.minio import create_s3_client, start_minio
 from tests.platforms.aws.test_template import IMAGE
+from tests.service.scheduling.test_nights import wait_until
 
 DEPLOYMENT = Deployment(
     image=IMAGE, log_locations=("s3://ads/train",), bucket_count=2, allows_model_deletion=True
@@ -58,24 +61,37 @@ def upload_streams(client, directory):
     for path in filter(Path.is_file, (directory / "demo/train").rglob("*")):
         key = str(path.relative_to(directory / "demo"))
         client.put_object(Bucket="ads", Key=key, Body=path.read_bytes())
-    job = tomllib.loads((directory / "demo/job.toml").read_text().replace('"train/', '"s3://ads/train/'))
+    job = tomllib.loads(
+        (directory / "demo/job.toml").read_text().replace('"train/', '"s3://ads/train/')
+    )
     del job["data"]["holdout"]
-    job["data"] |= {"train_range": ["{date-15}", "{date-1}"], "holdout_range": ["{date-1}", "{date}"]}
+    job["data"] |= {
+        "train_range": ["{date-15}", "{date-1}"],
+        "holdout_range": ["{date-1}", "{date}"],
+    }
     job["data"]["label_cutoff"] = "{date}"
     # A day of this size has too few conversions for the default bound.
     registry = {"keep_count": 1, "max_normalized_entropy": 1.5}
     return job | {"registry": registry, "workers": {"count": 2}, "training": {"shard_count": 2}}
 
 
+def list_model_ids(client, bucket):
+    objects = client.list_objects_v2(Bucket=bucket, Prefix="models/")["Contents"]
+    return {item["Key"].split("/")[1] for item in objects}
+
+
 @pytest.mark.slow
 def test_nights_of_the_fortnight_job_need_only_the_rights_of_the_role(tmp_path, monkeypatch):
     buckets = DEPLOYMENT.get_platform().store.buckets
     write_certificates(tmp_path / "minio/certificates", monkeypatch)
-    with start_minio(tmp_path / "minio", [*buckets, "ads"]) as (store, root_credentials):
+    with ExitStack() as stack:
+        server = start_minio(tmp_path / "minio", [*buckets, "ads"])
+        store, root_credentials = stack.enter_context(server)
         assert store.endpoint.startswith("https://127.0.0.1:")
         job = upload_streams(create_s3_client(store.endpoint, root_credentials), tmp_path)
         credentials = assume_function_role(store.endpoint, root_credentials)
         platform = PlatformConfig(store=replace(store, buckets=buckets), credentials=credentials)
+        platform = stack.enter_context(open_platform(platform))
         run_ids = [None]
         for day in (14, 15, 16):
             result = scatterfit.train(job | {"date": f"2026-03-{day}"}, platform=platform)
@@ -85,8 +101,7 @@ def test_nights_of_the_fortnight_job_need_only_the_rights_of_the_role(tmp_path, 
         assert result.model_digest == reference.model_digest
 
         client = create_s3_client(store.endpoint, credentials)
-        models = client.list_objects_v2(Bucket=buckets[0], Prefix="models/")["Contents"]
-        assert {item["Key"].split("/")[1] for item in models} == set(run_ids[2:])
+        wait_until(lambda: list_model_ids(client, buckets[0]) == set(run_ids[2:]))
         with pytest.raises(ClientError, match="AccessDenied"):
             client.put_object(Bucket="ads", Key="train/new", Body=b"")
         with pytest.raises(ClientError, match="AccessDenied"):

@@ -2,12 +2,15 @@
 
 import datetime
 import json
+from types import SimpleNamespace
 
 import botocore.session
 import pytest
 from botocore.stub import ANY, Stubber
+from typer.testing import CliRunner
 
 import scatterfit
+from scatterfit.cli.commands import app
 from scatterfit.config.job import load_job_template
 from scatterfit.errors import DeploymentError, InvalidJobError
 from scatterfit.platforms.aws import operations, stack
@@ -174,3 +177,14 @@ def test_functions_can_read_the_glue_table_of_a_scheduled_job(monkeypatch, catal
     text = json.dumps(create_template(add_scheduled_jobs(DEPLOYMENT, [job])))
     parts = ["glue:GetTable", ":catalog", ":database/ads", ":table/ads/clicks", "PROD__TYPE"]
     assert [part for part in parts if part in text] == (parts if catalog_type == "glue" else [])
+
+
+@pytest.mark.parametrize(("state", "exit_status"), [("ok", 0), ("failed", 1)])
+def test_command_reports_the_checks_of_doctor(monkeypatch, state, exit_status):
+    diagnosis = SimpleNamespace(is_healthy=state == "ok")
+    monkeypatch.setattr("scatterfit.service.api.deployment.apply_deployment", lambda *_: None)
+    monkeypatch.setattr("scatterfit.service.api.diagnosis.doctor", lambda platform: diagnosis)
+    monkeypatch.setattr("scatterfit.cli.deployment.print_diagnosis", lambda _: print(state))
+    result = CliRunner().invoke(app, ["deploy", "--image", DEPLOYMENT.image])
+    assert result.exit_code == exit_status
+    assert result.stdout.count("\n") == 1 and result.stderr.endswith(f"{state}\n")

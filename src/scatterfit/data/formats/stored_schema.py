@@ -55,7 +55,9 @@ def _infer_delimited_schema(text: bytes, label: str) -> pa.Schema:
     header = select_header(split_first_row(text, 0, DataConfig(train=()), False), [label])[0]
     rows = []
     with suppress(csv.Error):  # Training reports a malformed row.
-        for row in csv.reader(io.StringIO(text[header.size :].decode()), delimiter=header.delimiter):
+        for row in csv.reader(
+            io.StringIO(text[header.size :].decode()), delimiter=header.delimiter
+        ):
             rows += [row] if len(row) == len(header.names) else []
     return pa.schema(
         (name.strip(), _infer_text_type([row[index] for row in rows]))

@@ -105,7 +105,12 @@ def _get_inherited_variables() -> dict[str, str]:
     variables = {
         name: value for name, value in os.environ.items() if name.startswith(_INHERITED_PREFIXES)
     }
-    for name in variables.keys() & {"PYTHONPATH", "NUMBA_CACHE_DIR", "SSL_CERT_FILE", "AWS_CA_BUNDLE"}:
+    for name in variables.keys() & {
+        "PYTHONPATH",
+        "NUMBA_CACHE_DIR",
+        "SSL_CERT_FILE",
+        "AWS_CA_BUNDLE",
+    }:
         paths = filter(None, variables[name].split(os.pathsep))
         variables[name] = os.pathsep.join(str(Path(path).absolute()) for path in paths)
     return variables

@@ -31,7 +31,9 @@ def init(
         file = max(files, key=lambda file: file.size)
         with ThreadBridge() as bridge:
             storage = ClientStorage(client, bridge)
-            schema = await asyncio.to_thread(read_stored_schema, file, label, table_schemas, storage)
+            schema = await asyncio.to_thread(
+                read_stored_schema, file, label, table_schemas, storage
+            )
         return format_first_job(template.data.train[0], label, file.name, schema)
 
     with open_connection(platform, job) if has_store_input(job) else nullcontext() as connection:
