@@ -91,7 +91,7 @@ def test_kill_at_any_request_of_a_deletion_loses_no_kept_model(is_applied):
         name for name, value in vars(MemoryStore).items() if asyncio.iscoroutinefunction(value)
     ]
 
-    async def send_until_killed(name, *arguments, **keywords):
+    async def send_until_killed(kill_index, name, *arguments, **keywords):
         index = next(request_indices)
         if index < kill_index + is_applied:
             response = await getattr(MemoryStore, name)(store, *arguments, **keywords)
@@ -104,7 +104,7 @@ def test_kill_at_any_request_of_a_deletion_loses_no_kept_model(is_applied):
         store.objects = dict(objects)
         with pytest.MonkeyPatch.context() as patch, suppress(StoreError):
             for name in names:
-                patch.setattr(store, name, partial(send_until_killed, name))
+                patch.setattr(store, name, partial(send_until_killed, kill_index, name))
             asyncio.run(delete_runs(deployment))
             break
         assert asyncio.run(deployment.list_entries()) == entries

@@ -39,7 +39,7 @@ def format_first_job(pattern: str, label: str, file_name: str, schema: pa.Schema
             "needs a job file with data.column_names"
         )
     data["label"] = fields.pop(fold_name(label)).name
-    roles = defaultdict(list)
+    roles: dict[str, list[str]] = defaultdict(list)
     for field in fields.values():
         role = _choose_role(field)
         roles[role if len(roles[role]) < MAX_FIELD_COUNT else "too many"].append(field.name)
