@@ -38,3 +38,12 @@ would otherwise drift. Catching up needed no code, since the chain's record alre
 
 The gate's median of the last 7 runs would refuse each night's quiet hours. An hourly warm start is compared with the same hours
 of earlier days instead, which the chain's record already counts.
+
+## A scripted month
+
+`python -m benchmarks.scripted_month` starts a chain and its schedule with a154f47. It continues them on the emulator for 28 nights
+and 49 hours, with `keep_count = 7`. Both parts have late logs, missing hours, a leaked label, a rollback and an outage. The nights also
+have a late file and a compaction. All 11 incidents gave an alert line, the served model was good after every date, and the served
+chain had trained each of its 691,550 rows once (measured once, in 664 s). An outage of two dates logs only the second one.
+
+The short version in the tests found that the first hourly run after nightly ones did not wait. Those nights now count for it.

@@ -81,7 +81,7 @@ async def _read_earlier_specs(connection: Connection, template: Job, job: Job) -
             spec = (await open_model(client, connection.buckets, run_id)).spec
             if (date := spec.job.run_date) and _get_time(spec.job) < _get_time(job):
                 is_equal = _describe_input(spec.job) == _describe_input(load_job(template, date))
-                return spec if is_equal else None
+                return spec if is_equal and (job.hour is not None or not spec.job.hour) else None
         return None
 
     specs = await map_concurrently(read_spec, run_ids[-RECENT_MODEL_COUNT:])
@@ -90,7 +90,7 @@ async def _read_earlier_specs(connection: Connection, template: Job, job: Job) -
 
 def _describe_input(job: Job) -> tuple[object, ...]:
     ranges = map(parse_time_range, (job.data.train_range, job.data.holdout_range))
-    return list_input_patterns(job.data), job.hour is None, *ranges
+    return list_input_patterns(job.data), *ranges
 
 
 def _get_time(job: Job) -> int:
