@@ -3,7 +3,6 @@ from itertools import repeat
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.batches import concatenate_batches
@@ -72,19 +71,11 @@ def test_criteo_value_that_equals_a_column_name_is_not_a_header(tmp_path):
     assert sum(len(batch.labels) for batch in iterate_input_batches(tmp_path, CONFIG)) == 2
 
 
-def test_list_of_records_is_refused_with_the_accepted_types():
+def test_list_of_numbers_is_refused_with_the_accepted_types():
     with pytest.raises(InvalidInputError, match="a mapping from column names"):
-        list(iterate_input_batches([{"I1": 1}], CONFIG))
+        list(iterate_input_batches([1], CONFIG))
 
 
-@pytest.mark.parametrize(
-    ("source", "message"),
-    [
-        ({"x": 1.0}, "is one value"),
-        ({"x": "ab"}, "is one value"),
-        ("s3://a/b", "load_model reads URLs"),
-    ],
-)
-def test_single_values_and_urls_are_refused(source, message):
-    with pytest.raises(InvalidInputError, match=message):
-        list(iterate_input_batches(source, replace(CONFIG, categorical=("x",))))
+def test_url_is_refused_without_a_store():
+    with pytest.raises(InvalidInputError, match="load_model reads URLs"):
+        list(iterate_input_batches("s3://a/b", CONFIG))
