@@ -8,9 +8,8 @@ same on every CPU. A kernel may use whatever its module imports with absolute, t
 from collections.abc import Callable
 from typing import TypeVar, cast
 
-import numba
-
 from scatterfit.kernels.cache import KernelCache
+from scatterfit.kernels.compiler import InlineDispatcher, KernelDispatcher
 
 Function = TypeVar("Function", bound=Callable[..., object])
 
@@ -19,14 +18,14 @@ _OPTIONS = {"error_model": "numpy", "no_cfunc_wrapper": True}
 
 def kernel(function: Function) -> Function:
     """Compile `function` on its first call."""
-    dispatcher = numba.njit(nogil=True, **_OPTIONS)(function)
+    dispatcher = KernelDispatcher(function, _OPTIONS | {"nogil": True})
     dispatcher._cache = KernelCache(function)
     return cast(Function, dispatcher)
 
 
 def inline_kernel(function: Function) -> Function:
     """Compile `function` into the kernels that call it."""
-    return cast(Function, numba.njit(forceinline=True, **_OPTIONS)(function))
+    return cast(Function, InlineDispatcher(function, _OPTIONS))
 
 
 def inline_kernel_without_refcounts(function: Function) -> Function:
@@ -34,4 +33,4 @@ def inline_kernel_without_refcounts(function: Function) -> Function:
 
     Numba does not remove these atomic operations from a function with several returns.
     """
-    return cast(Function, numba.njit(forceinline=True, _nrt=False, **_OPTIONS)(function))
+    return cast(Function, InlineDispatcher(function, _OPTIONS | {"_nrt": False}))

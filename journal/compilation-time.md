@@ -1,0 +1,29 @@
+# The time of compiling the kernels
+
+## Problem
+
+A cold `python -m scatterfit.warmup` took 10 CPU minutes, and the parser of delimited text alone took 80 s of the first `demo`.
+A listener on Numba's events showed that three quarters of the parser's time were in LLVM.
+
+Numba links every callee into its caller, and then optimizes and generates code for the whole module again. The rules for
+numbers, times and UUIDs are seven calls below `parse_rows`. A function also inherits `forceinline` from the caller that first
+compiles it, so those rules were inlined at each use: `parse_rows` had 33,000 lines of LLVM code.
+
+## Options
+
+CPU seconds for an empty cache, measured once each on a loaded machine:
+
+| Variant | Delimited text | `fm` |
+| --- | --- | --- |
+| Numba's pipeline | 80 | 41 |
+| No wrapper and no machine code for inlined functions | 59 | 38 |
+| Those are not optimized either | 47 | 28 |
+| The second row, large callees linked after the optimization, and no signatures for constant arguments | 25 | 35 |
+| The last two rows together | 21 | |
+
+`kernels/compiler.py` has the second row and the late linking. `parse_rows` now has 9,400 lines, and the whole warm-up takes
+under 3 CPU minutes. The other two changes were dropped for the speed of the result: Numba removes reference counts level by
+level, and without its constant arguments the update of `fm` kept 244 of its 530 lines with vectors.
+
+Timing could not show a difference on that machine, where one kernel varied by a factor of 2. Counting the lines, vector
+operations and reference counts of each cached kernel before and after did.
