@@ -27,3 +27,5 @@ level, and without its constant arguments the update of `fm` kept 244 of its 530
 
 Timing could not show a difference on that machine, where one kernel varied by a factor of 2. Counting the lines, vector
 operations and reference counts of each cached kernel before and after did.
+So did both versions as concurrent processes on one core: the fastest of ten rounds of `fm`, `linear` and `deepfm` differed by
+-3% to +5% on three cores, with a median of +1%.
