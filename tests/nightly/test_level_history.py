@@ -52,8 +52,10 @@ def test_conversion_head_is_calibrated_for_the_serving_day(features, workers, ha
         result = scatterfit.train(job, "model", platform=platform)
         assert result.promotion.is_promoted, result.promotion.failures
         assert result.model_digest == (reference or result).model_digest
+        texts = [repr(result), *map(Path.read_text, Path("model").glob("*.json"))]
+        assert len(texts) > 1
+        assert "probes" not in "".join(texts)
         if day > FRIDAY:
             served = rows[rows.clicked & (rows.day == day)]
             predictions = scatterfit.load_model("model").predict(served, label="converted")
-            print(day, predictions.mean() / served.rate.mean())
             assert predictions.mean() == pytest.approx(served.rate.mean(), rel=0.05)

@@ -7,8 +7,14 @@ import msgspec
 import typer
 
 import scatterfit
-from scatterfit.cli.application import JsonOption, PlatformOption, app
-from scatterfit.cli.display import allow_closed_output, print_json, print_table
+from scatterfit.cli.application import JsonOption, PlatformOption, app, parse_overrides
+from scatterfit.cli.display import (
+    allow_closed_output,
+    display_run,
+    exit_with_result,
+    print_json,
+    print_table,
+)
 from scatterfit.config.data import Quoting
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.segments import SegmentMetrics, tabulate_segments
@@ -101,6 +107,81 @@ def evaluate_model(
     for table in tabulate_segments(heads) + tabulate_segments(result.segment_metrics):
         print()
         print_table(table)
+
+
+@app.command("score")
+def score_files(
+    model_path: ModelArgument,
+    patterns: InputArgument,
+    output_directory: Annotated[
+        str, typer.Option("--output", metavar="DIR", help="An empty directory or s3:// prefix.")
+    ],
+    kept_names: Annotated[
+        list[str] | None,
+        typer.Option("--keep-column", metavar="NAME", help="Copy this column too. Repeatable."),
+    ] = None,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--set",
+            metavar="TABLE.KEY=VALUE",
+            help="Set a key of [workers], [limits] or [emulator]. Repeatable.",
+        ),
+    ] = None,
+    is_json: JsonOption = False,
+    trust_code: TrustOption = False,
+    quoting: QuotingOption = None,
+    platform: PlatformOption = None,
+) -> None:
+    """Predict on function workers, and write Parquet files and then `_SUCCESS`."""
+    with display_run(platform) as show:
+        result = scatterfit.score(
+            model_path,
+            patterns,
+            output_directory,
+            keep_columns=kept_names or (),
+            overrides=parse_overrides(assignments),
+            quoting=quoting,
+            trust_code=trust_code,
+            platform=platform,
+            on_progress=show,
+        )
+    exit_with_result(result, is_json)
+
+
+@app.command("serve")
+def serve_model(
+    model_path: Annotated[
+        str,
+        typer.Argument(
+            metavar="MODEL", help="The directory or s3:// URL of an export, or registry:NAME."
+        ),
+    ],
+    host: Annotated[str, typer.Option(help="The address to listen on.")] = "127.0.0.1",
+    port: Annotated[int, typer.Option(min=0, max=65535, help="0 selects a free one.")] = 8000,
+    name: Annotated[
+        str | None, typer.Option(help="The model's name in request paths. Default: any name.")
+    ] = None,
+    poll_seconds: Annotated[
+        float | None,
+        typer.Option(help="Between checks for a new model. Default: 1, or 10 in the store."),
+    ] = None,
+    max_request_mb: Annotated[float, typer.Option(help="A larger body gets status 413.")] = 8,
+    trust_code: TrustOption = False,
+    platform: PlatformOption = None,
+) -> None:
+    """Answer HTTP requests of the Open Inference Protocol, always with the newest model."""
+    scatterfit.serve(
+        model_path,
+        host=host,
+        port=port,
+        name=name,
+        poll_seconds=poll_seconds,
+        max_request_mb=max_request_mb,
+        trust_code=trust_code,
+        platform=platform,
+        on_ready=lambda url: print(url, flush=True),
+    )
 
 
 def _parse_streams(assignments: list[str]) -> dict[str, list[str]]:

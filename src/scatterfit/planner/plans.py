@@ -13,6 +13,7 @@ from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.limits import list_limit_violations, list_refusals
 from scatterfit.planner.prediction import Prediction, predict_run
+from scatterfit.planner.storage import StorageQuote, quote_storage
 
 MIN_NOTED_SLOWDOWN = 1.1
 
@@ -36,6 +37,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The `crosses` and the keys of `[training]` that tuning has chosen, if it applies."""
     wall_seconds: float
     """The time from submission to the evaluated model."""
+    total_seconds: float = 0.0
+    """The time of the whole command, which the deadline applies to: also inspection and gate."""
     invocation_count: int
     """The number of worker invocations."""
     requests: RequestCounts
@@ -50,6 +53,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The steps on the critical path. They add up to `wall_seconds`."""
     cluster: ClusterQuote
     """The price of the same job on rented machines, with its `assumptions`."""
+    storage: StorageQuote | None = None
+    """For a job with `[schedule]`, the monthly bill with and without `registry.keep_count`."""
     notes: tuple[str, ...]
     """Assumptions, and limits that the run may exceed."""
     refusals: tuple[str, ...]
@@ -80,6 +85,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         row_order=inputs.order.describe(),
         tuned=training.tuned,
         wall_seconds=round(prediction.wall_seconds, 2),
+        total_seconds=round(prediction.total_seconds, 2),
         invocation_count=prediction.usage.invocation_count,
         requests=prediction.usage.requests,
         cost_usd=prediction.cost,
@@ -87,6 +93,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         peak_memory_mb=round(prediction.peak_memory_mb),
         step_seconds={name: round(value, 3) for name, value in prediction.step_seconds.items()},
         cluster=quote_cluster(cpu_seconds, input_bytes, job.limits.deadline_seconds),
+        storage=quote_storage(job, prediction),
         notes=tuple(notes),
         refusals=tuple(refusals),
     )
@@ -104,14 +111,20 @@ def _list_notes(
             f"cores: with enough cores, the run would take {unshared.wall_seconds:.1f} s and cost "
             f"${unshared.cost.total:.4f}"
         )
-    if prediction.wall_seconds > deadline_seconds:
+    if prediction.total_seconds > deadline_seconds:
         notes.append(f"the run misses limits.deadline_seconds = {deadline_seconds:g}")
     if inputs.is_restart_certain:
         notes.append("the rounds run twice, first only to locate the separated labels")
-    if environment.cpu_time_factor != 1:
+    if environment.measurement_date:
+        notes.append(
+            f"`scatterfit doctor` measured the platform on {environment.measurement_date}: a quota "
+            f"of {environment.config.concurrency_quota}, {environment.cpu_time_factor} times the "
+            f"calibration machine's CPU time, and {environment.bytes_per_second / 1e6:.0f} MB/s"
+        )
+    elif environment.cpu_time_factor != 1:
         notes.append(
             f"a Lambda vCPU is assumed to need {environment.cpu_time_factor} times the CPU time "
-            "of the calibration machine; the prediction has not been checked on AWS"
+            "of the calibration machine; `scatterfit doctor` measures it"
         )
     family = load_family(job.model)
     notes += family.profile_model(job.model, job.training, inputs.summary).assumptions
