@@ -1,9 +1,10 @@
-"""A worker on a host of half the speed does not delay every round."""
+"""A worker on a host of half the speed delays neither every round nor a whole join."""
 
 from collections import Counter
 
 import pytest
 
+from simulation.faults import WRITES, Fault
 from simulation.models import AppendingReplica
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload
@@ -15,6 +16,9 @@ TRAINING = Scenario(
     round_count=24,
     checkpoint_interval=5,
     workload=Workload(train_seconds=2),
+)
+JOIN = Scenario(
+    model="sum", exchange_shard_count=24, round_count=1, workload=Workload(train_seconds=4)
 )
 
 
@@ -62,3 +66,15 @@ def test_handovers_get_rarer_if_the_shard_is_the_cause(monkeypatch):
     monkeypatch.setattr(AppendingReplica, "train_shard", train_longer)
     counts = count_invocations(simulate_and_check(TRAINING, round_count=48))
     assert 8 < counts.total() == 7 + counts[1] <= 11
+
+
+def test_idle_workers_run_the_queued_join_tasks_of_a_straggler(slow_host):
+    world = simulate_and_check(JOIN)
+    assert world.commit_snapshots[0].time < 0.8 * 6 * 8
+    assert count_invocations(world).total() == 4
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_no_task_depends_on_its_thief(slow_host, kind):
+    fault = Fault(kind, "stolen/*", WRITES, seconds=30, timing="after", max_count=2)
+    assert simulate_and_check(JOIN, fault).faults.counts[kind]

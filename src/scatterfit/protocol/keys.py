@@ -167,6 +167,11 @@ class KeyLayout:
         """Return the key of the rows that a training task set aside for the evaluation round."""
         return self._get_striped(f"rounds/set-aside/{round_index:04}-{shard_index:04}")
 
+    def get_steal_marker(self, task: Task, generation: int) -> Location:
+        """Return the key which shows that an idle worker has begun another worker's task."""
+        name = f"{task.round_index:04}-{generation}-{task.shard_index:04}.{task.step}"
+        return self._get_striped(f"rounds/stolen/{name}")
+
     def get_uploaded_input(self, name: str) -> Location:
         """Return the key of the run's copy of a local input file."""
         return self._get_striped(f"inputs/{name}")

@@ -18,6 +18,7 @@ from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
 from scatterfit.worker.rounds.tasks import RowFunction, translate_corruption
+from scatterfit.worker.rounds.work_stealing import WorkStealer
 
 MAX_READ_GAP_SECONDS = 1.0
 LARGE_TASK_COUNT = 2
@@ -35,6 +36,8 @@ class KeyedExchangeRound(Round):
         self._relay_lock = asyncio.Lock()
         self._running_step_indices: list[int] = []
         self._has_task_ended = asyncio.Event()
+        self._stealer = WorkStealer(worker, self.outputs, self._waiter)
+        self._stolen_steps: set[Step] = set()
 
     @abstractmethod
     def create_exchange(self) -> KeyedExchange: ...
@@ -74,6 +77,14 @@ class KeyedExchangeRound(Round):
         finally:
             self._running_step_indices.remove(step_index)
             self._has_task_ended.set()
+        if step_index not in self._running_step_indices:
+            self._start_stealing(task.step, function)
+
+    def _start_stealing(self, step: Step, function: TaskFunction) -> None:
+        """Help other workers with a long step, once this worker has finished its own tasks."""
+        if step in (Step.KEYS, Step.REPLIES) and step not in self._stolen_steps:
+            self._stolen_steps.add(step)
+            self._scope.start(self._stealer.steal_tasks(step, function))
 
     async def _scatter_keys(self, task: Task) -> None:
         def split_rows(batches: Iterable[RowBatch]) -> list[bytes]:
@@ -82,10 +93,14 @@ class KeyedExchangeRound(Round):
         async def get_function() -> RowFunction[RowBatch, list[bytes]]:
             return split_rows
 
-        sections: list[bytes]
-        async with self._source_slots:
+        async def write_keys() -> None:
+            sections: list[bytes]
             sections, _ = await self._operations.scan_rows(task, get_function)
             await self._operations.write_shard_output(task, sections, Statistics())
+
+        async with self._source_slots:
+            if not await self._stealer.is_stored(task):
+                await self._stealer.run_until_stored(task, write_keys())
 
     async def _relay_keys(self, task: Task) -> None:
         async with self._relay_lock:
@@ -112,6 +127,8 @@ class KeyedExchangeRound(Round):
 
         async with self._owner_slots:
             async with self._owner_read_lock:
+                if await self._stealer.is_stored(task):
+                    return
                 _, records = await self._read_parts(task)
             sections = await self._operations.compute_in_thread(task, create_replies)
             records.clear()
