@@ -12,7 +12,7 @@ from benchmarks import simulate_job
 from benchmarks.full_size_jobs import resolve_full_size_job
 from benchmarks.plan_targets import TARGETS, print_plan
 from scatterfit.cli.application import parse_overrides
-from scatterfit.core.grid import create_grid
+from scatterfit.core.grid import create_grid, get_max_one_level_shard_count
 from scatterfit.core.schedule import get_pilot_fraction
 from scatterfit.core.set_aside import SAMPLE_ROW_COUNT
 from scatterfit.models.interface.family import load_family
@@ -41,7 +41,7 @@ def list_options(job, inputs, environment):
     """Return the options of `simulate_job`. Payloads have the size of the mean round."""
     training, workers, train = job.training, job.workers, inputs.train
     count = training.shard_count
-    grid = create_grid(count)
+    grid = create_grid(count, get_max_one_level_shard_count(job.model.type))
     task_count = count * training.round_count
     model = load_family(job.model).profile_model(job.model, training, inputs.summary)
     fleet = FleetModel(environment, Fleet(count, workers.memory_mb, 900), grid)
@@ -53,6 +53,7 @@ def list_options(job, inputs, environment):
     key_millions = workers.has_working_sets * sizes.touched_count / 1e6
     return {STEP_OPTIONS[s.name]: s.cpu_seconds for s in steps if s.name in STEP_OPTIONS} | {
         "shards": count,
+        "max_one_level_shards": get_max_one_level_shard_count(job.model.type),
         "workers": workers.count,
         "rounds": training.round_count,
         "memory_mb": workers.memory_mb,

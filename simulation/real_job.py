@@ -58,7 +58,7 @@ class RealJob:
         self.job = resolve_computation(job, self.inputs.train)
         # The order of the sums follows the grid, which has two levels for few shards only here.
         limit = world.scenario.max_one_level_shard_count
-        with patch.object(reference, "create_grid", lambda count: create_grid(count, limit)):
+        with patch.object(reference, "create_grid", lambda count, _: create_grid(count, limit)):
             self.reference_digest = asyncio.run(self._compute_reference_digest(client))
             """None if the job diverges, in which case the run must fail."""
 

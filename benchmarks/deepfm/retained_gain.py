@@ -30,7 +30,7 @@ from benchmarks.deepfm.click_stream import ClickStream
 from benchmarks.deepfm.labelled_stream import LabelledStream
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
-from scatterfit.core.grid import create_grid
+from scatterfit.core.grid import create_grid, get_max_one_level_shard_count
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import get_shard_interval
 from scatterfit.models.factory import create_model
@@ -80,7 +80,7 @@ def measure_loss(directory: Path, settings: dict[str, Any]) -> float:
         for first in range(start, end, BATCH_ROW_COUNT):
             yield stream.read_rows(first, min(first + BATCH_ROW_COUNT, end))
 
-    grid = create_grid(training.shard_count)
+    grid = create_grid(training.shard_count, get_max_one_level_shard_count(config.type))
     model = create_model(config, training, summary, grid)
     result = run_rounds(model, training, grid, read_round, None, 1, DataConfig(train="unused"))
     holdout, true_logits = stream.create_holdout()

@@ -17,7 +17,7 @@ from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.dropped_rows import DroppedRowCounter
-from scatterfit.core.grid import Grid, create_grid
+from scatterfit.core.grid import Grid, create_grid, get_max_one_level_shard_count
 from scatterfit.core.input_files import FileSource
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.label_counts import check_trained_labels
@@ -109,7 +109,7 @@ def run_reference(
     Memory holds one version, the encoded payloads of one round, and for each thread a replica or,
     if that is large, the rows and the working set of one task.
     """
-    grid = create_grid(training.shard_count)
+    grid = create_grid(training.shard_count, get_max_one_level_shard_count(model.type))
     join_revision = None
     plan = plan_set_aside(
         train.config, training, summary, train.parsed_row_size, bool(holdout), level_histories

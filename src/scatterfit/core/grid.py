@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 MAX_ONE_LEVEL_SHARD_COUNT = 32
+MAX_DEEPFM_ONE_LEVEL_SHARD_COUNT = 64
+"""Its many rounds of large payloads lose more time to a second level than that saves requests."""
 
 
 @dataclass(frozen=True)
@@ -23,6 +25,10 @@ class Grid:
     @property
     def is_two_level(self) -> bool:
         return len(self.shard_groups) > 1
+
+
+def get_max_one_level_shard_count(model_type: str) -> int:
+    return MAX_DEEPFM_ONE_LEVEL_SHARD_COUNT if model_type == "deepfm" else MAX_ONE_LEVEL_SHARD_COUNT
 
 
 def split_evenly(item_count: int, part_count: int) -> tuple[range, ...]:

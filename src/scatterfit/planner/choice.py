@@ -35,8 +35,10 @@ MIN_DIVIDED_REPLICA_SIZE = 64 << 20
 """Working sets save too little memory on a smaller replica to pay for their transfers."""
 MIN_MEMORY_GAIN = 0.01
 """A larger size must save this fraction of the time. Above one vCPU, the search ends otherwise."""
-LIMIT_TOLERANCES = (1.03, 1.03, 1.03, 1.0, 1.2, 1.03)
-"""For each utilization: if every plan exceeds 1, those within this factor of the lowest remain."""
+MAX_MARGIN_PRICE_RATIO = 1.15
+"""The deadline's margin is worth at most this factor in the price."""
+LIMIT_TOLERANCES = (1.03, 1.03, 1.03, 1.0, 1.2)
+"""For each limit: if every plan exceeds 1, those within this factor of the lowest remain."""
 
 
 class Candidate(NamedTuple):
@@ -65,7 +67,7 @@ class Candidate(NamedTuple):
             MEMORY_MARGIN * prediction.fleet_memory_mb / environment.machine_memory_mb,
             prediction.cost.total / job.limits.max_cost_usd,
             deadline_fraction,
-            environment.deadline_margin * min(deadline_fraction, 1),
+            environment.deadline_margin * deadline_fraction,
         ]
 
 
@@ -155,7 +157,10 @@ def filter_by_limits(candidates: list[Candidate], environment: Environment) -> l
         lowest = min(utilizations[index] for utilizations, _ in rows)
         limit = 1 if lowest <= 1 else tolerance * lowest
         rows = [row for row in rows if row[0][index] <= limit]
-    return [candidate for _, candidate in rows]
+    candidates = [candidate for _, candidate in rows]
+    with_margin = [candidate for utilizations, candidate in rows if utilizations[-1] <= 1]
+    max_price = MAX_MARGIN_PRICE_RATIO * min(map(_get_price, candidates))
+    return with_margin if any(c.price <= max_price for c in with_margin) else candidates
 
 
 def _get_price(candidate: Candidate) -> float:

@@ -21,8 +21,8 @@ from scatterfit.protocol.topology import Step as TaskStep
 
 RESERVED_MEMORY_MB = 560
 MIN_TASK_MEMORY_MB = 150
-TASK_BYTES_PER_MEMORY_MB = 222_000
-"""A worker of 1,769 MB gets tasks of up to 256 MiB."""
+TASK_BYTES_PER_MEMORY_MB = 207_000
+"""A worker of 1,769 MB gets tasks of up to 239 MiB, which leaves `JOIN_MEMORY_MARGIN`."""
 MIN_TASK_SIZE = 4 << 20
 """Further workers get no shard, because their requests would cost more than they save."""
 SLOT_MARGIN = 1.05
@@ -41,7 +41,9 @@ PARQUET_SECONDS_PER_BYTE = 2e-9
 TEXT_SECONDS_PER_BYTE = 7e-9
 FILE_SECONDS = 9e-3
 SCAN_THREAD_COUNT = 2
-TASK_COPY_COUNT = 3
+TASK_COPY_COUNT = 4
+JOIN_MEMORY_MARGIN = 1.2
+"""A worker that takes over holds about one further copy."""
 SCAN_BYTES = 150 << 20
 
 
@@ -87,7 +89,7 @@ def predict_join(
         scan,
         fleet.estimate_write(STEP_NAME, count, key_size, task_seconds),
         *_list_read_steps(fleet, create_grid(count, MAX_DIRECT_KEY_SHARD_COUNT), key_size, True),
-        fleet.estimate_computation(STEP_NAME, owner_seconds),
+        fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * owner_seconds),
         fleet.estimate_write(STEP_NAME, count, reply_size),
         *_list_read_steps(fleet, grid, reply_size, False),
         fleet.estimate_write(STEP_NAME, count, ANSWER_FRACTION * reply_size),
@@ -125,7 +127,7 @@ def _estimate_scan(fleet: FleetModel, join: LabelJoin) -> Step:
     cpu_seconds += (size + join.exchange_size) * fleet.byte_seconds + get_count * REQUEST_SECONDS
     seconds = max(
         fleet.estimate_cpu_time(share * cpu_seconds, SCAN_THREAD_COUNT),
-        fleet.estimate_transfer_time(share * size),
+        fleet.estimate_slowest_transfer_time(share * size),
     )
     seconds += 3 * fleet.worker_shard_count * fleet.environment.estimate_read_seconds()
     put_count = fleet.fleet.worker_count * count_heartbeats(seconds)

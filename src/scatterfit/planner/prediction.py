@@ -13,7 +13,7 @@ from typing import NamedTuple
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost, sum_usage
-from scatterfit.core.grid import create_grid, split_evenly
+from scatterfit.core.grid import create_grid, get_max_one_level_shard_count, split_evenly
 from scatterfit.core.schedule import (
     Interval,
     count_rounds,
@@ -38,7 +38,7 @@ from scatterfit.planner.exchange import estimate_slice_pass_seconds, list_exchan
 from scatterfit.planner.gate import predict_gate_seconds, predict_gate_usage
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.inspection import estimate_inspection_seconds
-from scatterfit.planner.join import JoinPrediction, predict_join
+from scatterfit.planner.join import JOIN_MEMORY_MARGIN, JoinPrediction, predict_join
 from scatterfit.planner.rows import (
     SKIPPED_UNIT_FRACTION,
     RowPipeline,
@@ -60,6 +60,8 @@ MEMORY_MARGIN = 1.5
 """For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
 PARQUET_MEMORY_MARGIN = 1.15
 """Only streamed text has exceeded its prediction, probably by holes in the heap."""
+JOIN_RESIDUE_FRACTION = 0.1
+"""The part of the join's memory that training cannot reuse."""
 UNKNOWN_MODEL_MEMORY_MB = 3008
 MAX_MODELED_ROUND_COUNT = 12
 PILOT_TIME_FACTOR = 3
@@ -176,7 +178,7 @@ class _RunModel:
         self._limits = Fleet(worker_count, workers.memory_mb, workers.lifetime_seconds)
         self._job = job
         self._inputs = inputs
-        self._grid = create_grid(shard_count)
+        self._grid = create_grid(shard_count, get_max_one_level_shard_count(job.model.type))
         self._fleet = FleetModel(environment, self._limits, self._grid)
         self._budget = plan_memory_budget(job, self._fleet.worker_shard_count, workers.memory_mb)
         self._model = model = load_family(job.model).profile_model(
@@ -246,9 +248,10 @@ class _RunModel:
         if (base_count := self._inputs.summary.base_shard_count or 0) not in (0, fleet.shard_count):
             merge_count = min(fleet.worker_shard_count, self._budget.merge_count)
             peak_bytes += merge_count * self._max_payloads.state_bytes / base_count
+        peak_bytes += JOIN_RESIDUE_FRACTION * self._join.peak_bytes
         join_bytes = self._model.runtime_bytes + self._join.peak_bytes
         required_mb = (
-            max(self._estimate_required_bytes(peak_bytes), MEMORY_MARGIN * join_bytes) / MB
+            max(self._estimate_required_bytes(peak_bytes), JOIN_MEMORY_MARGIN * join_bytes) / MB
         )
         peak_bytes = max(peak_bytes, join_bytes)
         private_bytes = peak_bytes - self._model.runtime_bytes / 2
@@ -458,9 +461,11 @@ class _RunModel:
             list=3 * bucket_count + 2,  # The final sweep.
             delete=round_count * min(bucket_count, self._grid.shard_count),
         )
+        stored_bytes = round(sum(count * step.stored_bytes for count, step in self._steps))
         return Usage(
             requests,
-            stored_bytes=round(sum(count * step.stored_bytes for count, step in self._steps)),
+            stored_bytes=stored_bytes,
+            short_lived_bytes=stored_bytes - round(self._sum_version_bytes()),
             invocation_count=limits.worker_count * (1 + handover_count),
             gb_seconds=worker_seconds * limits.worker_count * limits.memory_mb / 1024,
         )

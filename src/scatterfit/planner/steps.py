@@ -22,8 +22,10 @@ SUSPENSION_COST_PER_READ = 0.004
 """The extra CPU time of a worker with less than one vCPU, for each of its concurrent reads.
 The HTTP client's threads grow with these, and the emulator stops and resumes each of them."""
 MAX_CONCURRENT_READ_COUNT = 150
-STRAGGLER_FRACTION = 0.06
+STRAGGLER_FRACTION = 0.12
 """The standard deviation of the CPU time of equal tasks."""
+TRANSFER_STRAGGLER_FRACTION = 0.25
+"""That of the time of equal transfers, which all workers start at once."""
 COLD_START_SPREAD = 0.6
 """The standard deviation of the logarithm of a cold start."""
 POLL_DELAY_SECONDS = POLL_INTERVAL_FACTOR / 5
@@ -85,6 +87,10 @@ class FleetModel:
     def estimate_transfer_time(self, size: float) -> float:
         return size / self.environment.bytes_per_second
 
+    def estimate_slowest_transfer_time(self, size: float) -> float:
+        factor = 1 + TRANSFER_STRAGGLER_FRACTION * self._max_deviation
+        return factor * self.estimate_transfer_time(size)
+
     def estimate_launch(self, import_seconds: float) -> Step:
         """From the submission until every worker has loaded its kernels."""
         environment = self.environment
@@ -119,7 +125,7 @@ class FleetModel:
                 task_count * fan_in / count
             )
         seconds += max(
-            self.estimate_transfer_time(late_count * size),
+            self.estimate_slowest_transfer_time(late_count * size),
             self.estimate_cpu_time(cpu_seconds * late_count / count),
             environment.estimate_throttled_seconds(get_count, 0),
         )
@@ -135,7 +141,7 @@ class FleetModel:
         count = math.ceil(task_count / self.fleet.worker_count)
         cpu_seconds = count * size * self.byte_seconds
         object_seconds = max(
-            self.estimate_transfer_time(size), self.estimate_cpu_time(cpu_seconds / count)
+            self.estimate_slowest_transfer_time(size), self.estimate_cpu_time(cpu_seconds / count)
         )
         seconds = object_seconds + (count - 1) * max(0.0, object_seconds - task_seconds)
         seconds = max(seconds, environment.estimate_throttled_seconds(0, task_count))

@@ -8,7 +8,7 @@ import msgspec
 from scatterfit.config.job import PlannedJob
 from scatterfit.core.billing import compute_cost, sum_usage
 from scatterfit.core.concurrency import gather
-from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
+from scatterfit.core.grid import get_max_one_level_shard_count
 from scatterfit.core.set_aside import plan_set_aside
 from scatterfit.core.versions import KERNEL_VERSION, LAYOUT_VERSION
 from scatterfit.errors import FunctionError
@@ -52,7 +52,7 @@ def create_spec(
         job=job,
         shard_count=job.training.shard_count,
         round_count=job.training.round_count,
-        max_one_level_shard_count=MAX_ONE_LEVEL_SHARD_COUNT,
+        max_one_level_shard_count=get_max_one_level_shard_count(job.model.type),
         inputs=msgspec.Raw(
             msgspec.json.encode(msgspec.structs.replace(inputs, level_histories=()))
         ),
