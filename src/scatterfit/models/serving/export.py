@@ -5,7 +5,7 @@ an export. A large table is in the shards that it names. `model.json` is a copy 
 """
 
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -28,6 +28,7 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.profile.observed_values import apply_profile
+from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 from scatterfit.kernels.digests import TABLE_NAME, compute_checksum_digest, sum_row_hashes
@@ -42,6 +43,7 @@ from scatterfit.models.serving.export_files import (
 )
 from scatterfit.models.serving.heads import HeadsPredictor, select_head_tensors
 from scatterfit.models.serving.replacement import ExportWriter, open_export_writer
+from scatterfit.models.serving.scorer_vectors import ScorerVector, create_vectors
 from scatterfit.models.serving.serving_input import (
     FileOpener,
     PathLike,
@@ -83,6 +85,13 @@ class ModelDescription(ExportHeader, frozen=True):
     """What the workers counted in all training rows. Empty in the exports of earlier releases."""
     table_shards: tuple[TableShard, ...] = ()
     """If there are any, `checksum` covers all other tensors, and their names cover the table."""
+    test_vectors: tuple[ScorerVector, ...] = ()
+    """For users' own scorers. Empty in the exports of earlier releases."""
+
+    def list_prediction_names(self) -> list[str]:
+        """Return what `score` and `serve` call the prediction of each label."""
+        labels = self.data.label_names
+        return [f"prediction_{label}" for label in labels] if len(labels) > 1 else ["prediction"]
 
 
 @runtime_checkable
@@ -144,7 +153,8 @@ class TrainedModel:
     def _read_batches(self, source: PredictionInput, quoting: Quoting | None) -> Iterator[RowBatch]:
         description = self.description
         options = get_row_options(description.model)
-        return iterate_input_batches(source, description.data, options, quoting, self.open_files)
+        batches = iterate_input_batches(source, description.data, options, quoting, self.open_files)
+        return self._shift_detector.observe_batches(batches)
 
     @cached_property
     def _heads(self) -> list[Predictor]:
@@ -175,7 +185,7 @@ class TrainedModel:
     ) -> Iterator[NDArray[np.float64]]:
         heads = {index: self._heads[index] for index in label_indices}
         predictor = self.predictor if label_indices == [0] else HeadsPredictor(heads)
-        yield from predictor.iterate_predictions(self._shift_detector.observe_batches(batches))
+        yield from predictor.iterate_predictions(batches)
 
 
 def predict_batches(
@@ -185,6 +195,15 @@ def predict_batches(
     indices = model._list_label_indices(label)
     parts = list(model._predict_batches(batches, indices))
     return np.concatenate(parts or [np.empty((0, len(indices)) if len(indices) > 1 else 0)])
+
+
+def warm_up_model(model: TrainedModel) -> None:
+    """Build the predictors and load the kernels, which would delay the first requests."""
+    assert model.predictor is not None
+    names = list_source_names(model.description.data, has_label=False)
+    for value in (None, 1, "1"):
+        with suppress(InvalidInputError):
+            model.predict(dict.fromkeys(names, value))
 
 
 def describe_model(
@@ -255,9 +274,20 @@ def commit_model(
     """Complete an export whose `shards`, if it has any, have been added to `writer`."""
     description = msgspec.structs.replace(description, table_shards=shards)
     tensors = {name: np.require(array, requirements="C") for name, array in tensors.items()}
-    text = _encode_description(description, tensors)
+    table = map_table(writer.directory, shards) if shards else None
+    vectors = _compute_vectors(TrainedModel(description, tensors, table))
+    text = _encode_description(msgspec.structs.replace(description, test_vectors=vectors), tensors)
     content = safetensors.numpy.save(tensors, {METADATA_KEY: text.decode()})
     writer.commit_export(content, text, {shard.file_name for shard in shards})
+
+
+def _compute_vectors(model: TrainedModel) -> tuple[ScorerVector, ...]:
+    vectors, batch = create_vectors(get_features(model.description.data))
+    if not load_family(model.description.model).has_hashed_table:
+        return tuple(vectors)
+    rows = predict_batches(model, [batch]).reshape(len(vectors), -1).tolist()
+    pairs = zip(vectors, rows, strict=True)
+    return tuple(msgspec.structs.replace(vector, predictions=row) for vector, row in pairs)
 
 
 def load_model(path: PathLike, *, trust_code: bool = False) -> TrainedModel:

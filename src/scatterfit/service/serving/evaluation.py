@@ -14,7 +14,9 @@ from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.features.columns import get_columns
+from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.formats.frames.conversion import TABLE_NAME, write_frame
+from scatterfit.data.formats.frames.requests import convert_rows
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.join.creation import create_join
 from scatterfit.data.join.local import run_join
@@ -67,7 +69,7 @@ def evaluate(
     config = _select_segments(apply_quoting(config, quoting), segments)
     config = config if apply_filter else replace(config, filter=None)
     with tempfile.NamedTemporaryFile(prefix="scatterfit-table-") as table_file:
-        if is_table(source):
+        if is_table(source := convert_rows(source, config)):
             optional_names = (*config.optional_columns, *list_time_sources(config))
             table_config = replace(config, optional_columns=optional_names)
             write_frame(source, table_file.name, TABLE_NAME, table_config)
@@ -168,4 +170,5 @@ def _iterate_batches(
     reader = RangeReader(selection.train, RowRequest(config, columns), source)
     ranges = [part for part in list_whole_ranges(selection.train) if part.size]
     yield create_empty_batch(columns)
-    yield from chain.from_iterable(reader.iterate_ranges(ranges, {}))
+    batches = chain.from_iterable(reader.iterate_ranges(ranges, {}))
+    yield from ShiftDetector(columns.features).observe_batches(batches)
