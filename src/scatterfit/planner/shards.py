@@ -24,7 +24,7 @@ SEARCH_RATIO = 2
 QUALITY_EXPONENT = 5
 """1% more of a network's gain is worth this many percent of the price."""
 SLOW_ENVIRONMENT = dataclasses.replace(LAMBDA_ENVIRONMENT, deadline_margin=1.15)
-MAX_SLACK_PRICE_RATIO = 1.3
+MAX_SLACK_PRICE_RATIO = 1.5
 """What a job on a fast CPU pays at most for shards that meet the deadline on a slow one."""
 
 
