@@ -78,3 +78,15 @@ def test_leases_in_a_bucket_that_hangs_cause_no_takeover(bucket):
 def test_a_fleet_whose_workers_all_die_within_20_seconds_finishes(shard_count, changes):
     scenario = replace(SCENARIO, round_count=3, workload=Workload(train_seconds=4), **changes)
     simulate_and_check(scenario, kill_all_within(20), shard_count=shard_count)
+
+
+def test_takeovers_of_live_workers_start_no_leases():
+    """Without their heartbeats, the slow workers seem dead."""
+    faults = (
+        Fault("slow_cpu", "claim-0.json", skip_count=8, max_count=6),
+        Fault("delayed_visibility", "heartbeat.json", ("put",), seconds=60, max_count=math.inf),
+        Fault("not_found", "heartbeat.json", ("get",), seconds=0.1, max_count=math.inf),
+    )
+    world = simulate_and_check(SCENARIO, *faults, round_count=2, workload=Workload(train_seconds=4))
+    assert len(list_takeover_times(world)) >= 6
+    assert not list_writes(world, "leases/0/00")

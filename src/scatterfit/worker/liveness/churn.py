@@ -30,6 +30,8 @@ class ChurnAlarm:
         self._log = log
         self._min_death_count = max(MIN_DEATH_COUNT, MIN_DEATH_FRACTION * worker_count)
         self._samples = deque([] if is_late_joiner else [(get_monotonic_time(), Churn())])
+        self._earlier_death_count = 0
+        """The highest count before the window."""
         self._unrecorded_count = 0
         self._has_death = asyncio.Event()
         self._alarm_time = -math.inf
@@ -53,6 +55,7 @@ class ChurnAlarm:
             self._renewal_end_time = get_monotonic_time() + self._alarm_seconds + 2 * POLL_SECONDS
 
     def count_deaths(self, death_count: int = 1) -> None:
+        """A live worker that was replaced passes -1, before its taker has counted it."""
         self._unrecorded_count += death_count
         self._has_death.set()
 
@@ -64,8 +67,9 @@ class ChurnAlarm:
             self._add_sample(churn := await self._log.read_churn())
             if self._unrecorded_count:
                 death_count = churn.death_count + self._unrecorded_count
+                is_alarm = self._unrecorded_count > 0 and self._is_frequent(death_count)
                 self._unrecorded_count = 0
-                churn = Churn(death_count, churn.alarm_count + self._is_frequent(death_count))
+                churn = Churn(death_count, churn.alarm_count + is_alarm)
                 await self._log.write_churn(churn)
                 self._has_death.set()  # Only an alarm that the others can read may activate it.
 
@@ -80,7 +84,7 @@ class ChurnAlarm:
     def _is_frequent(self, death_count: int) -> bool:
         if not self.is_large_fleet:  # No worker sees enough deaths to measure their rate.
             return death_count >= self._worker_count
-        recent_count = death_count - self._samples[0][1].death_count
+        recent_count = death_count - self._earlier_death_count
         return recent_count >= self._min_death_count / (2 if self.is_active() else 1)
 
     def _add_sample(self, churn: Churn) -> None:
@@ -88,6 +92,8 @@ class ChurnAlarm:
         samples = self._samples
         if churn != (samples[-1][1] if samples else Churn()):
             self._death_time = now
+        if not samples:
+            self._earlier_death_count = max(0, churn.death_count)
         samples.append((now, churn))
         if len(samples) == 1 or samples[-2][0] < now - 2 * POLL_SECONDS:  # Its age is unknown.
             self.extend_renewal()
@@ -95,4 +101,5 @@ class ChurnAlarm:
             self._alarm_time = now
             self.extend_renewal()
         while samples[0][0] < now - WINDOW_SECONDS:
-            samples.popleft()
+            _, expired = samples.popleft()
+            self._earlier_death_count = max(self._earlier_death_count, expired.death_count)

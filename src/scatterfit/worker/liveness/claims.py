@@ -22,7 +22,7 @@ from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.liveness.churn import ChurnAlarm
 from scatterfit.worker.liveness.takeover import SECONDS_PER_TAKEOVER
 from scatterfit.worker.runtime import Runtime
-from scatterfit.worker.timing import Durations, Timeline
+from scatterfit.worker.timing import ROW_PHASE, Durations, Timeline
 
 REINVOCATION_DELAYS_SECONDS = (15, 45, 180, 600)
 """An event can be dropped. It can also be queued behind a quota, so repetitions get rarer."""
@@ -35,8 +35,9 @@ REPLACEMENT_TIMEOUT_SECONDS = 3.0
 REPLACEMENT_POLL_SECONDS = 0.25
 MAX_REPLACEMENT_DEATH_COUNT = 3
 """After more deaths before a claim, only `REINVOCATION_DELAYS_SECONDS` apply."""
-RECLAIM_SECONDS = 2.0
-"""A holder that has not reclaimed its index this long after a takeover counts as a death."""
+MIN_RECLAIM_SECONDS = 2.0
+MAX_RECLAIM_SECONDS = 8.0
+"""A live holder notices a takeover within the duration of its task, or these bounds."""
 
 
 class ClaimManager:
@@ -148,10 +149,12 @@ class ClaimManager:
         if is_allowed and self.held.get(index) == claim:
             await self._children.invoke(replace(self._create_invocation(), worker_index=index))
 
-    async def _count_confirmed_death(self, worker_index: int) -> None:
-        await asyncio.sleep(RECLAIM_SECONDS)
-        claim = await self.claims.find_latest(worker_index)
-        if claim is not None and claim.kind != "reclaim":
+    async def _count_confirmed_death(self, previous: Claim) -> None:
+        row_seconds = self._durations.get_latest(ROW_PHASE, default=0.0)
+        await asyncio.sleep(min(max(MIN_RECLAIM_SECONDS, row_seconds), MAX_RECLAIM_SECONDS))
+        claim = await self.claims.find_latest(previous.worker_index)
+        report = await self._run.client.head(self._run.keys.get_report(previous.invocation_id))
+        if claim is not None and claim.kind != "reclaim" and report is None:
             self.alarm.count_deaths()
 
     async def hand_over(self, has_progressed: bool) -> None:
@@ -273,6 +276,12 @@ class ClaimManager:
                     self._retry_start_times.setdefault(index, check_time)
             is_spurious_takeover = latest.kind == "takeover" and worker_index == self.own_index
             is_evicted = latest.is_eviction and latest.round_index > self._won_round_index
+            if (
+                latest.kind == "replacement"
+                and worker_index == self.own_index
+                and self.is_staying()
+            ):
+                self.alarm.count_deaths(-1)  # It is too late to reclaim, so the taker counts one.
             if not is_spurious_takeover or is_evicted or self._is_handing_over:
                 self._superseded_indices.add(worker_index)
                 return False
@@ -293,9 +302,8 @@ class ClaimManager:
     ) -> bool:
         if not await self._create_claim(worker_index, previous, "takeover", is_eviction):
             return False
-        is_death = previous is not None and previous.kind != "takeover" and not is_eviction
-        if is_death and not is_counted:
-            self._scope.start(self._count_confirmed_death(worker_index))
+        if previous is not None and previous.kind != "takeover" and not (is_eviction or is_counted):
+            self._scope.start(self._count_confirmed_death(previous))
         # With working sets, a worker's memory is planned for its own slices only.
         is_waiting = self._run.get_open_stage().spec.has_working_sets
         invocation = replace(
