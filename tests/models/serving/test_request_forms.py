@@ -1,5 +1,7 @@
 """Scalars, lists of dicts and matrices give the predictions of the file with the same rows."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -39,6 +41,15 @@ def test_rows_matrices_and_scalars(table):
     ]:
         with pytest.raises(InvalidInputError, match=message):
             model.predict(request)
+
+
+def test_threads_share_a_model():
+    model = export_model("model")
+    rows = generate_rows(40_000, 1)
+    requests = [rows[start : start + 200].to_dict("list") for start in range(0, len(rows), 200)]
+    with ThreadPoolExecutor(4) as executor:
+        predictions = np.concatenate(list(executor.map(model.predict, requests)))
+    assert predictions.tolist() == predict_file(model, rows)
 
 
 def test_context_of_a_struct_a_list_and_an_embedding():

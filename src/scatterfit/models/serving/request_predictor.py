@@ -18,6 +18,7 @@ from scatterfit.data.formats.requests.hashing import hash_request
 from scatterfit.kernels.arithmetic import compute_probability
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.gil_spinning import FLAG_ADDRESS, mark_gil_released, spin_for_gil
 from scatterfit.models.families.deepfm.layers import Network, initialize_layers
 from scatterfit.models.families.deepfm.logits import (
     PREDICTED_BLOCK_ROW_COUNT,
@@ -32,6 +33,9 @@ from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT, FM_SHAP
 from scatterfit.models.interface.family import Predictor
 from scatterfit.models.serving.table_shards import MappedTable
 
+SPIN_CYCLES_PER_HASH = 24
+"""A request spins for at most about half as long as it has computed."""
+
 Result = tuple[int, Indices, NDArray[np.float64]]
 """The first two results of `hash_request`, and the predictions."""
 
@@ -43,10 +47,12 @@ def create_request_predictor(predictor: Predictor) -> Callable[..., Result] | No
     """
     if isinstance(predictor, HashedPredictor) and predictor.shape.is_specialized:
         table, has_factors = view_read_only(predictor.parameters), predictor.shape.group_count > 1
-        return partial(_predict_with_table, table, has_factors, predictor.bias)
+        return partial(_predict_with_table, table, has_factors, predictor.bias, FLAG_ADDRESS)
     if isinstance(predictor, DeepFmPredictor) and predictor.width == FM_WIDTH:
         table = view_read_only(predictor.table)
-        return partial(_predict_with_network, table, *predictor.network, predictor.bias)
+        return partial(
+            _predict_with_network, table, *predictor.network, predictor.bias, FLAG_ADDRESS
+        )
     return None
 
 
@@ -63,11 +69,14 @@ def compile_request_kernels() -> None:
 
 
 @kernel
-def _predict_with_table(table: Floats, has_factors: bool, bias: float, *request: Any) -> Result:
+def _predict_with_table(
+    table: Floats, has_factors: bool, bias: float, flag_address: int, *request: Any
+) -> Result:
+    mark_gil_released(flag_address)
     kinds, hashes, _, _ = hash_request(*request)
     logits = np.empty(len(hashes), np.float32)
     fill_logits(table, has_factors, np.float32(bias), _flatten_hashes(hashes), None, logits)
-    return _finish_request(kinds, hashes, logits)
+    return _finish_request(kinds, hashes, logits, flag_address)
 
 
 @kernel
@@ -77,8 +86,10 @@ def _predict_with_network(
     parameter_offsets: NDArray[np.int64],
     unit_offsets: NDArray[np.int64],
     bias: float,
+    flag_address: int,
     *request: Any,
 ) -> Result:
+    mark_gil_released(flag_address)
     kinds, hashes, _, _ = hash_request(*request)
     logits = np.full(len(hashes), np.float32(bias), np.float32)
     count = min(PREDICTED_BLOCK_ROW_COUNT, len(hashes))
@@ -90,7 +101,7 @@ def _predict_with_network(
     )
     network = Network(parameters, parameter_offsets, unit_offsets)
     add_logits(table, None, network, _flatten_hashes(hashes), None, minibatch, logits)
-    return _finish_request(kinds, hashes, logits)
+    return _finish_request(kinds, hashes, logits, flag_address)
 
 
 @inline_kernel
@@ -100,9 +111,10 @@ def _flatten_hashes(hashes: Indices) -> FlatRows:
 
 
 @inline_kernel
-def _finish_request(kinds: int, hashes: Indices, logits: Floats) -> Result:
+def _finish_request(kinds: int, hashes: Indices, logits: Floats, flag_address: int) -> Result:
     probabilities = np.empty(len(logits), np.float64)
     for row in range(len(logits)):
         probabilities[row] = compute_probability(np.float64(logits[row]))
         kinds |= 0 if np.isfinite(logits[row]) else UNSUPPORTED
+    spin_for_gil(flag_address, SPIN_CYCLES_PER_HASH * hashes.size)
     return kinds, hashes, probabilities

@@ -117,7 +117,7 @@ def test_supported_request_has_the_hashes_of_the_table_converter(seed):
 def test_ordinary_requests_are_supported():
     columns = create_columns(300) | {"id": list(range(300)), "price": [None, 1, 2.5] * 100}
     table = pa.table(columns)
-    context = {"count": 4, "SITE": np.str_("b"), "tags": [["x", "z"]], "id": np.arange(300)}
+    context = {"count": 4, "SITE": np.str_("b"), "tags": [["x", "z"]], "id": np.arange(300)[::-1]}
     for request in (
         columns,
         table,
@@ -126,6 +126,9 @@ def test_ordinary_requests_are_supported():
         table.to_pandas().astype({"price": "f4"}),
         pl.from_arrow(table),
         context | {"price": np.ones((300, 2), np.float32)[:, 0]},
+        pa.table(
+            columns | {"id": np.arange(-150, 150, dtype="i2"), "count": np.full(300, 200, "u1")}
+        ),
         columns | {"tags": np.arange(900).reshape(300, 3)},
         {"count": 1, "price": None, "id": "Paris", "tags": "x"},
     ):

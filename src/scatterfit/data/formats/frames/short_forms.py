@@ -25,7 +25,7 @@ def convert_rows(source: Any, config: DataConfig) -> Any:
         raise InvalidInputError(
             f"the array has {source.shape[1]} columns, expected {len(names)}: {format_names(names)}"
         )
-    return dict(zip(names, source.T.copy(), strict=True))
+    return dict(zip(names, source.T, strict=True))
 
 
 def _transpose_rows(rows: Sequence[Any], defaults: Mapping[str, Any]) -> dict[Any, Sequence[Any]]:

@@ -1,4 +1,4 @@
-"""Kernels that read one column of a request, from MessagePack or through Arrow's C interface.
+"""Kernels that read one column of a request, from MessagePack, NumPy or Arrow's C interface.
 
 A result whose `kinds` has `UNSUPPORTED` is otherwise undefined.
 """
@@ -11,10 +11,10 @@ from numpy.typing import NDArray
 
 from scatterfit.kernels.arrays import Bytes
 from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.kernels.intrinsics import get_float_bits, load_byte, load_word
+from scatterfit.kernels.intrinsics import get_float_bits, load_byte, load_uint32, load_word
 
-NULL, STRING, INTEGER, UNSIGNED, FLOAT, FLOAT32, BOOLEAN, LIST, BUFFER, UNSUPPORTED = (
-    1 << index for index in range(10)
+NULL, STRING, INTEGER, UNSIGNED, FLOAT, FLOAT32, BOOLEAN, LIST, UNSUPPORTED = (
+    1 << index for index in range(9)
 )
 """The kinds of values. `UNSIGNED` is an integer above the range of int64."""
 AMBIGUOUS = UNSUPPORTED << 1
@@ -25,12 +25,15 @@ PADDING_SIZE = 16
 
 _INT64, _UINT64, _INT32, _UINT32, _INT16, _UINT16, _INT8, _UINT8 = b"lLiIsScC"
 _FLOAT64, _FLOAT32, _BITS, _NULLS, _STRING, _LARGE_STRING, _NESTED = b"gfbnuU+"
-"""Arrow's format strings. They are also the extension codes of NumPy arrays in MessagePack."""
+"""Arrow's format strings. A lowercase integer is signed."""
 _MINUS, _COLON, _PERIOD = b"-:P"
 _LENGTH, _OFFSET, _BUFFERS, _CHILDREN = 0, 2, 5, 6
 """Word indices in an `ArrowArray`."""
 _FORMAT, _METADATA, _CHILD_SCHEMAS, _DICTIONARY = 0, 2, 5, 6
 """Word indices in an `ArrowSchema`."""
+_DATA, _SHAPE, _STRIDES = 0, 2, 3
+"""Word indices in a `PyArrayObject` of NumPy's C interface, after the header of every object."""
+_OBJECT_HEADER_SIZE = object.__basicsize__
 
 Integers = NDArray[np.int64]
 
@@ -49,9 +52,14 @@ class Column(NamedTuple):
 
 @inline_kernel
 def _load_integer(address: int, size: int, is_signed: bool) -> int:
+    if size == 8:
+        return int(np.int64(load_word(address)))
+    if size == 4:
+        bits = load_uint32(address)
+    else:
+        bits = load_byte(address) | load_byte(address + size - 1) << 8 * (size - 1)
     shift = 64 - 8 * size
-    word = load_word(address) << uint64(shift)
-    return int(np.int64(word) >> shift if is_signed else np.int64(word >> uint64(shift)))
+    return int(bits << shift >> shift if is_signed else bits)
 
 
 @inline_kernel
@@ -82,14 +90,10 @@ def _read_token(address: int) -> tuple[int, int, int]:
         return LIST, tag & 0x0F, address
     if 0xC0 <= tag <= 0xC3:
         return (NULL if tag == 0xC0 else BOOLEAN), tag & 1, address
-    if 0xD4 <= tag <= 0xD8:
-        return BUFFER, 1 << (tag - 0xD4), address
     if 0xD9 <= tag <= 0xDB:
         kind, size = STRING, 1 << (tag - 0xD9)
     elif 0xDC <= tag <= 0xDD:
         kind, size = LIST, 2 << (tag - 0xDC)
-    elif 0xC7 <= tag <= 0xC9:
-        kind, size = BUFFER, 1 << (tag - 0xC7)
     else:
         return UNSUPPORTED, 0, address
     return kind, _load_big_endian(address, size, False), address + size
@@ -105,16 +109,9 @@ def _may_be_time(address: int, size: int) -> bool:
 
 @kernel
 def decode_packed_column(message: Bytes, position: int) -> tuple[Column, int]:
-    """Return the scalar, array or buffer at `position`, and the position after it."""
+    """Return the scalar or array at `position`, and the position after it."""
     base = int(np.int64(message.ctypes.data))
     kind, length, address = _read_token(base + position)
-    if kind == BUFFER:
-        code = load_byte(address)
-        count = length // _get_width(code)
-        kinds, values = _decode_numbers(code, address + 1, count)
-        return Column(
-            kinds, False, np.arange(count + 1), values, message
-        ), address + 1 + length - base
     row_count, address = (length, address) if kind == LIST else (1, base + position)
     is_repeated = kind != LIST
     offsets = np.zeros(row_count + 1, np.int64)
@@ -169,14 +166,23 @@ def _get_width(code: int) -> int:
 
 
 @kernel
-def _decode_numbers(code: int, address: int, count: int) -> tuple[int, Integers]:
-    """Loads may run 7 bytes past the numbers."""
+def decode_numpy_column(reference: int) -> Column:
+    """`reference` has the address of a 1-D `ndarray` above its format, which takes 8 bits."""
+    array = (reference >> 8) + _OBJECT_HEADER_SIZE
+    count = _load_field(_load_field(array, _SHAPE), 0)
+    stride = _load_field(_load_field(array, _STRIDES), 0)
+    kinds, values = _decode_numbers(reference & 0xFF, _load_field(array, _DATA), stride, count)
+    return Column(kinds, False, np.arange(count + 1), values, np.empty(0, np.uint8))
+
+
+@kernel
+def _decode_numbers(code: int, address: int, stride: int, count: int) -> tuple[int, Integers]:
     values = np.empty((count, 3), np.int64)
     width = _get_width(code)
     kind = FLOAT if code == _FLOAT64 else FLOAT32 if code == _FLOAT32 else INTEGER
     kinds = kind
     for index in range(count):
-        bits = _load_integer(address + width * index, width, code & 0x20 != 0)
+        bits = _load_integer(address + stride * index, width, code & 0x20 != 0)
         if code == _FLOAT32:
             bits = int(np.int64(get_float_bits(np.float64(np.int32(bits).view(np.float32)))))
         values[index, 0] = UNSIGNED if code == _UINT64 and bits < 0 else kind
@@ -258,8 +264,8 @@ def _decode_arrow_values(
         return UNSUPPORTED, np.empty((0, 3), np.int64), text
     width = _get_width(code)
     if width:
-        text = _copy_bytes(_get_buffer(array, 1) + width * start, width * count)
-        kinds, values = _decode_numbers(code, int(np.int64(text.ctypes.data)), count)
+        address = _get_buffer(array, 1) + width * start
+        kinds, values = _decode_numbers(code, address, width, count)
     else:
         values = np.empty((count, 3), np.int64)
         kinds = NULL if code == _NULLS else BOOLEAN if code == _BITS else STRING

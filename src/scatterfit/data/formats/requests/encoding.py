@@ -2,7 +2,8 @@
 
 import ctypes
 from collections.abc import Iterator, Mapping
-from itertools import count
+from itertools import compress, count
+from operator import not_
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
@@ -68,7 +69,7 @@ class EncodedRequest(NamedTuple):
     arguments: tuple[Any, ...]
     row_count: int
     columns: list[Any]
-    """Those in the MessagePack message."""
+    """Those that the MessagePack message has or refers to."""
     capsules: object
     """They own the Arrow structures whose addresses are among `arguments`."""
 
@@ -204,7 +205,16 @@ class RequestEncoder:
     def _pack_request(
         self, columns: list[Any], batch: pa.RecordBatch | None, indices: Integers, row_count: int
     ) -> EncodedRequest:
-        _encoder.encode_into([*columns, _PADDING], content := bytearray())
+        references = [
+            id(column) << 8 | code
+            if type(column) is np.ndarray
+            and column.ndim == 1
+            and (code := _CODES.get(column.dtype))
+            else 0
+            for column in columns
+        ]
+        packed = compress(columns, map(not_, references))
+        _encoder.encode_into([references, *packed, _PADDING], content := bytearray())
         schema = array = 0
         if capsules := batch is not None and batch.__arrow_c_array__():
             schema, array = map(_get_address, capsules, (b"arrow_schema", b"arrow_array"))
@@ -256,9 +266,7 @@ class RequestEncoder:
 
 
 def _encode_array(array: Any) -> Any:
-    """A float32 has fewer exact integers than a Python float, so it must keep its type."""
-    if type(array) is np.ndarray and array.ndim == 1 and (code := _CODES.get(array.dtype)):
-        return msgspec.msgpack.Ext(code, array.tobytes())
+    """A float32 has fewer exact integers than a Python float, so it must not become one."""
     is_numpy = type(array) is np.ndarray or isinstance(array, np.generic)
     if is_numpy and (array.dtype.kind in "iubUTO" or array.dtype == np.float64):
         return array.tolist()

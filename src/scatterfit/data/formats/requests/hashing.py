@@ -36,6 +36,7 @@ from scatterfit.data.formats.requests.decoding import (
     Column,
     Integers,
     decode_arrow_column,
+    decode_numpy_column,
     decode_packed_column,
     get_arrow_child,
 )
@@ -74,8 +75,9 @@ def hash_request(
 ) -> tuple[int, Hashes, Lengths, Hashes]:
     """Return the union of all `Column.kinds`, and `hashes`, `list_lengths` and `list_hashes`.
 
-    Each column is the child `arrow_indices[i]` of the Arrow batch, or if that is -1 the next value
-    of `message`. A row of `fields` has `is_list`, the hash key of a cross or else -1, the number of
+    Each column is the child `arrow_indices[i]` of the Arrow batch, unless that is -1. For each
+    other column, the first array in `message` has a NumPy reference, or 0 if the column follows
+    in `message`. A row of `fields` has `is_list`, the hash key of a cross or else -1, the number of
     the field's uses, and their indices.
     """
     unsupported = UNSUPPORTED, np.empty((0, 0), np.uint32), np.empty((0, 0), np.int32)
@@ -84,9 +86,16 @@ def hash_request(
     kinds = 0
     row_count = -1
     position = 1 if message[0] < 0xA0 else 3  # After the header of the array of columns.
+    references, position = decode_packed_column(message, position)
+    packed_count = 0
     for index in arrow_indices:
         if index < 0:
-            column, position = decode_packed_column(message, position)
+            reference = references.values[packed_count, 1]
+            packed_count += 1
+            if reference:
+                column = decode_numpy_column(reference)
+            else:
+                column, position = decode_packed_column(message, position)
         else:
             schema, array = get_arrow_child(arrow_schema, arrow_array, index)
             column = decode_arrow_column(schema, array)
