@@ -110,6 +110,20 @@ def test_sharded_heads_are_scored_from_urls_to_a_url(platform, monkeypatch):
         scatterfit.export(run_id, "exported", platform=platform)
 
 
+def test_kept_columns_have_one_type_in_all_parts(platform, model_directory):
+    rows = generate_rows(3000).assign(tags=[["a", "b"]] * 3000, number=7)
+    rows.assign(device=[{"os": "ios"}] * 3000, id=rows.id.astype("i4")).to_parquet("0.parquet")
+    rows.assign(device=[{"os": f"os-{index}"} for index in rows.id]).to_parquet("1.parquet")
+    names = ["id", "device", "tags"]
+    scatterfit.score(model_directory, "?.parquet", "scores", keep_columns=names, platform=platform)
+    tables = (pq.read_table(f"{index}.parquet", columns=names) for index in range(2))
+    expected = [row for table in tables for row in table.to_pylist()]
+    assert pq.read_table("scores", columns=names).to_pylist() == expected
+    rows.assign(number="007").to_parquet("2.parquet")
+    with pytest.raises(InvalidInputError, match="different types"):
+        scatterfit.score(model_directory, "?.*", "new", keep_columns=["number"], platform=platform)
+
+
 def test_malformed_row_leaves_no_complete_output(platform, model_directory):
     Path("rows.csv").write_text(generate_rows(9000).to_csv(index=False) + "1,2\n")
     options = {"overrides": {"workers.count": 2}, "platform": platform}

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.serving.export import ModelDescription, TrainedModel, predict_batches
 
@@ -83,7 +84,15 @@ def _open_writer(
 
 
 def _get_plain_type(kind: pa.DataType) -> pa.DataType:
-    kind = kind.value_type if pa.types.is_dictionary(kind) else kind
+    """Remove what depends on a file's encoding or on its reader."""
+    if pa.types.is_dictionary(kind):
+        return _get_plain_type(kind.value_type)
+    if pa.types.is_struct(kind):
+        return pa.struct([(field.name, _get_plain_type(field.type)) for field in kind])
+    if pa.types.is_map(kind):
+        return pa.map_(_get_plain_type(kind.key_type), _get_plain_type(kind.item_type))
+    if is_list_type(kind):
+        return pa.list_(_get_plain_type(kind.value_type))
     return _PLAIN_TYPES.get(kind, kind)
 
 
@@ -118,6 +127,7 @@ def _cast_column(array: pa.Array, field: pa.Field) -> pa.Array:
         plain = array.cast(_get_plain_type(array.type))
         result = plain.cast(field.type)
         is_same = plain.type == field.type or plain.null_count == len(plain)
+        is_same |= (plain.type, field.type) == (pa.float32(), pa.float64())  # NaN equals nothing.
         if not (is_same or result.cast(plain.type).equals(plain)):
             raise pa.ArrowInvalid("that would change a value")
         result.validate(full=True)  # The parsers of text do not check UTF-8.

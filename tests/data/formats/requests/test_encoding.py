@@ -3,6 +3,8 @@
 import datetime
 import random
 from decimal import Decimal
+from enum import IntEnum, StrEnum
+from uuid import UUID
 
 import numpy as np
 import pandas as pd
@@ -36,6 +38,11 @@ POOLS = [
     [Decimal("1.50"), Decimal(7)],
     [b"bytes", 1, "1", True, 1.5],
     [np.int64(3), np.uint8(7)],
+    [UUID(int=7), UUID(bytes=b"printable-bytes!")],
+    [b"7", b"\xff", bytearray(b"a")],
+    [Decimal(2**60 + 1), Decimal("1E+3"), Decimal("-0.00")],
+    [*StrEnum("Site", ["a", "null"])],
+    [*IntEnum("Slot", ["top", "side"])],
 ]
 DTYPES = ["i8", "u8", "i4", "u4", "i2", "u1", "f8", "f4", "?", "U", "O"]
 
@@ -109,7 +116,9 @@ def test_supported_request_has_the_hashes_of_the_table_converter(seed):
             table = pa.table(columns)
         except (TypeError, OverflowError, pa.ArrowException):
             continue
-        outcomes.append(check_request(config, table[rng.randrange(row_count) :]))
+        rows = slice(start := rng.randrange(row_count), rng.randint(start + 1, row_count))
+        batch = pa.RecordBatch.from_struct_array(table.to_struct_array().chunk(0)[rows])
+        outcomes += [check_request(config, table[rows]), check_request(config, batch)]
         outcomes.append(check_request(config, pd.DataFrame(columns)))
     assert 0.4 < np.mean(outcomes) < 0.9
 

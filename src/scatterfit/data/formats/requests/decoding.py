@@ -18,7 +18,7 @@ NULL, STRING, INTEGER, UNSIGNED, FLOAT, FLOAT32, BOOLEAN, LIST, UNSUPPORTED = (
 )
 """The kinds of values. `UNSIGNED` is an integer above the range of int64."""
 AMBIGUOUS = UNSUPPORTED << 1
-"""In `Column.kinds`: a string may be MessagePack's text for a date, a time or a duration."""
+"""In `Column.kinds`: a string may be MessagePack's text for a time, a duration or a UUID."""
 MAX_VALUE_COUNT = 1 << 22
 PADDING_SIZE = 16
 """Of the bytes that these kernels read."""
@@ -100,11 +100,12 @@ def _read_token(address: int) -> tuple[int, int, int]:
 
 
 @inline_kernel
-def _may_be_time(address: int, size: int) -> bool:
-    """Return True for any string such as `2026-03-01`, `12:00:00`, `P1D` or `-P1D`."""
+def _may_be_object(address: int, size: int) -> bool:
+    """Return True for any string such as `2026-03-01`, `12:00:00`, `P1D`, `-P1D` or a UUID."""
     is_duration = load_byte(address + int(load_byte(address) == _MINUS)) == _PERIOD
     has_separator = (load_byte(address + 4) == _MINUS) | (load_byte(address + 2) == _COLON)
-    return bool(is_duration | (has_separator & (size >= 8)))
+    is_uuid = (load_byte(address + 8) == _MINUS) & (size == 36)
+    return bool(is_duration | is_uuid | (has_separator & (size >= 8)))
 
 
 @kernel
@@ -146,7 +147,7 @@ def _decode_rows(base: int, address: int, offsets: Integers, values: Integers) -
             values[index, 0] = kind
             values[index, 1] = values[index, 2] = bits
             if kind == STRING:
-                kinds |= AMBIGUOUS * _may_be_time(address, bits)
+                kinds |= AMBIGUOUS * _may_be_object(address, bits)
                 values[index, 1] = address - base
                 address += bits
         offsets[row + 1] = count = stop
