@@ -17,6 +17,7 @@ from simulation.streams import KEY_KINDS, StreamSettings, create_data_table
 
 TORCH_TYPES = ("dcn", "torch")
 DEEPFM_PROBABILITY = 0.25
+RAMPED_PROBABILITY = 0.5
 TIME_PROBABILITY = 0.4
 JOIN_PROBABILITY = 0.25
 ROW_DIGEST = "md5(concat(c0, c1, c2, c3, c4))"
@@ -62,6 +63,9 @@ def draw_job(
         data |= _draw_time(time_random, data)
     if data.get("holdout_fraction") and data.get("shuffle") is not False:
         training["epoch_count"] = math.gcd(epoch_count, round_count)
+    is_ramped = Random(f"schedule {training['seed']}").random() < RAMPED_PROBABILITY
+    if is_ramped and training.get("schedule") == "strided":
+        training["schedule"] = "ramped"
     if model["type"] == "fm" and Random(training["seed"]).random() < DEEPFM_PROBABILITY:
         _add_network(model, training)
     join_random = Random(f"{training['seed']}/join")
@@ -216,7 +220,7 @@ def _draw_model(random: Random) -> Table:
 
 def _draw_training(random: Random, model_type: str) -> Table:
     """Return the keys that depend on the model's type. The step sizes are small enough to learn."""
-    choices: dict[str, list[Any]] = {"schedule": ["equal", "strided", "ramped"]}
+    choices: dict[str, list[Any]] = {"schedule": ["equal", "strided"]}
     if model_type in TORCH_TYPES:
         choices["batch_size"] = [16, 100]
         choices["dense_learning_rate"] = [0.0005, 0.003]

@@ -5,9 +5,9 @@
 
 An experiment overrides fields of `Experiment` or keys of `[training]`, and `+` separates the values
 of a grid. `DIRECTORY` keeps the labels and all results, so later calls can add seeds or baselines.
-A loss is the expected holdout log loss above that of the true probabilities, in millinats. Each
-baseline is the sequential setting with the lowest mean loss over its seeds. The truth `streams` is
-the click label of `StreamWorkload`, and the others are those of `ClickStream`.
+A loss is the expected holdout log loss above that of the true probabilities, in millinats, with
+the best intercept. Each baseline is the sequential setting with the lowest mean loss over its seeds.
+The truth `streams` is the click label of `StreamWorkload`, and the others are those of `ClickStream`.
 """
 
 import argparse
@@ -33,6 +33,7 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import get_shard_interval
+from scatterfit.models.evaluation.intercept import solve_offset
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.reference import run_rounds
@@ -89,6 +90,7 @@ def measure_loss(directory: Path, settings: dict[str, Any]) -> float:
 
 def compute_excess_loss(logits: np.ndarray, true_logits: np.ndarray) -> float:
     probabilities = 1 / (1 + np.exp(-true_logits))
+    logits = logits + solve_offset(logits, np.ones(len(logits)), probabilities.mean())
     losses = [np.mean(np.logaddexp(0, z) - probabilities * z) for z in (logits, true_logits)]
     return 1000 * (losses[0] - losses[1])
 

@@ -43,7 +43,7 @@ def check_seed(seed):
 
 
 STAGE_DRAWS = ["RESTART", "EXCHANGE", "CHECKPOINT", "WORKING_SET"]
-JOB_DRAWS = ["TIME", "DEEPFM", "JOIN"]
+JOB_DRAWS = ["RAMPED", "TIME", "DEEPFM", "JOIN"]
 
 
 @pytest.fixture(autouse=True)
@@ -172,6 +172,7 @@ def test_history_with_further_draws_that_once_had_a_late_stall(
         "jobs.TIME": 0.4,
         "jobs.DEEPFM": 0.25,
         "jobs.JOIN": 0.25,
+        "jobs.RAMPED": 0,
     }
     for draw, probability in probabilities.items():
         monkeypatch.setattr(f"simulation.{draw}_PROBABILITY", probability)
