@@ -6,8 +6,8 @@
 An experiment overrides fields of `Experiment` or keys of `[training]`, and `+` separates the values
 of a grid. `DIRECTORY` keeps the labels and all results, so later calls can add seeds or baselines.
 A loss is the expected holdout log loss above that of the true probabilities, in millinats, with
-the best intercept. Each baseline is the sequential setting with the lowest mean loss over its seeds.
-The truth `streams` is the click label of `StreamWorkload`, and the others are those of `ClickStream`.
+the best intercept. Each baseline is the sequential setting with the lowest mean loss over its
+seeds. The truth `streams` is the click label of `StreamWorkload`, and `ClickStream` has the others.
 """
 
 import argparse

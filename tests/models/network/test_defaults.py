@@ -8,7 +8,12 @@ from scatterfit.models.interface.defaults import resolve_model
 @pytest.mark.parametrize("model_type", ["deepfm", "dcn"])
 @pytest.mark.parametrize(
     ("row_count", "shard_count", "round_count", "pilot_fraction"),
-    [(100, 8, 6, 0), (8_000_000, 4, 32, 0.1), (5 * 10**9, 300, 128, 0.0002)],
+    [
+        (100, 8, 6, 0),
+        (8_000_000, 4, 32, 0.1),
+        (8_000_000, 300, 26, 0.375),
+        (5 * 10**9, 32, 91, 0.0002),
+    ],
 )
 def test_networks_share_a_schedule(model_type, row_count, shard_count, round_count, pilot_fraction):
     summary = InputSummary(39, numeric_count=0, row_count=row_count, positive_rate=0.03)

@@ -17,7 +17,7 @@ def merge_unit_changes(shard_count, curvature, min_fraction=0.0):
     values = np.float32([[0, 1]])
     local_update = np.float32([[1, curvature, 0]])
     rule = create_rule(min_fraction)
-    rule.fill_fractions(1.0, values, local_update)
+    rule.fill_fractions(rule._plans[0], values, local_update)
     rule.merge_rows(values, np.float32([[0]]), shard_count * local_update, [Statistics()])
     assert values[0, 1] == pytest.approx(1 + shard_count * curvature)
     return values[0, 0]

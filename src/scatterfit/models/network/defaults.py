@@ -16,6 +16,8 @@ ROUNDS_PER_ROOT_OF_SHARD_COUNT = 16
 MAX_EPOCH_ROUND_COUNT = 128
 MIN_ROWS_PER_CONTRIBUTION = 1000
 LARGE_SHARD_ROW_COUNT = 1_000_000
+PILOT_ROWS_PER_SHARD = 10_000
+MAX_EXTENDED_PILOT_FRACTION = 0.4
 LOST_GAIN_RATE = 0.3
 """Fitted to measurements of `deepfm` on 2 to 300 shards."""
 
@@ -32,13 +34,28 @@ def apply_schedule_defaults(
         MAX_EPOCH_ROUND_COUNT,
     )
     round_count = max(round_count, MIN_DEFAULT_ROUND_COUNT) * (training.epoch_count or 1)
-    is_large = summary.row_count >= shard_count * LARGE_SHARD_ROW_COUNT
+    is_large = has_large_shards(summary, shard_count)
     return replace(
         training,
         round_count=training.round_count or min(round_count, MAX_ROUND_COUNT),
         schedule=training.schedule or ("ramped" if is_large else "strided"),
-        pilot_fraction=resolve_pilot_fraction(training, summary, shard_count),
+        pilot_fraction=_choose_pilot_fraction(training, summary, shard_count),
     )
+
+
+def has_large_shards(summary: InputSummary, shard_count: int) -> bool:
+    return shard_count > 1 and summary.row_count >= shard_count * LARGE_SHARD_ROW_COUNT
+
+
+def _choose_pilot_fraction(
+    training: TrainingConfig, summary: InputSummary, shard_count: int
+) -> float:
+    """Each of very many shards takes too few steps to form the network, so the pilot is longer."""
+    fraction = resolve_pilot_fraction(training, summary, shard_count)
+    if not fraction or training.pilot_fraction is not None:
+        return fraction
+    extended_fraction = shard_count * PILOT_ROWS_PER_SHARD / summary.row_count
+    return max(fraction, min(extended_fraction, MAX_EXTENDED_PILOT_FRACTION))
 
 
 def estimate_retained_gain(training: ResolvedTraining) -> float:

@@ -48,9 +48,14 @@ class ConvergenceRule:
         """Return the mean factor on the step sizes of a round."""
         return 1.0
 
-    def fill_fractions(self, step_scale: float, old_values: Floats, local_update: Floats) -> None:
+    def derive_groups(self, plan: RoundPlan) -> tuple[ParameterGroup, ...]:
+        """Return the parameter groups with the collinearities of a round."""
+        return self._groups
+
+    def fill_fractions(self, plan: RoundPlan, old_values: Floats, local_update: Floats) -> None:
         """Complete a local update that has the changes of all values."""
-        _fill_fractions(self._groups, step_scale, old_values, local_update)
+        step_scale = self.compute_mean_scale(plan)
+        _fill_fractions(self.derive_groups(plan), step_scale, old_values, local_update)
 
     def merge_rows(
         self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
@@ -60,7 +65,7 @@ class ConvergenceRule:
             values += totals[:, : values.shape[1]]
         else:
             step_scale = self.compute_mean_scale(plan)
-            _merge_rows(self._groups, step_scale, plan.momentum, values, state, totals)
+            _merge_rows(self.derive_groups(plan), step_scale, plan.momentum, values, state, totals)
         if not plan.momentum:
             state[:] = 0
 

@@ -157,3 +157,12 @@ def test_unsupported_setting_is_refused_by_name(tmp_path, model, training, messa
     job = write_job(tmp_path, model={"type": "deepfm", **model}, training=training)
     with pytest.raises(InvalidJobError, match=message):
         scatterfit.train_reference(job)
+
+
+def test_rule_of_large_shards_learns_and_workers_match_the_reference(monkeypatch):
+    job = create_parity_job("deepfm", shard_count=4, schedule="ramped")
+    small_digest = scatterfit.train_reference(job).model_digest
+    monkeypatch.setattr("scatterfit.models.network.defaults.LARGE_SHARD_ROW_COUNT", 1000)
+    result = scatterfit.train(job, platform=ToyPlatform())
+    assert small_digest != result.model_digest == scatterfit.train_reference(job).model_digest
+    assert result.metrics.normalized_entropy < 0.7

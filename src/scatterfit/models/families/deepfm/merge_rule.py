@@ -21,6 +21,9 @@ from scatterfit.models.network.table_rule import (
 LINEAR_COLLINEARITY = 1.25
 FACTOR_COLLINEARITY = 3.0
 """Per field. The factors' accumulator is only the mean over their columns, so 1 can oscillate."""
+LATE_COLLINEARITY_RATIO = 0.5
+EARLY_ROUND_FRACTION = 0.4
+"""On large shards only the early rounds oscillate, and the collinearity falls during those."""
 GROUP_COUNT = FM_SHAPE.group_count
 
 
@@ -28,18 +31,30 @@ class DeepFmRule(ConvergenceRule):
     """A local update ends with a sampling weight."""
 
     def __init__(
-        self, shape: RowShape, steps: StepSettings, plans: Sequence[RoundPlan], field_count: int
+        self,
+        shape: RowShape,
+        steps: StepSettings,
+        plans: Sequence[RoundPlan],
+        field_count: int,
+        has_large_shards: bool,
     ) -> None:
         width = shape.parameter_count
         linear = ParameterGroup(0, 1, *steps.linear[:2], LINEAR_COLLINEARITY * field_count)
         factors = ParameterGroup(1, width, *steps.factor[:2], FACTOR_COLLINEARITY * field_count)
         super().__init__((linear, factors), plans)
+        self._late_ratio = LATE_COLLINEARITY_RATIO if has_large_shards else 1.0
         self.update_encodings: ColumnEncodings = (
             *shape.value_encodings[:GROUP_COUNT],
             ColumnGroup(Kind.NON_NEGATIVE, 2 * GROUP_COUNT),
         )
         self.squared_error_column: int | None = shape.value_count + GROUP_COUNT
         self.state_column_count = 0 if steps.is_sequential else width
+
+    def derive_groups(self, plan: RoundPlan) -> tuple[ParameterGroup, ...]:
+        linear, factors = self._groups
+        progress = min(self._plans.index(plan) / len(self._plans) / EARLY_ROUND_FRACTION, 1)
+        ratio = 1 + (self._late_ratio - 1) * progress
+        return linear, factors._replace(collinearity=ratio * factors.collinearity)
 
     def compute_mean_scale(self, plan: RoundPlan) -> float:
         return compute_step_scale(plan, plan.step_count / 2)
@@ -48,7 +63,7 @@ class DeepFmRule(ConvergenceRule):
         row_count, value_count = changes.old_values.shape
         local_update = np.empty((row_count, value_count + GROUP_COUNT + 1), np.float32)
         _fill_update(changes, self._groups[0], local_update)
-        self.fill_fractions(self.compute_mean_scale(plan), changes.old_values, local_update)
+        self.fill_fractions(plan, changes.old_values, local_update)
         if plan.shard_count == 1:  # No other shard averages out the noise of sampling.
             local_update[:, -1] = 1
         return local_update

@@ -1,8 +1,10 @@
 """Creates the model of a `deepfm` job."""
 
+import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
@@ -23,8 +25,12 @@ from scatterfit.models.families.fm.settings import derive_encoding_settings
 from scatterfit.models.families.fm.shape import RowShape
 from scatterfit.models.families.fm.step_sizes import derive_step_settings
 from scatterfit.models.families.fm.working_table import create_table_spec
+from scatterfit.models.network.defaults import has_large_shards
 from scatterfit.models.network.layer_exchange import LayerExchange, WeightMatrix
 from scatterfit.models.network.rounds import RoundPlan, list_round_plans
+
+MIN_FACTOR_RATE_RATIO = 0.65
+"""Many large shards take shorter factor steps. See journal/network-schedule.md."""
 
 
 class _HeadsModel(TableModel):
@@ -42,10 +48,12 @@ def create_deepfm_model(
     encoding: EncodingSettings | None,
 ) -> TableModel:
     """`encoding` overrides the settings that follow from `training.encoding`."""
+    if is_large := has_large_shards(summary, training.shard_count):
+        training = _lower_factor_rate(training)
     # Every shard descends the log loss itself, as the pilot round of type `fm` does.
     step_settings = derive_step_settings(training, summary, is_pilot=True)
     plans = _list_plans(training, summary)
-    rule = DeepFmRule(shape, step_settings, plans, summary.total_field_count)
+    rule = DeepFmRule(shape, step_settings, plans, summary.total_field_count, is_large)
     encoding = encoding or derive_encoding_settings(training, summary, hash_bucket_count)
     network = initialize_layers(widths, training.seed)
     moments = np.zeros_like(network.parameters)
@@ -86,6 +94,12 @@ def create_deepfm_model(
         exported_column_count=shape.parameter_count,
         has_row_checksum=spec.table.has_row_checksum,
     )
+
+
+def _lower_factor_rate(training: ResolvedTraining) -> ResolvedTraining:
+    assert training.factor_learning_rate
+    ratio = MIN_FACTOR_RATE_RATIO + (1 - MIN_FACTOR_RATE_RATIO) / math.sqrt(training.shard_count)
+    return replace(training, factor_learning_rate=ratio * training.factor_learning_rate)
 
 
 def _list_plans(training: ResolvedTraining, summary: InputSummary) -> list[RoundPlan]:

@@ -43,7 +43,7 @@ DEFAULT_EMBEDDING_LEARNING_RATE = 0.05
 MIN_DEFAULT_BATCH_SIZE = 32
 MAX_DEFAULT_BATCH_SIZE = 256
 MIN_STEP_COUNT = 1536
-"""The default batch size leaves a shard this many steps per epoch, if possible."""
+"""The default batch size leaves a shard or the pilot this many steps per epoch, if possible."""
 ASSUMED_PARAMETER_COUNT = 1_000_000
 """The planner never runs a builder. It treats type `torch` as a default `dcn` of this size."""
 TORCH_SECONDS_PER_STEP = 1.3e-3
@@ -70,7 +70,9 @@ class NetworkFamily(ModelFamily):
         self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int
     ) -> tuple[ModelConfig, ResolvedTraining]:
         training = apply_schedule_defaults(training, summary, shard_count)
-        batch_size = max(summary.row_count // shard_count // MIN_STEP_COUNT, MIN_DEFAULT_BATCH_SIZE)
+        pilot_row_count = int(summary.row_count * (training.pilot_fraction or 0))
+        row_count = max(summary.row_count // shard_count, pilot_row_count)
+        batch_size = max(row_count // MIN_STEP_COUNT, MIN_DEFAULT_BATCH_SIZE)
         return model, resolve_training(
             training,
             shard_count=shard_count,

@@ -51,7 +51,7 @@ class ModuleRule(ConvergenceRule):
     def compute_local_update(self, old_values: Floats, new_values: Floats) -> Floats:
         local_update = np.empty((len(old_values), old_values.shape[1] + 1), np.float32)
         np.subtract(new_values, old_values, out=local_update[:, :-1])
-        self.fill_fractions(1.0, old_values, local_update)
+        self.fill_fractions(self._plans[0], old_values, local_update)  # Equal in all rounds.
         return local_update
 
 
