@@ -169,3 +169,28 @@ medians of three alternating runs). Without the floor it gets 832 MB, and the pr
 
 Measured afterwards in three alternating runs each, the text job costs $0.00226 to $0.00238 against $0.00226 to $0.00229 with
 16M rows on a busy machine, and $0.00424 to $0.00428 against $0.00493 to $0.00494 with 48M rows on an idle one.
+
+## The whole command, and the first full-size fortnight run
+
+The deadline ignored the inspection and the gate, and the shard count also ignored the join. All three now count. The inspection's
+time is estimated and not measured, because the shard count changes the bits. Dollars are computed at list prices.
+
+| Fortnight, 64 × 2,048 MB, 128 rounds | Measured, one run | Predicted before | After fitting to this run |
+| --- | --- | --- | --- |
+| Run; its join | 883 s; 130 s | 576 s; 62 s | 728 s; 99 s |
+| Functions and requests | $2.49 | $1.72 | $2.07 |
+| Peak memory | 1,347 to 1,588 MB, and up to 1,892 around takeovers | 1,331 MB | 1,626 MB |
+
+On several machines, the slowest of equal tasks and transfers is much slower than on one. So the spread of CPU times doubled, and
+transfers got one. Workers that only ran the join reached 1,400 MB, so a join task counts four times instead of three. No second run
+has validated these constants.
+
+| Option | Projected result |
+| --- | --- |
+| Fewer rounds for the fortnight job (a wrong guess) | 48, 64 and 91 rounds on 32 shards cost $1.65, $1.56 and $1.52, because the largest round sets the memory size |
+| A memory margin of 1.15 instead of 1.5 for Parquet, and no room for a second slice | Chosen: $1.52 to $1.25. Without a join, only streamed text had exceeded its prediction |
+| Shards for Lambda's assumed CPU without a further margin | Calder gets 8 shards and takes 232 s instead of 163 s, to save 6% |
+| Those shards only if they cost 10% or 30% more | A deadline of 100 s is then missed on Lambda. The bound is 50% |
+| The deadline's margin at any price | Calder in 55 s costs $0.54 instead of $0.23. The margin may now cost 15% |
+
+To recalibrate, compare `python -m benchmarks.plan_targets NAME --steps --set ...` with the step table of a run.
