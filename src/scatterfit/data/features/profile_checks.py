@@ -1,6 +1,5 @@
 """Compares rows with the field profiles, and describes the fields that carry no signal."""
 
-import logging
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
@@ -9,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, Field, FieldProfile
+from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.profiles import hash_flag, index_list_values
@@ -24,8 +24,6 @@ MIN_DISTINCT_COUNT = 30
 SAMPLE_ROW_COUNT = 256
 """The least rows of a prediction that are compared, if it has that many."""
 MAX_NOTED_FIELD_COUNT = 10
-
-_logger = logging.getLogger(__name__)
 
 
 class FieldShift(NamedTuple):
@@ -56,7 +54,7 @@ def note_constant_fields(features: FeatureSpec, is_exact: bool) -> None:
     ]
     if names:
         rows = f"all {row_count:,}" if is_exact else f"a sample of {row_count:,}"
-        _logger.warning("note: constant in %s training rows: %s", rows, _join_items(names))
+        log_note(f"constant in {rows} training rows: {_join_items(names)}")
 
 
 def _describe_constant(field: Field, profile: FieldProfile) -> str:
@@ -103,7 +101,7 @@ class ShiftDetector:
         """Log one note about all shifted fields of `rows`."""
         if shifts := self.list_shifts(rows):
             items = [f"{shift.name!r} {shift.description}" for shift in shifts]
-            _logger.warning("note: unlike in training, in %s %s", input_name, _join_items(items))
+            log_note(f"unlike in training, in {input_name} {_join_items(items)}")
 
     def observe_batches(self, batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
         """Yield the rows to predict, and then note the shifts of evenly spaced ones among them.

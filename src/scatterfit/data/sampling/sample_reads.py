@@ -30,6 +30,8 @@ class UnitRead(NamedTuple):
     is_expensive: bool = False
     row_stride: int = 1
     """One of this many rows of each part is returned."""
+    is_head: bool = True
+    """Whether a cheap read needs only the first rows of its unit."""
 
 
 class SizeLimitError(Exception):
@@ -96,7 +98,8 @@ def list_reads(
         count = math.ceil(parts_per_draw * (unit.draw_count + unit.is_deep * added_count))
         parts = [(part, not count) for part in list_parts(inner, max(1, count), size, index)]
         parts = [pair for pair in ((head, True), *parts, (tail, True)) if pair[0].size]
-        reads.append(UnitRead(parts, reaches_end and unit.is_expensive))
+        is_head = unit.is_head or not (unit.draw_count or reaches_end)
+        reads.append(UnitRead(parts, reaches_end and unit.is_expensive, is_head=is_head))
     return reads
 
 
@@ -121,8 +124,8 @@ def read_parts(
     # A short sample takes many short calls, for which threads would only contend for the GIL.
     slots = _DecoderSlots(source, 1 if max_size == math.inf else concurrency)
     readers = {
-        is_expensive: RangeReader(files, request._replace(reads_heads=not is_expensive), slots)
-        for is_expensive in (False, True)
+        is_head: RangeReader(files, request._replace(reads_heads=is_head), slots)
+        for is_head in (False, True)
     }
 
     def limit_batches(batches: Iterator[RowBatch], stride: int) -> Iterator[RowBatch]:
@@ -133,7 +136,7 @@ def read_parts(
 
     def read_unit(read: UnitRead) -> list[RowSample]:
         whole = read.parts[0][0]._replace(end=read.parts[-1][0].end)
-        cursor = readers[read.is_expensive].open_cursor(whole)
+        cursor = readers[read.is_head and not read.is_expensive].open_cursor(whole)
         samples = []
         for (file_index, start, end), is_probe in read.parts:
             deque(cursor.read_rows(start, start), 0)  # Text skips rows in parallel.
@@ -146,7 +149,7 @@ def read_parts(
         return samples
 
     results: dict[int, list[RowSample]] = {}
-    for is_expensive in readers:
+    for is_expensive in (False, True):
         chosen = {i: read for i, read in enumerate(reads) if read.is_expensive == is_expensive}
         samples = map_ahead(read_unit, chosen.values(), concurrency)
         results.update(zip(chosen, samples, strict=True))

@@ -2,6 +2,7 @@
 
 import dataclasses
 from collections.abc import Iterator
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +22,7 @@ from scatterfit.data.labels.cursors import OpenCursor
 from scatterfit.data.labels.flags import add_label_flags
 from scatterfit.data.labels.labelling_source import LabellingSource
 from scatterfit.data.order.times import MAX_TIME
+from scatterfit.data.sources.reading import map_ahead
 
 MAX_COMPLETE_SIZE = 128 << 20
 MAX_COMPLETE_EVENT_COUNT = 4_000_000
@@ -56,10 +58,11 @@ class SampledLabelSource(LabellingSource):
     ) -> None:
         """`reads_all_events` applies only to streams of a bounded size."""
         super().__init__(source)
-        self._streams = {
-            name: _sample_stream(stream, join.rows, config, source, reads_all_events)
-            for name, stream in join.events.items()
-        }
+        streams = map_ahead(
+            lambda stream: _sample_stream(stream, join.rows, config, source, reads_all_events),
+            join.events.values(),
+        )
+        self._streams = dict(zip(join.events, streams, strict=True))
         self.cutoffs = {name: stream.cutoff for name, stream in self._streams.items()}
         self.has_real_labels = all(stream.rate is None for stream in self._streams.values())
 
@@ -93,8 +96,11 @@ def _sample_stream(
 ) -> _Stream:
     reads_all &= stream.size * stream.layout.read_fraction <= MAX_COMPLETE_SIZE
     reads_all &= stream.row_count <= MAX_COMPLETE_EVENT_COUNT
-    ranges = stream.list_ranges(0, 1) if reads_all else list(_iterate_heads(stream))
-    parts = [_encode_events(b) for b in iterate_keys(stream, ranges, source) if b.row_count]
+    if reads_all:
+        batches = iterate_keys(stream, stream.list_ranges(0, 1), source)
+    else:
+        batches = _read_heads(stream, source)
+    parts = [_encode_events(batch) for batch in batches if batch.row_count]
     events = np.concatenate([np.empty(0, np.complex128), *parts])
     events = np.sort(events[(events.real != 0) & ~np.isnan(events)])
     cutoff = int(np.quantile(events.imag, 0.999)) if len(events) else 2**62
@@ -103,12 +109,17 @@ def _sample_stream(
     return _Stream(events, cutoff, None if reads_all else _estimate_rate(stream, events, rows))
 
 
-def _iterate_heads(stream: KeyInput) -> Iterator[FileRange]:
+def _read_heads(stream: KeyInput, source: FileSource) -> Iterator[RowBatch]:
     offsets = np.linspace(1, stream.size, HEAD_COUNT if stream.size else 0)
     indices = np.cumsum([file.size for file in stream.files]).searchsorted(offsets)
     size = 1 + round(HEAD_EVENT_COUNT * stream.layout.row_size)
-    for index in np.unique(indices).tolist():
-        yield FileRange(index, 0, min(size, stream.files[index].size))
+
+    def read_head(index: int) -> list[RowBatch]:
+        head = FileRange(index, 0, min(size, stream.files[index].size))
+        return list(iterate_keys(stream, [head], source))
+
+    heads = map_ahead(read_head, np.unique(indices).tolist(), stream.layout.limit_concurrency(16))
+    return chain.from_iterable(heads)
 
 
 def _estimate_rate(stream: KeyInput, events: Events, rows: KeyInput) -> float:

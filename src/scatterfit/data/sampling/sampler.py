@@ -60,6 +60,11 @@ SAMPLE_ROW_COUNT = 512
 MAX_DOWNLOAD_SIZE = 192 << 20
 """Limits the deep units, and the heads down to `MIN_DRAW_COUNT`."""
 MIN_DRAW_COUNT = 32
+ROW_GROUP_DIVISOR = 4
+"""The first row of a large row group needs a dictionary and a page of each column, and each batch
+takes calls for each column. So there are this many times fewer draws and samples, but as many rows.
+"""
+MIN_DIVIDED_SIZE = 2 * MAX_DOWNLOAD_SIZE
 MIN_KEPT_ROW_COUNT = 4096
 MAX_EFFORT = 8
 """Applies if the first samples have too few rows, as under a selective filter."""
@@ -132,7 +137,9 @@ class Sampler:
             count = math.ceil(SAMPLE_COUNT * unit.represented_size / self.size)
             size = math.ceil(fraction * unit.represented_size / count)
             parts = list_parts(unit, count, size, index)
-            reads.append(UnitRead([(part, False) for part in parts], unit.is_deep))
+            reads.append(
+                UnitRead([(part, False) for part in parts], unit.is_deep, is_head=unit.is_head)
+            )
         return list(chain.from_iterable(self._read_parts(reads, request, math.inf)))
 
     def list_delimiters(self) -> tuple[str, ...]:
@@ -153,11 +160,19 @@ class Sampler:
             return self._file_layouts[file_index]
 
         indices = sorted(set(file_indices))
-        return dict(zip(indices, map_ahead(describe_file, indices, self._concurrency), strict=True))
+        layouts = map_ahead(describe_file, indices, self._limit_concurrency(CONCURRENCY))
+        return dict(zip(indices, layouts, strict=True))
 
     @property
     def _concurrency(self) -> int:
         count = CONCURRENCY if self.is_exact or self.layout.is_streamed else ROW_GROUP_CONCURRENCY
+        return self._limit_concurrency(count)
+
+    def _get_divisor(self, effort: float) -> int:
+        is_large = self.size * self.layout.read_fraction > MIN_DIVIDED_SIZE * effort
+        return ROW_GROUP_DIVISOR if self.layout.footer_size and is_large and effort <= 1 else 1
+
+    def _limit_concurrency(self, count: int) -> int:
         return min(
             (file.limit_concurrency(count) for file in self._file_layouts.values()), default=1
         )
@@ -244,9 +259,11 @@ class Sampler:
         return sorted({file for i in indices for file in range(bounds[i], bounds[i + 2] + 1)})
 
     def _sample_rows(self, request: RowRequest, effort: float) -> list[RowSample]:
-        units = self._choose_units(request, effort, SAMPLE_ROW_COUNT)
+        divisor = self._get_divisor(effort)
+        row_count = SAMPLE_ROW_COUNT * divisor
+        units = self._choose_units(request, effort, SAMPLE_ROW_COUNT, divisor)
         self.has_heads = any(unit.is_head and unit.draw_count for unit in units)
-        reads = list_reads(units, SAMPLE_COUNT * effort, SAMPLE_ROW_COUNT, effort >= 1)
+        reads = list_reads(units, SAMPLE_COUNT * effort / divisor, row_count, effort >= 1)
         unit_samples = self._read_parts(reads, request, math.inf)
         self._are_heads_typical = are_heads_typical(units, unit_samples)
         if not self._are_heads_typical:
@@ -256,24 +273,26 @@ class Sampler:
         self.layout = typical.copy_memory_sizes(self._file_layouts.values())
         return list(chain.from_iterable(unit_samples))
 
-    def _choose_units(self, request: RowRequest, effort: float, row_count: float) -> list[Unit]:
+    def _choose_units(
+        self, request: RowRequest, effort: float, row_count: float, divisor: int = 1
+    ) -> list[Unit]:
         """`row_count` is that of one sample."""
         files = self.files
         sample_count = math.ceil(SAMPLE_COUNT * effort)
         affordable_count = MAX_DOWNLOAD_SIZE * effort / self._head_size
         count = int(min(sample_count, max(MIN_DRAW_COUNT * min(1, effort), affordable_count)))
-        positions = draw_positions(files, count)
+        positions = draw_positions(files, count // divisor)
         indices = {file_index for file_index, _ in positions}
         first_index, last_index = (bisect_right(self._offsets, i) - 1 for i in (0, self.size - 1))
         strata: Sequence[int] = [0] * len(files)
         if effort >= 1:
             strata = range(len(files)) if len(files) <= count else number_partitions(files, count)
-            indices.update(choose_probed_files(files, strata, indices, count // 4))
+            indices.update(choose_probed_files(files, strata, indices, count // 4 // divisor))
             indices.update((first_index, last_index))
         layouts = self._describe_files(indices, request)
-        locator = UnitLocator(files, layouts, row_count * sample_count / count)
+        locator = UnitLocator(files, layouts, row_count * sample_count / len(positions))
         ends = [(first_index, 0.0), (last_index, 1.0)] if effort >= 1 else []
-        units = locator.choose_units(positions, ends, MAX_DOWNLOAD_SIZE * effort)
+        units = locator.choose_units(positions, ends, MAX_DOWNLOAD_SIZE * effort / divisor)
         return weigh_units(units, files, strata)
 
     def _read_parts(

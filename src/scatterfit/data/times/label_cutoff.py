@@ -1,6 +1,5 @@
 """Resolves `data.label_cutoff` at submission, and checks that some rows are closed."""
 
-import logging
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -8,14 +7,13 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import format_time
 from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.dataset import describe_files
 from scatterfit.data.labels.maturity import get_open_start
 from scatterfit.data.order.times import MAX_TIME, exclude_times, get_time_kind
 from scatterfit.data.times.percentile import TimeSample, find_percentile
 from scatterfit.errors import InvalidInputError, InvalidJobError
-
-_logger = logging.getLogger(__name__)
 
 
 def resolve_cutoff(
@@ -35,7 +33,7 @@ def resolve_cutoff(
         samples.append(TimeSample(holdout, config, options, source))
     if config.label_cutoff is None:
         config = replace(config, label_cutoff=format_time(find_percentile(samples)))
-        _logger.warning("note: data.label_cutoff defaults to %s", config.label_cutoff)
+        log_note(f"data.label_cutoff defaults to {config.label_cutoff}")
     open_start = get_open_start(config)
     assert open_start is not None
     if not (samples[0].times < open_start).any():

@@ -11,6 +11,7 @@ from scatterfit.planner.measurements import apply_stored_measurements
 from scatterfit.planner.plans import Plan, create_plan
 from scatterfit.platforms.selection import PlatformSource, describe_environment, find_platform
 from scatterfit.service.connection import Connection, open_connection
+from scatterfit.service.submission.compilation import start_imports
 from scatterfit.service.submission.defaults import resolve_job
 from scatterfit.service.submission.frames import open_job
 from scatterfit.service.submission.freezing import freeze_inputs
@@ -18,7 +19,7 @@ from scatterfit.service.submission.inputs import has_store_input
 
 
 def plan(job: JobSource, *, platform: PlatformSource = None) -> Plan:
-    """Predict the run of `job`. Nothing is written or invoked.
+    """Predict the run of `job`. Nothing is written to the store or invoked.
 
     Only s3:// input and warm starts need a store. An invalid job or input raises as in `train`,
     and a job that `train` would refuse for its limits has `refusals`.
@@ -30,6 +31,7 @@ def plan(job: JobSource, *, platform: PlatformSource = None) -> Plan:
         has_credentials = isinstance(selected, PlatformConfig) and selected.credentials
         connection = None
         if has_credentials or has_store_input(job) or may_warm_start(job):
+            start_imports(loads_kernels=False)
             connection = stack.enter_context(open_connection(platform, job))
         return run_coroutine(_compute_plan(job, connection, environment))
 

@@ -19,12 +19,13 @@ _processes: dict[str, subprocess.Popen[bytes]] = {}
 _imports: list[Future[None]] = []
 
 
-def start_imports() -> None:
+def start_imports(loads_kernels: bool = True) -> None:
     """Load the code of inspection while the emulator starts and the store lists the input."""
 
     def load_inspection() -> None:
         import_module("scatterfit.data.inspection.files")
-        import_module("scatterfit.data.warmup").compile_kernels()
+        if loads_kernels:
+            import_module("scatterfit.data.warmup").compile_kernels()
 
     import_module("botocore.session")  # Several threads use it.
     executor = ThreadPoolExecutor(1)

@@ -1,10 +1,9 @@
 """Lists, inspects and uploads the input files of a job."""
 
 import asyncio
-import logging
 import os
 from collections.abc import Sequence
-from functools import cache
+from functools import cache, partial
 from itertools import chain, islice
 from typing import TYPE_CHECKING
 
@@ -17,6 +16,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.label_counts import check_label_counts
+from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
@@ -28,6 +28,7 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource, read_input_range
 from scatterfit.service.submission.compilation import wait_for_imports
+from scatterfit.service.submission.inspection_cache import call_with_cache
 from scatterfit.service.submission.listing import (
     LISTING_CONCURRENCY,
     URL_PREFIX,
@@ -42,7 +43,8 @@ if TYPE_CHECKING:
 HOLDOUT_EFFORT = 0.25
 """Without segments, the samples of the holdout give only its size and notes."""
 
-_logger = logging.getLogger(__name__)
+
+_SelectedFiles = tuple[list[InputFile], list[InputFile]]
 
 
 class ClientStorage(LocalStorage):
@@ -95,7 +97,13 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
         await asyncio.to_thread(wait_for_imports)
     with ThreadBridge() as bridge:
         source = ClientStorage(client, bridge)
-        files = await asyncio.to_thread(select_by_time, config, groups, live_files, source)
+        select_files = partial(select_by_time, config, groups, live_files, source)
+        if config.time is None or live_files:  # The listing or the table's log has the times.
+            files = await asyncio.to_thread(select_files)
+        else:
+            files = await asyncio.to_thread(
+                call_with_cache, select_files, _SelectedFiles, chain(*groups), (config, groups)
+            )
     listed_rows = unite_ranges(train.values(), chain(*files)) if config.row_id else []
     return Selection(*files, table_schemas, listed_rows, events)
 
@@ -114,7 +122,10 @@ async def inspect_inputs(
     selection = selection or await select_inputs(job, client)
     with ThreadBridge() as bridge:
         source = ClientStorage(client, bridge)
-        return await asyncio.to_thread(_inspect_selection, job, selection, source, base)
+        inspect = partial(_inspect_selection, job, selection, source, base)
+        files = chain(*selection[:2], selection.listed_rows, *selection.events.values())
+        arguments = (job.data, job.model, job.training, get_row_options(job.model), selection, base)
+        return await asyncio.to_thread(call_with_cache, inspect, Inputs, files, arguments)
 
 
 def _inspect_selection(
@@ -169,7 +180,7 @@ def _inspect_selection(
         holdout, holdout_rows = _inspect_holdout(holdout_files, train, labelling, source)
         train = replace(train, has_row_keys=holdout.has_row_keys)
     if job.data.shuffle is None and train.order.is_mixed:
-        _logger.warning("note: the training order is: %s", train.order.describe())
+        log_note(f"the training order is: {train.order.describe()}")
     if train.order.shuffles_blocks and not train.order.file_periods:
         train = replace(train, summary=replace(train.summary, is_shuffled=True))
     inputs = Inputs(add_profiles(train, rows, holdout_rows), holdout)
