@@ -13,7 +13,9 @@ MAX_ENTRY_COUNT_PER_ROW = 64
 class EntryCache:
     """Has the hashes of each column's latest dictionary."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_sample: bool = False) -> None:
+        """A sample has few rows of each dictionary."""
+        self._max_entry_ratio = 1 if is_sample else MAX_ENTRY_COUNT_PER_ROW
         self._results: dict[Hashable, tuple[object, pa.Array, HashedValues]] = {}
 
     def hash_array(
@@ -27,7 +29,7 @@ class EntryCache:
         addresses = [buffer and buffer.address for buffer in entries.buffers()]
         identity = (entries.offset, len(entries), addresses)
         if self._results.get(key, (None,))[0] != identity:
-            if len(entries) > MAX_ENTRY_COUNT_PER_ROW * len(array):
+            if len(entries) > self._max_entry_ratio * len(array):
                 return function(array)
             try:
                 self._results[key] = (identity, entries, function(entries))

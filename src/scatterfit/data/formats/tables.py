@@ -87,8 +87,9 @@ class TableConverter:
         selected = [key for key in list_source_names(config, has_label) if key not in hashed_names]
         self.selector = ColumnSelector(names, name, config, selected)
         features = columns.declared_features or get_features(config)
+        cache = EntryCache(is_sample=features.is_provisional)
         self._context = HashingContext(
-            config, columns, features, has_label, name, self.selector.describe_column, EntryCache()
+            config, columns, features, has_label, name, self.selector.describe_column, cache
         )
         self._spellings = SpellingObserver(features, name, hashed_names)
         self._evaluator = None

@@ -21,6 +21,7 @@ from scatterfit.data.features.columns import get_columns, remove_fields
 from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
 from scatterfit.data.order.plan import split_range
 from scatterfit.data.reader import list_whole_ranges
+from scatterfit.data.sampling.homogeneity import are_samples_alike
 from scatterfit.data.sampling.sample_reads import (
     SizeLimit,
     SizeLimitError,
@@ -62,9 +63,8 @@ MAX_DOWNLOAD_SIZE = 192 << 20
 MIN_DRAW_COUNT = 32
 ROW_GROUP_DIVISOR = 4
 """The first row of a large row group needs a dictionary and a page of each column, and each batch
-takes calls for each column. So there are this many times fewer draws and samples, but as many rows.
-"""
-MIN_DIVIDED_SIZE = 2 * MAX_DOWNLOAD_SIZE
+takes calls for each column. So a first attempt has this many times fewer draws, each with half as many
+samples, and in total as many rows. It suffices if those are alike."""
 MIN_KEPT_ROW_COUNT = 4096
 MAX_EFFORT = 8
 """Applies if the first samples have too few rows, as under a selective filter."""
@@ -98,6 +98,7 @@ class Sampler:
         self._head_size = 1.0
         self._are_heads_typical = True
         self._search_stride = 1
+        self._divisor = ROW_GROUP_DIVISOR
 
     def read_samples(self, request: RowRequest) -> list[RowSample]:
         """Return samples in input order. Raises `InvalidInputError` for what is invalid in them."""
@@ -169,8 +170,8 @@ class Sampler:
         return self._limit_concurrency(count)
 
     def _get_divisor(self, effort: float) -> int:
-        is_large = self.size * self.layout.read_fraction > MIN_DIVIDED_SIZE * effort
-        return ROW_GROUP_DIVISOR if self.layout.footer_size and is_large and effort <= 1 else 1
+        is_large = self.size * self.layout.read_fraction > 2 * MAX_DOWNLOAD_SIZE * effort
+        return self._divisor if self.layout.footer_size and is_large and effort <= 1 else 1
 
     def _limit_concurrency(self, count: int) -> int:
         return min(
@@ -260,12 +261,17 @@ class Sampler:
 
     def _sample_rows(self, request: RowRequest, effort: float) -> list[RowSample]:
         divisor = self._get_divisor(effort)
-        row_count = SAMPLE_ROW_COUNT * divisor
+        growth = 2 * divisor if divisor > 1 else 1
+        row_count = SAMPLE_ROW_COUNT * growth
         units = self._choose_units(request, effort, SAMPLE_ROW_COUNT, divisor)
         self.has_heads = any(unit.is_head and unit.draw_count for unit in units)
-        reads = list_reads(units, SAMPLE_COUNT * effort / divisor, row_count, effort >= 1)
+        reads = list_reads(units, SAMPLE_COUNT * effort / growth, row_count, effort >= 1)
         unit_samples = self._read_parts(reads, request, math.inf)
         self._are_heads_typical = are_heads_typical(units, unit_samples)
+        samples = list(chain.from_iterable(unit_samples))
+        if divisor > 1 and not (self._are_heads_typical and are_samples_alike(samples)):
+            self._divisor = 1
+            return self._sample_rows(request, effort)
         if not self._are_heads_typical:
             units = discount_heads(units, number_partitions(self.files, SAMPLE_COUNT))
         unit_samples = scale_samples(units, unit_samples)
@@ -281,7 +287,7 @@ class Sampler:
         sample_count = math.ceil(SAMPLE_COUNT * effort)
         affordable_count = MAX_DOWNLOAD_SIZE * effort / self._head_size
         count = int(min(sample_count, max(MIN_DRAW_COUNT * min(1, effort), affordable_count)))
-        positions = draw_positions(files, count // divisor)
+        positions = draw_positions(files, math.ceil(count / divisor))
         indices = {file_index for file_index, _ in positions}
         first_index, last_index = (bisect_right(self._offsets, i) - 1 for i in (0, self.size - 1))
         strata: Sequence[int] = [0] * len(files)

@@ -6,7 +6,7 @@ from contextlib import suppress
 from functools import cache
 from importlib.util import find_spec
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar, cast
 
 import msgspec
 import xxhash
@@ -26,7 +26,7 @@ Result = TypeVar("Result")
 
 def call_with_cache(
     compute_result: Callable[[], Result],
-    result_type: type[Result],
+    result_type: Any,
     files: Iterable[InputFile],
     arguments: object,
 ) -> Result:
@@ -49,7 +49,7 @@ def call_with_cache(
             content = msgspec.msgpack.encode(compute_result())
         with suppress(OSError):  # A function's home directory is read-only.
             _write_entry(path, msgspec.msgpack.encode((notes, content)))
-    return msgspec.msgpack.decode(content, type=result_type)
+    return cast(Result, msgspec.msgpack.decode(content, type=result_type))
 
 
 def _get_directory() -> str:
