@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.core.rows import RowBatch
 from scatterfit.data.sampling.sample_scales import RowSample
 
 COMPARED_ROW_COUNT = 256

@@ -62,9 +62,9 @@ MAX_DOWNLOAD_SIZE = 192 << 20
 """Limits the deep units, and the heads down to `MIN_DRAW_COUNT`."""
 MIN_DRAW_COUNT = 32
 ROW_GROUP_DIVISOR = 4
-"""The first row of a large row group needs a dictionary and a page of each column, and each batch
-takes calls for each column. So a first attempt has this many times fewer draws, each with half as many
-samples, and in total as many rows. It suffices if those are alike."""
+"""The first row of a row group needs a dictionary and a page of each column, and each batch takes
+calls for each column. So a first attempt has this many times fewer draws, and fewer and longer
+samples of each. It suffices if those are alike."""
 MIN_KEPT_ROW_COUNT = 4096
 MAX_EFFORT = 8
 """Applies if the first samples have too few rows, as under a selective filter."""
