@@ -1,6 +1,5 @@
 """Compares rows with the field profiles, and describes the fields that carry no signal."""
 
-import logging
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
@@ -9,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, Field, FieldProfile
+from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.profiles import hash_flag, index_list_values
@@ -27,8 +27,6 @@ MAX_NOTED_FIELD_COUNT = 10
 FIRST_CHECK_COUNT = 10
 REQUEST_CHECK_INTERVAL = 1000
 """A check takes several times as long as a request, so after the first ones it is this rare."""
-
-_logger = logging.getLogger(__name__)
 
 
 class FieldShift(NamedTuple):
@@ -59,7 +57,7 @@ def note_constant_fields(features: FeatureSpec, is_exact: bool) -> None:
     ]
     if names:
         rows = f"all {row_count:,}" if is_exact else f"a sample of {row_count:,}"
-        _logger.warning("note: constant in %s training rows: %s", rows, _join_items(names))
+        log_note(f"constant in {rows} training rows: {_join_items(names)}")
 
 
 def _describe_constant(field: Field, profile: FieldProfile) -> str:
@@ -108,7 +106,7 @@ class ShiftDetector:
         """Log one note about all shifted fields of `rows`."""
         if shifts := self.list_shifts(rows):
             items = [f"{shift.name!r} {shift.description}" for shift in shifts]
-            _logger.warning("note: unlike in training, in %s %s", input_name, _join_items(items))
+            log_note(f"unlike in training, in {input_name} {_join_items(items)}")
 
     def count_request(self, row_count: int) -> bool:
         """Return whether to observe a request: one of the first, or one of few later ones."""
