@@ -1,5 +1,6 @@
 """Delimited text and JSON lines. A row belongs to the range that has its first byte."""
 
+import math
 import re
 import sys
 from collections.abc import Iterator
@@ -33,6 +34,8 @@ from scatterfit.errors import InvalidInputError
 
 MAX_EXPANSION_ERROR = 5
 """The part of a window beyond the file's content takes no memory, but that size is an estimate."""
+MAX_PARSED_SIZE = 6 << 20
+"""For one batch. Its arrays then stay on the heap, and the text in the cache for the line count."""
 _LINE_FEED = re.compile(b"\n")
 _ROW_END = re.compile(rb"[\r\n}](?:(?<!\})[\r\n]*|\s*(?=\{))")  # A leading set scans faster.
 _schemas = WeakKeyDictionary[FileReader, tuple[RowRequest, Schema]]()
@@ -149,6 +152,7 @@ class TextCursor:
     def _parse_until(self, end: int, parser: Parser, max_skipped_count: int) -> Iterator[RowBatch]:
         while self._offset < self._locate_offset(end) and self._has_text():
             stop = min(self._locate_offset(end) - self._offset, len(self._text))
+            stop = -(-stop // math.ceil(stop / MAX_PARSED_SIZE))
             allowed_count = max_skipped_count - self._skipped_count
             self._is_quoting_known = self._is_quoting_known or check_inherited_quoting(
                 bytes(self._text), self._schema, self._content.name
