@@ -1,6 +1,5 @@
 """Compares rows with the field profiles, and describes the fields that carry no signal."""
 
-import logging
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
@@ -9,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, Field, FieldProfile
+from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.profiles import hash_flag, index_list_values
@@ -24,8 +24,9 @@ MIN_DISTINCT_COUNT = 30
 SAMPLE_ROW_COUNT = 256
 """The least rows of a prediction that are compared, if it has that many."""
 MAX_NOTED_FIELD_COUNT = 10
-
-_logger = logging.getLogger(__name__)
+FIRST_CHECK_COUNT = 10
+REQUEST_CHECK_INTERVAL = 1000
+"""A check takes several times as long as a request, so after the first ones it is this rare."""
 
 
 class FieldShift(NamedTuple):
@@ -56,7 +57,7 @@ def note_constant_fields(features: FeatureSpec, is_exact: bool) -> None:
     ]
     if names:
         rows = f"all {row_count:,}" if is_exact else f"a sample of {row_count:,}"
-        _logger.warning("note: constant in %s training rows: %s", rows, _join_items(names))
+        log_note(f"constant in {rows} training rows: {_join_items(names)}")
 
 
 def _describe_constant(field: Field, profile: FieldProfile) -> str:
@@ -70,13 +71,15 @@ def _describe_constant(field: Field, profile: FieldProfile) -> str:
 class ShiftDetector:
     """Finds the fields whose values are mostly unseen or missing, unlike in training.
 
-    A service calls it for every request, so it counts all fields in a few array operations.
+    It counts all fields in a few array operations.
     """
 
     def __init__(self, features: FeatureSpec) -> None:
         self._features = features
         self._unchecked_rows: list[RowBatch] = []
         """Those of earlier calls, which were too few. Concurrent calls may drop some of them."""
+        self._request_count = 0
+        self._first_row_count = 0
         arrays = [np.frombuffer(profile.frequent_hashes, "<u4") for profile in features.profiles]
         self._frequent_indices = np.arange(len(arrays)).repeat(list(map(len, arrays)))
         hashes = np.concatenate([np.empty(0, np.uint32), *arrays])
@@ -103,7 +106,15 @@ class ShiftDetector:
         """Log one note about all shifted fields of `rows`."""
         if shifts := self.list_shifts(rows):
             items = [f"{shift.name!r} {shift.description}" for shift in shifts]
-            _logger.warning("note: unlike in training, in %s %s", input_name, _join_items(items))
+            log_note(f"unlike in training, in {input_name} {_join_items(items)}")
+
+    def count_request(self, row_count: int) -> bool:
+        """Return whether to observe a request: one of the first, or one of few later ones."""
+        self._request_count += 1
+        if self._first_row_count >= FIRST_CHECK_COUNT * MIN_ROW_COUNT:
+            return self._request_count % REQUEST_CHECK_INTERVAL == 0
+        self._first_row_count += min(row_count, MIN_ROW_COUNT)
+        return True
 
     def observe_batches(self, batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
         """Yield the rows to predict, and then note the shifts of evenly spaced ones among them.
