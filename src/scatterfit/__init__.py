@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from scatterfit.platforms.aws.settings import Deployment as Deployment
     from scatterfit.platforms.interface import Platform as Platform
     from scatterfit.service.api.deployment import deploy as deploy
+    from scatterfit.service.api.initialization import init as init
     from scatterfit.service.api.planning import plan as plan
     from scatterfit.service.api.training import resume as resume
     from scatterfit.service.api.training import submit as submit
@@ -86,6 +87,7 @@ _NAMES_BY_MODULE = {
         "prune_all",
         "verify",
     ],
+    "service.api.initialization": ["init"],
     "service.api.planning": ["plan"],
     "planner.plans": ["Plan"],
     "service.report.page": ["write_report"],

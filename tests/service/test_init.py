@@ -10,7 +10,6 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError
-from scatterfit.service.api.initialization import init
 from tests.jobs import run_command, run_json_command, write_job
 
 ODD_NAME = 'a "b"\x1b # c'
@@ -44,7 +43,7 @@ def test_job_has_the_features_and_learns(name):
         rows = rows.assign(device=[{"os": "x"}] * 2000, tags=[[1, 2]] * 2000, grid=[[[1]]] * 2000)
         expected |= {"device.os", "tags"}
     WRITERS[name](rows, name)
-    job = tomllib.loads(text := init(name, "clicked"))
+    job = tomllib.loads(text := scatterfit.init(name, "clicked"))
     assert job["data"]["numeric"] == ["visit_count", "price"]
     assert set(job["data"]["categorical"]) == expected
     assert "'seen_at'" in text and "'impression_id'" in text
@@ -60,7 +59,9 @@ def test_printed_job_trains_on_workers(tmp_path):
 
 def test_criteo_text_needs_no_columns(tmp_path):
     write_job(tmp_path)
-    assert scatterfit.train_reference(tomllib.loads(init(tmp_path / "train.tsv"))).metrics
+    assert scatterfit.train_reference(
+        tomllib.loads(scatterfit.init(tmp_path / "train.tsv"))
+    ).metrics
 
 
 @pytest.mark.parametrize(
@@ -69,4 +70,4 @@ def test_criteo_text_needs_no_columns(tmp_path):
 def test_input_without_the_label_or_a_feature_is_refused(text):
     Path("rows").write_text(text)
     with pytest.raises(InvalidInputError, match="rows"):
-        init("rows")
+        scatterfit.init("rows")

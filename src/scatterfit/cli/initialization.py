@@ -4,6 +4,7 @@ from typing import Annotated
 
 import typer
 
+import scatterfit
 from scatterfit.cli.application import PlatformOption, app
 
 
@@ -16,6 +17,4 @@ def print_first_job(
     platform: PlatformOption = None,
 ) -> None:
     """Print a job file that trains on INPUT. Review its columns before you train."""
-    from scatterfit.service.api.initialization import init
-
-    print(init(source, label, platform=platform), end="")
+    print(scatterfit.init(source, label, platform=platform), end="")

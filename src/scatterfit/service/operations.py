@@ -235,7 +235,9 @@ async def read_listed_status(connection: Connection, run: Run) -> RunResult:
     try:
         return await read_current_status(connection, run)
     except DAMAGE_ERRORS as error:
-        return replace(describe_damaged_run(run.spec.run_id, str(error)), date=run.spec.job.date)
+        return replace(
+            describe_damaged_run(run.spec.run_id, str(error)), date=run.spec.job.run_date
+        )
 
 
 async def read_current_status(connection: Connection, run: Run) -> RunResult:

@@ -206,7 +206,7 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
             run.spec.is_restarted,
         ),
         run_id=run.spec.run_id,
-        date=run.spec.job.date,
+        date=run.spec.job.run_date,
         warm_start_run=run.spec.job.warm_start_run,
         reason=control.reason if has_ended_early else None,
         model_digest=evaluation and evaluation.model_digest,

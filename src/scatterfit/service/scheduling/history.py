@@ -322,8 +322,7 @@ async def _map_job_runs(
     """Apply `read_status` to the recent runs of job `name`. After a restore, all are recent."""
 
     async def read_own_run(connection: Connection, run: Run) -> RunResult | None:
-        status = await read_status(connection, run) if run.spec.job.name == name else None
-        return status and replace(status, date=run.spec.job.run_date)
+        return await read_status(connection, run) if run.spec.job.name == name else None
 
     run_ids = [
         id_ for id_ in await list_run_ids(connection, min_marker_time) if id_.startswith(name)
