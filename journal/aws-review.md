@@ -71,6 +71,10 @@ S3's ETag is a digest of the content, so rewriting the same bytes keeps it, whil
 | TCP keep-alive after 60 s | `tcp_keepalive` alone uses Linux's default of two hours, so a synchronous invocation would be silent for up to 15 minutes |
 | An error ends the process, and nothing relies on a new environment | Only `/tmp` outlasts the process. Workers write nothing there, and a submission uses directories with random names |
 
+MinIO enforces the role's statements as a session policy in `tests/platforms/aws/test_enforced_policy.py`. That found what matching
+sample keys had missed: `registry.keep_count` also deletes a run's marker under `backups/manual-requests/`, which the role did not
+allow, so no deletion ever finished. The first guess was a race with the emulator's shutdown, until the function's log showed `AccessDenied`.
+
 ## Known differences that remain
 
 - The emulator delivers a queued event as soon as there is capacity. Lambda backs off from 1 s to 5 minutes (8), so a job above the quota is slower on AWS.

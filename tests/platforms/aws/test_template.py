@@ -1,7 +1,9 @@
 """The template: valid, complete and least-privilege."""
 
+import asyncio
 import fnmatch
 import json
+from unittest.mock import AsyncMock
 
 import cfnlint.api
 import msgspec
@@ -13,6 +15,7 @@ from scatterfit.platforms.aws.template import create_template
 from scatterfit.service.api.deployment import add_scheduled_jobs
 from scatterfit.service.events import ServiceEvent
 from tests.jobs import run_command
+from tests.nightly import test_retention
 
 IMAGE = "123456789012.dkr.ecr.eu-west-1.amazonaws.com/scatterfit:1"
 KMS_KEY = "arn:aws:kms:eu-west-1:123456789012:key/1234abcd"
@@ -139,6 +142,22 @@ def test_only_a_job_with_keep_count_lets_the_role_delete_models(keep_count):
     tables = {"data": data, "schedule": {"time": "02:00"}, "registry": {"keep_count": keep_count}}
     deployment = add_scheduled_jobs(DEPLOYMENT, [load_job_template(tables)])
     assert ("/models/*" in json.dumps(create_template(deployment))) == bool(keep_count)
+
+
+def test_role_may_delete_every_key_that_retention_deletes(monkeypatch):
+    registry = test_retention.create_deployment(3)
+    monkeypatch.setattr(registry.client, "delete", delete := AsyncMock())
+    asyncio.run(test_retention.delete_runs(registry))
+    deployment = Deployment(image=IMAGE, allows_model_deletion=True)
+    buckets = dict(zip(registry.buckets, deployment.get_platform().store.buckets, strict=False))
+    role = create_template(deployment)["Resources"]["FunctionRole"]["Properties"]
+    statements = role["Policies"][0]["PolicyDocument"]["Statement"]
+    (patterns,) = (s["Resource"] for s in statements if s["Action"] == ["s3:DeleteObject"])
+    assert delete.call_args_list
+    for call in delete.call_args_list:
+        for bucket, key in call.args[0]:
+            arn = f"arn:aws:s3:::{buckets[bucket]}/{key}"
+            assert any(fnmatch.fnmatchcase(arn, pattern) for pattern in patterns), key
 
 
 def test_option_lets_the_role_delete_models(tmp_path):

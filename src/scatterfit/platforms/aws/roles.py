@@ -30,6 +30,8 @@ def create_function_role(deployment: Deployment, function_names: Iterable[str]) 
     deletable = [f"{buckets[0]}/{prefix}*" for prefix in DELETABLE_PREFIXES]
     striped_prefixes = ["runs/", "models/"] if deployment.allows_model_deletion else ["runs/"]
     deletable += [f"{arn}/{prefix}*" for arn in buckets for prefix in striped_prefixes]
+    if deployment.allows_model_deletion:
+        deletable.append(f"{buckets[0]}/backups/manual-requests/*")
     resources_by_actions: dict[tuple[str, ...], list[Any]] = {
         # Without ListBucket on the whole bucket, a missing key gives 403 instead of 404.
         ("s3:ListBucket",): buckets + log_buckets,
