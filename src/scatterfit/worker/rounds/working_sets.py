@@ -109,6 +109,7 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
     async def _write_contribution(
         self, task: Task, updates: Sequence[Buffer], statistics: Statistics
     ) -> None:
+        self._scheduler.record_training_end(task.shard_index)
         if (requests := self._next_requests.pop(task, None)) is None:
             list_no_keys = partial(self._exchange.model.list_keys, ())
             requests = await self._operations.compute_in_thread(task, list_no_keys)
@@ -125,8 +126,10 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
             payloads = await operations.compute_in_thread(
                 task, partial(self._exchange.create_responses, *arguments)
             )
-            merged.inputs.clear()
             sizes = replace(merged.sizes, delta=get_max_size(payloads.views))
+            if not self._stage.graph.grid.is_two_level:
+                sizes = replace(sizes, contribution=get_max_size(merged.inputs))
+            merged.inputs.clear()
             await operations.write_output(task, payloads, merged.coverage, sizes)
 
     def _list_update_inputs(self) -> list[Task]:
