@@ -28,6 +28,10 @@ def deploy_stack(
         list[str] | None,
         typer.Option(metavar="URL", help="An s3:// directory that workers may read. Repeatable."),
     ] = None,
+    scores: Annotated[
+        list[str] | None,
+        typer.Option(metavar="URL", help="An s3:// directory for `score --output`. Repeatable."),
+    ] = None,
     kms_key: Annotated[
         list[str] | None, typer.Option(metavar="ARN", help="A KMS key of the logs. Repeatable.")
     ] = None,
@@ -92,6 +96,7 @@ def deploy_stack(
     if image is not None:
         settings = {
             "log_locations": logs,
+            "score_locations": scores,
             "kms_key_arns": kms_key,
             "glue_tables": glue_table,
             "allows_model_deletion": allows_model_deletion,

@@ -23,6 +23,7 @@ BOUNDARY = "arn:aws:iam::123456789012:policy/boundary"
 DEPLOYMENT = Deployment(
     image=IMAGE,
     log_locations=("s3://ads/logs/",),
+    score_locations=("s3://out/scores",),
     kms_key_arns=(KMS_KEY,),
     glue_tables=("iceberg://prod/ads.clicks",),
 )
@@ -39,6 +40,7 @@ def test_printed_template_passes_cfn_lint(tmp_path):
         IMAGE,
         "--logs",
         "s3://ads/logs/",
+        "--scores=s3://out/scores",
         "--glue-table",
         *DEPLOYMENT.glue_tables,
         "--kms-key",
@@ -55,7 +57,7 @@ def test_template_with_every_option_passes_cfn_lint(tmp_path):
         --glue-table iceberg://prod/ads.clicks --allow-model-deletion --memory-mb 2048
         --lifetime-seconds 300 --bucket-count 2 --architecture arm64 --alarm-email a@example.com
         --tag team=ads --tag rule=a=b --permissions-boundary {BOUNDARY}
-        --bucket-kms-key {KMS_KEY}"""
+        --scores s3://out --bucket-kms-key {KMS_KEY}"""
     text = run_command(tmp_path, "deploy", *options.split(), "--print-template").stdout
     assert cfnlint.api.lint(text, regions=["eu-west-1"]) == []
     resources = {name: item["Properties"] for name, item in json.loads(text)["Resources"].items()}
@@ -116,6 +118,9 @@ def test_schedule_sends_the_event_of_the_watchdog():
         ("ads", {"ListBucket"}),
         ("ads/logs/day_1.gz", {"GetObject"}),
         ("ads/logs-private/day_1.gz", set()),
+        ("out", {"ListBucket"}),
+        ("out/scores/a/part.parquet", {"GetObject", "PutObject"}),
+        ("out/scores-private/a", set()),
         ("other/logs/day_1.gz", set()),
         ("{}-7", {"ListBucket"}),
         ("{}-7/runs/a/rounds/1", {"GetObject", "PutObject", "DeleteObject"}),

@@ -23,7 +23,9 @@ def get_arn(logical_id: str) -> Json:
 def create_function_role(deployment: Deployment, function_names: Iterable[str]) -> Json:
     buckets = [f"arn:aws:s3:::{name}" for name in deployment.get_platform().store.buckets]
     logs = [url.removeprefix("s3://").rstrip("/") for url in deployment.log_locations]
-    log_buckets = sorted({f"arn:aws:s3:::{path.partition('/')[0]}" for path in logs})
+    scores = [url.removeprefix("s3://").rstrip("/") for url in deployment.score_locations]
+    writable = [*buckets, *(f"arn:aws:s3:::{path}" for path in scores)]
+    log_buckets = sorted({f"arn:aws:s3:::{path.partition('/')[0]}" for path in logs + scores})
     log_objects = {f"{path}/*" for path in logs} | {path for path in logs if "/" in path}
     # The functions depend on this role, so it cannot refer to their Arn attributes.
     function_arn = "arn:aws:lambda:${AWS::Region}:${AWS::AccountId}:function:"
@@ -35,7 +37,7 @@ def create_function_role(deployment: Deployment, function_names: Iterable[str]) 
     resources_by_actions: dict[tuple[str, ...], list[Any]] = {
         # Without ListBucket on the whole bucket, a missing key gives 403 instead of 404.
         ("s3:ListBucket",): buckets + log_buckets,
-        ("s3:GetObject", "s3:PutObject"): [f"{bucket}/*" for bucket in buckets],
+        ("s3:GetObject", "s3:PutObject"): [f"{arn}/*" for arn in writable],
         ("s3:DeleteObject",): deletable,
         ("s3:GetObject",): [f"arn:aws:s3:::{path}" for path in sorted(log_objects)],
         ("kms:Decrypt",): list(deployment.kms_key_arns),

@@ -37,6 +37,8 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
     """The name of the stack, and the prefix of its buckets and functions."""
     log_locations: tuple[str, ...] = ()
     """The s3:// buckets, directories or objects that workers may read."""
+    score_locations: tuple[str, ...] = ()
+    """The s3:// buckets or directories under which workers may write the output of `score`."""
     kms_key_arns: tuple[Annotated[str, msgspec.Meta(pattern=_KMS_KEY_ARN)], ...] = ()
     """The keys that encrypt the logs, if they use SSE-KMS."""
     glue_tables: tuple[Annotated[str, msgspec.Meta(pattern=_GLUE_TABLE)], ...] = ()
@@ -79,10 +81,10 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
                     f"tag {key!r} = {value!r} must have 1 to 128 and 1 to 256 letters, digits, "
                     "spaces or characters of _.:/=+@-, and its key must not start with aws:"
                 )
-        for location in self.log_locations:
+        for location in (*self.log_locations, *self.score_locations):
             if not _LOG_LOCATION.fullmatch(location):
                 raise ValueError(
-                    f"log location {location!r} must be s3://BUCKET or s3://BUCKET/DIRECTORY, "
+                    f"location {location!r} must be s3://BUCKET or s3://BUCKET/DIRECTORY, "
                     "without wildcards or templates"
                 )
         count = len(set(self.memory_sizes_mb)) * len(set(self.lifetimes_seconds))
