@@ -11,3 +11,28 @@ One machine holds a fiftieth of the job. That leaves three questions that only s
 The smallest cluster that answers them is set by the logs. A machine has 32 GB of memory and a disk of about
 200 MB/s, so about 24 machines of 8 cores are needed to serve them from the page cache. They also give each worker over 2
 cores. A round writes about 2.7 GB in bursts of 5 GB/s, and a store machine moves 0.5 GB/s, so 12 further machines hold the run buckets.
+
+## Method
+
+All figures are measured unless marked, and dollars are computed at list prices. The 37 virtual machines (AMD EPYC, Zen 5) are joined by
+user-space tunnels and share their hosts: during a run, up to 49% of a machine's CPU time was stolen. Kernels are compiled for AVX2, as in
+the worker image. The streams (seed 20270111, 344 GB) are in 24 buckets, one per worker machine. The 12 run buckets are in memory file systems.
+
+## The first run
+
+Commit 259992a8, 64 shards on 64 workers of 2,048 MB, two merge levels and 128 rounds: **920 s and $2.81** (functions $1.89, requests $0.60,
+storage $0.32). The simulator had given 593 s and $1.85 for one head on 1,769 MB. The counts of rows, duplicates, clicks and conversions equal the
+generator's. The heads' calibrations are 0.957 and 0.986, and the click loss is 0.095669.
+
+| Phase | Seconds | Finding |
+| --- | --- | --- |
+| Inspection | 35 | |
+| Join | 130 | Simulated: 77. It downloads 187 GB, writes 70 GB and makes about 220,000 GETs. Four live workers were taken over, and the fleet waited 38 s for the repeated tasks |
+| Rounds | 735 | The rows take only 152 s. A late round has 1.75 s of rows and 5.5 s of four serial hops, of 10 to 30 MB each. Each hop waits for the slowest of 48 to 64 workers |
+| Evaluation | 13 | Every worker handed over during it, since its lifetime was ending |
+
+So the answer to the first question is no: the median round took 5.7 s. The simulator gives all workers one speed, and a barrier on
+real machines costs the difference between the median and the slowest one, four times a round.
+
+Wrong guess: I first read the growth of the rounds' row counts in the log as the counts themselves, and reported nearly empty rounds.
+They had 9M to 17M rows.
