@@ -131,6 +131,12 @@ class KeyLayout:
     def get_heartbeat(self, launch_epoch: int, worker_index: int) -> Location:
         return self._get_record(f"liveness/{launch_epoch}/{worker_index}/heartbeat.json")
 
+    def get_lease(self, launch_epoch: int, worker_index: int) -> Location:
+        return self._get_striped(f"leases/{launch_epoch}/{worker_index:04}.json")
+
+    def get_churn(self, launch_epoch: int) -> Location:
+        return self._get_striped(f"leases/{launch_epoch}/churn.json")
+
     def get_task_attempt(
         self, start_epoch: int, generation: int, task: Task, attempt_index: int
     ) -> Location:
@@ -160,6 +166,11 @@ class KeyLayout:
     def get_set_aside(self, round_index: int, shard_index: int) -> Location:
         """Return the key of the rows that a training task set aside for the evaluation round."""
         return self._get_striped(f"rounds/set-aside/{round_index:04}-{shard_index:04}")
+
+    def get_steal_marker(self, task: Task, generation: int) -> Location:
+        """Return the key which shows that an idle worker has begun another worker's task."""
+        name = f"{task.round_index:04}-{generation}-{task.shard_index:04}.{task.step}"
+        return self._get_striped(f"rounds/stolen/{name}")
 
     def get_uploaded_input(self, name: str) -> Location:
         """Return the key of the run's copy of a local input file."""

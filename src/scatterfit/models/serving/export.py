@@ -4,8 +4,8 @@
 an export. A large table is in the shards that it names. `model.json` is a copy of the description.
 """
 
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -27,9 +27,16 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
+from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.profile.observed_values import apply_profile
+from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError, InvalidJobError
-from scatterfit.kernels.arrays import Floats, compute_tensor_digest
+from scatterfit.kernels.arrays import (
+    DIGEST_BLOCK_ROW_COUNT,
+    Floats,
+    allocate_rows,
+    compute_tensor_digest,
+)
 from scatterfit.kernels.digests import TABLE_NAME, compute_checksum_digest, sum_row_hashes
 from scatterfit.models.embeddings.sliced_version import SlicedVersion
 from scatterfit.models.interface.composite import CompositeReplica
@@ -42,12 +49,15 @@ from scatterfit.models.serving.export_files import (
 )
 from scatterfit.models.serving.heads import HeadsPredictor, select_head_tensors
 from scatterfit.models.serving.replacement import ExportWriter, open_export_writer
+from scatterfit.models.serving.scorer_vectors import ScorerVector, create_vectors
 from scatterfit.models.serving.serving_input import (
     FileOpener,
     PathLike,
     PredictionInput,
+    is_table,
     iterate_input_batches,
     open_local_files,
+    prepare_config,
 )
 from scatterfit.models.serving.table_shards import (
     MappedTable,
@@ -59,7 +69,9 @@ from scatterfit.models.serving.table_shards import (
 )
 
 if TYPE_CHECKING:
+    from scatterfit.data.formats.requests.encoding import RequestEncoder
     from scatterfit.models.families.pytorch.network import Network
+    from scatterfit.models.serving.request_predictor import Result
 
 FORMAT_VERSION = FEATURE_VERSION
 """A model is written with its feature version, so that a reader without those rules refuses it."""
@@ -83,6 +95,13 @@ class ModelDescription(ExportHeader, frozen=True):
     """What the workers counted in all training rows. Empty in the exports of earlier releases."""
     table_shards: tuple[TableShard, ...] = ()
     """If there are any, `checksum` covers all other tensors, and their names cover the table."""
+    test_vectors: tuple[ScorerVector, ...] = ()
+    """For users' own scorers. Empty in the exports of earlier releases."""
+
+    def list_prediction_names(self) -> list[str]:
+        """Return what `score` and `serve` call the prediction of each label."""
+        labels = self.data.label_names
+        return [f"prediction_{label}" for label in labels] if len(labels) > 1 else ["prediction"]
 
 
 @runtime_checkable
@@ -139,12 +158,54 @@ class TrainedModel:
         probabilities. Several labels give one column each, unless `label` selects one. `quoting`
         declares for CSV and TSV files what `data.quoting` does in a job.
         """
+        source = source if type(source) is dict else convert_rows(source, self.description.data)
+        if is_table(source) and (predictions := self._predict_request(source, label)) is not None:
+            return predictions
         return predict_batches(self, self._read_batches(source, quoting), label)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy prepares its own kernels, which a pickle would compile again."""
+        return TrainedModel, (self.description, self.tensors, self.mapped_table, self.open_files)
+
+    def _predict_request(self, source: Any, label: str | None) -> NDArray[np.float64] | None:
+        """Return None for a request that only `_read_batches` can read or refuse."""
+        if self._encoder is None or (request := self._encoder.encode_request(source)) is None:
+            return None
+        if self._request_predictor is None or label is not None:
+            if (rows := request.hash_rows()) is None:
+                return None
+            if self._shift_detector.count_request(rows.row_count):
+                list(self._shift_detector.observe_batches([rows]))
+            return predict_batches(self, [rows], label)
+        kinds, hashes, predictions = self._request_predictor(*request.arguments)
+        if not request.accepts_result(kinds, hashes):
+            return None
+        if self._shift_detector.count_request(len(hashes)):
+            rows = RowBatch(np.zeros(len(hashes), np.float32), hashes)
+            list(self._shift_detector.observe_batches([rows]))
+        return predictions
+
+    @cached_property
+    def _encoder(self) -> "RequestEncoder | None":
+        from scatterfit.data.formats.requests.encoding import RequestEncoder  # Loads pyarrow.
+
+        if get_row_options(self.description.model).has_numeric_values:
+            return None
+        return RequestEncoder(prepare_config(self.description.data))
+
+    @cached_property
+    def _request_predictor(self) -> "Callable[..., Result] | None":
+        from scatterfit.models.serving.request_predictor import create_request_predictor
+
+        if len(self._heads) > 1 or get_features(self.description.data).list_fields:
+            return None
+        return create_request_predictor(self.predictor)
 
     def _read_batches(self, source: PredictionInput, quoting: Quoting | None) -> Iterator[RowBatch]:
         description = self.description
         options = get_row_options(description.model)
-        return iterate_input_batches(source, description.data, options, quoting, self.open_files)
+        batches = iterate_input_batches(source, description.data, options, quoting, self.open_files)
+        return self._shift_detector.observe_batches(batches)
 
     @cached_property
     def _heads(self) -> list[Predictor]:
@@ -175,7 +236,7 @@ class TrainedModel:
     ) -> Iterator[NDArray[np.float64]]:
         heads = {index: self._heads[index] for index in label_indices}
         predictor = self.predictor if label_indices == [0] else HeadsPredictor(heads)
-        yield from predictor.iterate_predictions(self._shift_detector.observe_batches(batches))
+        yield from predictor.iterate_predictions(batches)
 
 
 def predict_batches(
@@ -184,7 +245,18 @@ def predict_batches(
     """Like `TrainedModel.predict`, for rows that are already hashed."""
     indices = model._list_label_indices(label)
     parts = list(model._predict_batches(batches, indices))
+    if len(parts) == 1:
+        return parts[0]
     return np.concatenate(parts or [np.empty((0, len(indices)) if len(indices) > 1 else 0)])
+
+
+def warm_up_model(model: TrainedModel) -> None:
+    """Build the predictors and load the kernels, which would delay the first requests."""
+    assert model.predictor is not None
+    names = list_source_names(model.description.data, has_label=False)
+    for value in (None, 1, "1"):
+        with suppress(InvalidInputError):
+            model.predict(dict.fromkeys(names, value))
 
 
 def describe_model(
@@ -255,9 +327,20 @@ def commit_model(
     """Complete an export whose `shards`, if it has any, have been added to `writer`."""
     description = msgspec.structs.replace(description, table_shards=shards)
     tensors = {name: np.require(array, requirements="C") for name, array in tensors.items()}
-    text = _encode_description(description, tensors)
+    table = map_table(writer.directory, shards) if shards else None
+    vectors = _compute_vectors(TrainedModel(description, tensors, table))
+    text = _encode_description(msgspec.structs.replace(description, test_vectors=vectors), tensors)
     content = safetensors.numpy.save(tensors, {METADATA_KEY: text.decode()})
     writer.commit_export(content, text, {shard.file_name for shard in shards})
+
+
+def _compute_vectors(model: TrainedModel) -> tuple[ScorerVector, ...]:
+    vectors, batch = create_vectors(get_features(model.description.data))
+    if not load_family(model.description.model).has_hashed_table:
+        return tuple(vectors)
+    rows = predict_batches(model, [batch]).reshape(len(vectors), -1).tolist()
+    pairs = zip(vectors, rows, strict=True)
+    return tuple(msgspec.structs.replace(vector, predictions=row) for vector, row in pairs)
 
 
 def load_model(path: PathLike, *, trust_code: bool = False) -> TrainedModel:
@@ -317,8 +400,20 @@ def _read_tensor_file(file: Path) -> tuple[ModelDescription, Tensors]:
     with safe_open(file, framework="numpy") as content:
         text = get_description(content)
         names = content.keys()
-        tensors = {name: content.get_tensor(name) for name in names}
+        tensors = {name: _read_tensor(content, name) for name in names}
     return verify_description(text, tensors), tensors
+
+
+def _read_tensor(content: Any, name: str) -> NDArray[Any]:
+    """Rows are read at random, so a table gets huge pages, and no row spans two cache lines."""
+    stored = content.get_slice(name)
+    if name != TABLE_NAME or stored.get_dtype() != "F32" or len(stored.get_shape()) != 2:
+        return cast(NDArray[Any], content.get_tensor(name))
+    table = allocate_rows(*stored.get_shape())
+    for start in range(0, len(table), DIGEST_BLOCK_ROW_COUNT):
+        rows = slice(start, min(start + DIGEST_BLOCK_ROW_COUNT, len(table)))
+        table[rows] = stored[rows]
+    return table
 
 
 def verify_description(text: bytes, tensors: Tensors) -> ModelDescription:
