@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import secrets
 import statistics
 import sys
@@ -30,6 +31,7 @@ from scatterfit.protocol.reports import read_reports
 from scatterfit.service.connection import Connection
 from scatterfit.service.operations import operate_on_run
 from scatterfit.service.report.steps import compute_step_table, format_step_table
+from scatterfit.service.submission.inspection_cache import CACHE_VARIABLE
 from scatterfit.storage.interface import Location
 
 HOST_TIMEOUT_SECONDS = 60
@@ -160,6 +162,7 @@ def run_job(arguments):
         name = f"calder-{secrets.token_hex(4)}"
         platform = replace(platform, function=replace(platform.function, name=name))
     wait_for_hosts(platform, arguments.host_count)
+    os.environ[CACHE_VARIABLE] = ""  # Every run includes its inspection.
     start_time = time.time()
     on_progress = partial(print_progress, start_time, set())
     result = scatterfit.train(complete_job(arguments), platform=platform, on_progress=on_progress)

@@ -191,6 +191,7 @@ has validated these constants.
 | A memory margin of 1.15 instead of 1.5 for Parquet, and no room for a second slice | Chosen: $1.52 to $1.25. Without a join, only streamed text had exceeded its prediction |
 | Shards for Lambda's assumed CPU without a further margin | Calder gets 8 shards and takes 232 s instead of 163 s, to save 6% |
 | Those shards only if they cost 10% or 30% more | A deadline of 100 s is then missed on Lambda. The bound is 50% |
+| That bound alone | On the real fortnight streams, 40 shards were predicted at 901 s of 900 on the slow CPU, so the job got 64, for $1.87 instead of $1.27. The bound is now also the factor by which the margin is exceeded |
 | The deadline's margin at any price | Calder in 55 s costs $0.54 instead of $0.23. The margin may now cost 15% |
 
 To recalibrate, compare `python -m benchmarks.plan_targets NAME --steps --set ...` with the step table of a run.

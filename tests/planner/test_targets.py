@@ -36,3 +36,12 @@ def test_deadline_covers_the_inspection_and_the_gate():
     gated = plan_job("calder", fleet | {"data.holdout": "holdout", "registry.keep_count": 3})
     assert plain.wall_seconds == gated.wall_seconds < plain.total_seconds < gated.total_seconds
     assert any("misses limits.deadline_seconds" in note for note in gated.notes)
+
+
+@pytest.mark.parametrize("deadline_seconds", [840, 870, 930])
+def test_small_delay_on_a_slow_cpu_adds_no_expensive_shards(deadline_seconds):
+    name, overrides = TARGETS["fortnight"][:2]
+    plan = plan_job(name, overrides | {"limits.deadline_seconds": deadline_seconds})
+    cheapest = plan_job(name, overrides | {"limits.deadline_seconds": 3600})
+    assert plan.total_seconds <= deadline_seconds
+    assert plan.cost_usd.total <= 1.3 * cheapest.cost_usd.total

@@ -25,7 +25,8 @@ QUALITY_EXPONENT = 5
 """1% more of a network's gain is worth this many percent of the price."""
 SLOW_ENVIRONMENT = dataclasses.replace(LAMBDA_ENVIRONMENT, deadline_margin=1.15)
 MAX_SLACK_PRICE_RATIO = 1.5
-"""What a job on a fast CPU pays at most for shards that meet the deadline on a slow one."""
+"""What a job on a fast CPU pays at most for shards that meet the deadline on a slow one.
+It also pays no more than the factor by which it would otherwise exceed the deadline's margin."""
 
 
 def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputProfile) -> int:
@@ -33,7 +34,8 @@ def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputP
 
     `resolve_job` returns the job for a shard count.
     """
-    slow = _Search(resolve_job, inputs, SLOW_ENVIRONMENT).find_best()
+    slow_search = _Search(resolve_job, inputs, SLOW_ENVIRONMENT)
+    slow = slow_search.find_best()
     slow_count = slow.job.training.shard_count
     if slow.prediction.total_seconds < slow.job.limits.deadline_seconds / 2:
         return slow_count  # The deadline has added no shard.
@@ -41,9 +43,12 @@ def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputP
     best = search.find_best()
     price = _get_adjusted_price(search.select_best(search.list_candidates(slow_count)))
     is_within_limits = max(slow.list_utilizations(SLOW_ENVIRONMENT)) <= 1
-    if is_within_limits and price <= MAX_SLACK_PRICE_RATIO * _get_adjusted_price(best):
+    best_count = best.job.training.shard_count
+    delayed = slow_search.select_best(slow_search.list_candidates(best_count))
+    max_ratio = min(delayed.list_utilizations(SLOW_ENVIRONMENT)[-1], MAX_SLACK_PRICE_RATIO)
+    if is_within_limits and price <= max_ratio * _get_adjusted_price(best):
         return slow_count
-    return best.job.training.shard_count
+    return best_count
 
 
 @dataclasses.dataclass(frozen=True)
