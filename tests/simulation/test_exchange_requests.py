@@ -57,3 +57,13 @@ def test_the_only_shard_downloads_neither_its_contributions_nor_its_evaluation()
     requests = [r for r in world.history.requests if "/rounds/" in r.key]
     assert requests
     assert not [request.key for request in requests if request.method == "get"]
+
+
+def test_workers_with_many_shards_poll_less_than_they_read():
+    scenario = Scenario(model="sum", shard_count=60, worker_count=3, round_count=2)
+    counts = simulate(scenario).store.request_counts
+    kinds = ("contribution", "partial-sum")
+    miss_count, read_count = (
+        sum(counts[kind, "get", status] for kind in kinds) for status in (404, 200)
+    )
+    assert miss_count < 0.3 * read_count

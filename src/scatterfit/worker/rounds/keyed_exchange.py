@@ -17,6 +17,7 @@ from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
+from scatterfit.worker.rounds.step_order import StepOrder
 from scatterfit.worker.rounds.tasks import RowFunction, translate_corruption
 from scatterfit.worker.rounds.work_stealing import WorkStealer
 
@@ -34,8 +35,7 @@ class KeyedExchangeRound(Round):
         self._owner_slots = asyncio.Semaphore(LARGE_TASK_COUNT)
         self._owner_read_lock = asyncio.Lock()
         self._relay_lock = asyncio.Lock()
-        self._running_step_indices: list[int] = []
-        self._has_task_ended = asyncio.Event()
+        self._order = StepOrder()
         self._stealer = WorkStealer(worker, self.outputs, self._waiter)
         self._stolen_steps: set[Step] = set()
 
@@ -59,25 +59,18 @@ class KeyedExchangeRound(Round):
         }
 
         async def serve_shard(run_task: TaskRunner) -> None:
-            for step_index, (step, function) in enumerate(functions.items()):
-                await run_task(step, partial(self._run_in_order, step_index, function))
+            for step, function in functions.items():
+                await run_task(step, partial(self._run_in_order, function))
 
         await self._scheduler.serve_shards(serve_shard)
         with self._worker.timeline.record_span(self._index, "read manifest"):
             await self._wait_for_commit(self._read_manifest())
 
-    async def _run_in_order(self, step_index: int, function: TaskFunction, task: Task) -> None:
+    async def _run_in_order(self, function: TaskFunction, task: Task) -> None:
         """A task cannot end before this worker's tasks of earlier steps, so it saves its polls."""
-        self._running_step_indices.append(step_index)
-        try:
-            while min(self._running_step_indices) < step_index:
-                self._has_task_ended.clear()
-                await self._has_task_ended.wait()
+        async with self._order.enter_step(task.step):
             await function(task)
-        finally:
-            self._running_step_indices.remove(step_index)
-            self._has_task_ended.set()
-        if step_index not in self._running_step_indices:
+        if not self._order.is_running(task.step):
             self._start_stealing(task.step, function)
 
     def _start_stealing(self, step: Step, function: TaskFunction) -> None:

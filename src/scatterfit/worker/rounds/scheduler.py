@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from contextlib import nullcontext
 from functools import partial
 from typing import Any
 
@@ -14,6 +15,7 @@ from scatterfit.worker.budget import WORKING_SET_ROUND_COUNT
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT, RowKey
+from scatterfit.worker.rounds.step_order import StepOrder
 from scatterfit.worker.timing import ROW_PHASE
 
 TaskFunction = Callable[[Task], Awaitable[None]]
@@ -50,6 +52,8 @@ class ShardScheduler:
         self._served_indices: set[int] = set()
         self._unread_shards: list[int] = []
         self._trained_shards: set[int] = set()
+        self._order = StepOrder()
+        self._has_many_shards = len(worker.get_shards(0)) > step_concurrency
         self._semaphores: dict[Step, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(step_concurrency)
         )
@@ -131,7 +135,8 @@ class ShardScheduler:
         task = Task(self._round_index, step, shard_index)
         if task not in self._stage.graph.list_tasks(self._round_index, shard_index):
             return
-        async with self._semaphores[step]:
+        order = self._order.enter_step(step) if self._has_many_shards else nullcontext()
+        async with order, self._semaphores[step]:
             if not (is_repeat and await self._outputs.has_output(task)):
                 with self._worker.progress.mark_task(task):
                     await function(task)

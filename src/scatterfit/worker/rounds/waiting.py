@@ -24,6 +24,7 @@ MIN_PROBE_SECONDS = 0.15
 MAX_FIRST_ATTEMPT_SECONDS = 0.3
 MAX_OVERDUE_SECONDS = 4.0
 READ_CONCURRENCY = 48
+MAX_INDEPENDENT_WAIT_COUNT = 4
 MAX_EAGER_SHARD_COUNT = 16
 """With so few inputs, the polls that a late first attempt saves cost less than its delay."""
 
@@ -106,6 +107,9 @@ class Waiter:
             ready_time = start_time + delay / 2
             if ready_seconds > MIN_PROBE_SECONDS:
                 await poll_input(wait.pending[0], is_probe=True)
+            # Other tasks keep this worker busy, so further probes cost little time.
+            for task in wait.pending[: len(self.waits) * self._has_many_waits()]:
+                await poll_input(task, is_probe=True)
             await map_concurrently(poll_input, list(wait.pending), READ_CONCURRENCY)
         finally:
             self.waits.remove(wait)
@@ -118,6 +122,9 @@ class Waiter:
         self.present.add(task)
         self._progress.reset_idle_time()
 
+    def _has_many_waits(self) -> bool:
+        return len(self.waits) > MAX_INDEPENDENT_WAIT_COUNT
+
     def _get_ready_seconds(self, activity: str) -> float:
         """Return how long after the start of `activity` its last input is expected."""
         if self._is_eager:
@@ -126,5 +133,7 @@ class Waiter:
 
     def _get_poll_interval(self, start_time: float, poll_count: int) -> float:
         waited_seconds = get_monotonic_time() - start_time
+        if self._has_many_waits():  # They share the price of one idle worker.
+            poll_count *= len(self.waits)
         interval = self._poll_factor * math.sqrt(waited_seconds * max(1, poll_count / 2))
         return min(interval, MAX_POLL_INTERVAL_SECONDS) * self._random.uniform(0.6, 1.0)
