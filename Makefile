@@ -6,6 +6,8 @@ LOWEST := .venv-lowest
 # Each stamp file records that the package, or the package with the extra in its name, is installed.
 STAMP := $(VENV)/.installed
 PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check
+# pip omits this for an editable package, so under PYTHONDONTWRITEBYTECODE each process would compile it.
+COMPILE_BYTECODE := $(BIN)/python -m compileall -q src
 # Unlike "auto" in pytest-xdist, nproc respects the CPU affinity.
 CORE_COUNT ?= $(shell nproc 2>/dev/null || echo auto)
 
@@ -54,10 +56,12 @@ install-torch: install
 
 $(STAMP): pyproject.toml | $(BIN)/pip
 	$(PIP_INSTALL) --editable .
+	$(COMPILE_BYTECODE)
 	touch $@
 
 $(STAMP)-%: pyproject.toml | $(BIN)/pip
 	$(PIP_INSTALL) --editable '.[$*]'
+	$(COMPILE_BYTECODE)
 	touch $@ $(STAMP)
 
 $(BIN)/pip:

@@ -59,3 +59,34 @@ a restart for a list or a type rarely repeats them.
 - **The click rate** is compared with the exact counts after the first epoch. Correcting it during the run would change
   the bias under trained weights, so a factor above 8 fails the run.
 - **The row count** above 1 GiB still chooses the default parameter, shard and round counts, and is not compared.
+
+## Fewer row groups
+
+`plan` took 10.7 s for the main job's 4,190 Parquet files, and 30 s for the fortnight job's layout (`benchmarks/commands.py`, three
+cores of a loaded machine that also ran the store). Counting the requests showed two causes.
+
+- The head of a row group needs each column's dictionary and first page, which were 12 of its 30 MB. 42 heads and 7 whole groups
+  took 715 MB and 266 batches, and a batch costs about 1 ms for each column whatever its length.
+- A row group of about 16 MB counted as cheap, so its samples lay anywhere in it. But its cursor was told to read only heads, and
+  reached them in requests of 64 KB: 2,014 of them, and 13 s.
+
+| Change | Measured by itself |
+| --- | --- |
+| Only a head is read as a head | The fortnight job's sample takes 1.5 requests for each row group instead of 41 |
+| 8 draws instead of 32, with a quarter of the probes and deep bytes | 209 MB, 66 batches, 3.0 to 4.1 s instead of 10.4 |
+| Half as many samples of twice the length | 38 batches, 2.6 s |
+
+Fewer draws alone were wrong. The tests passed only because the threshold was computed at import, where they could not lower it. With
+the threshold lowered, bins of the minute of the day covered 8 hours. So the small sample now counts only if the filter and the ranks
+of every field are alike in all its parts. Otherwise the full one follows, as it does for the fortnight job's `hour`.
+
+## Reusing an inspection
+
+| Option | Why not |
+| --- | --- |
+| An object in the store | `plan` writes nothing there, and local files have no store |
+| A file that the user passes from `plan` to `train` | A new option, and the listing must be checked anyway |
+| **The user's cache directory** | Chosen |
+
+The key has every listed file with its ETag or local status, the three tables that inspection reads, and the change time of each source
+file. The first call also returns the decoded entry, so a hit and a miss cannot differ. The listing is never cached.

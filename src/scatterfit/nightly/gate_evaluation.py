@@ -1,7 +1,8 @@
 """Collects what the gate judges a run by, and derives one verdict."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import compress
 from operator import not_
@@ -10,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.nightly import format_date, get_instant
+from scatterfit.core.concurrency import gather
 from scatterfit.errors import (
     CorruptObjectError,
     IncomparableModelsError,
@@ -191,13 +193,19 @@ async def _adopt_recent_models(
     run: Run, registry: Registry, last_number: int
 ) -> list[TrainingInput]:
     """Copy the recent models that earlier releases left in their runs, and return their inputs."""
-    inputs = []
-    lineage = await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
-    for entry in lineage:
+    slice_lock = asyncio.Lock()  # Bounds the memory.
+
+    async def adopt_model(entry: RegistryEntry) -> TrainingInput | None:
+        training_input = None
         with suppress(*COMPARISON_ERRORS):  # A lost incumbent already fails the comparison.
             model = await open_model(run.client, run.spec.buckets, entry.run_id)
-            inputs.append(await read_model(model, _read_training_input))
-            await copy_model(model, [] if model.is_copy else None)
+            training_input = await read_model(model, _read_training_input)
+            async with nullcontext() if model.is_copy else slice_lock:
+                await copy_model(model, [] if model.is_copy else None)
+        return training_input
+
+    lineage = await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
+    inputs = list(filter(None, await gather(map(adopt_model, lineage))))
     for entry in await registry.list_last_promotions(last_number, RECENT_MODEL_COUNT):
         if entry not in lineage:  # `registry rollback` can serve an undone model again.
             with suppress(*COMPARISON_ERRORS):

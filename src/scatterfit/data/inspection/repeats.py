@@ -1,5 +1,7 @@
 """What rows with equal features say about how the logs were written."""
 
+from collections.abc import Iterator
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -28,9 +30,8 @@ def identify_copies(rows: RowBatch, features: FeatureSpec) -> Fingerprints | Non
     result = fingerprints if repeat_count else None
     conflict_rate = count_expected_conflicts(rows.labels) / rows.row_count
     hash_keys = [field.hash_key for field in features.fields]
-    for hash_key in hash_keys:
-        fingerprints = compute_fingerprints(rows, features, set(hash_keys) - {hash_key})
-        count = count_repeats(fingerprints)
+    min_count = repeat_count + MIN_NEAR_COPY_SHARE * rows.row_count
+    for fingerprints, count in _omit_each_field(rows, features, hash_keys, min_count):
         if count < repeat_count + MIN_NEAR_COPY_SHARE * rows.row_count:
             continue
         order = np.argsort(fingerprints, kind="stable")
@@ -40,6 +41,24 @@ def identify_copies(rows: RowBatch, features: FeatureSpec) -> Fingerprints | Non
             result = fingerprints
             repeat_count = count
     return result
+
+
+def _omit_each_field(
+    rows: RowBatch, features: FeatureSpec, hash_keys: list[int], min_count: float
+) -> Iterator[tuple[Fingerprints, int]]:
+    """Yield the hashes without one of `hash_keys` that have `min_count` repeats, and their count.
+
+    Omitting more fields only adds repeats, so one test can rule out all of `hash_keys`.
+    """
+    kept_keys = {field.hash_key for field in features.fields}.difference(hash_keys)
+    fingerprints = compute_fingerprints(rows, features, kept_keys)
+    if not hash_keys or (count := count_repeats(fingerprints)) < min_count:
+        return
+    if middle := len(hash_keys) // 2:
+        for half in (hash_keys[:middle], hash_keys[middle:]):
+            yield from _omit_each_field(rows, features, half, min_count)
+    else:
+        yield fingerprints, count
 
 
 def identify_copies_among_repeats(rows: RowBatch, features: FeatureSpec) -> Fingerprints:

@@ -54,16 +54,19 @@ def create_join(
                 f"{config.time!r} has none; for epoch numbers, name a derived column such as "
                 "to_timestamp(seconds) or epoch_ms(milliseconds)"
             )
-    rows = _create_input(_isolate_keys(config), row_files, bool(config.events), source)
-    events = {}
-    for name in config.events:
+
+    def create_stream(name: str | None) -> KeyInput:
+        if name is None:
+            return _create_input(_isolate_keys(config), row_files, bool(config.events), source)
         files = [replace(file, time_kind="instant", time_range=None) for file in event_files[name]]
         stream_config = _isolate_keys(config.create_stream_config(name))
         try:
-            events[name] = _create_input(stream_config, files, True, source)
+            return _create_input(stream_config, files, True, source)
         except InvalidInputError as error:
             raise InvalidInputError(f"data.events.{name}: {error}") from None
-    return LabelJoin(rows, events)
+
+    rows, *events = map_ahead(create_stream, [None, *config.events], 3)
+    return LabelJoin(rows, dict(zip(config.events, events, strict=True)))
 
 
 def _isolate_keys(config: DataConfig) -> DataConfig:
