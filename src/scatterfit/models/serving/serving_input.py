@@ -13,7 +13,7 @@ from scatterfit.config.data import DataConfig, Quoting
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns, get_features
-from scatterfit.data.formats.frames.requests import convert_rows
+from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.formats.interface import RowRequest, open_cursor
 from scatterfit.data.sources.content import (
     FIRST_READ_SIZE,
@@ -94,7 +94,7 @@ def iterate_input_batches(
 
 def is_table(source: PredictionInput) -> bool:
     """Return whether `source` has rows in memory, as opposed to the names of files."""
-    return isinstance(source, Mapping) or hasattr(source, "__arrow_c_stream__")
+    return isinstance(source, (dict, Mapping)) or hasattr(source, "__arrow_c_stream__")
 
 
 def is_url(pattern: str) -> bool:
