@@ -1,0 +1,33 @@
+# Scoring on the workers
+
+**Problem.** `predict` used one machine and printed no ids. Scoring should cost at most half of training on the same rows.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where does the model come from? | A run's slices; the export | The export, which outlives its run, and whose code gives the bits of `predict` |
+| How does a worker hold a large table? | Whole; streamed once per block of rows; working sets | Whole. Streaming 4 GB per 10M rows projects to 5 µs a row, more than training takes. The price is a limit of about 9.5 GB |
+| How is a row written once? | Attempts with their own keys, and a commit; one key per part | One key, created once. A part's rows follow from its index, because bytes and batches differ between attempts |
+| How is a URL published? | Stage and copy; write in place, then `_SUCCESS` | In place. A copy is not atomic either, and moves each byte twice more. A directory is staged, since it is downloaded anyway |
+| How do kept columns travel? | A second read; with the batch | With the batch, so every format has them for no further download |
+
+## Cost
+
+`python -m benchmarks.score_cost DIR`: 100M Parquet rows with 20 fields and an id, and an `fm` of 50M parameters. Measured on the
+emulator on four cores of a busy machine, computed at list prices. The first four rows are single runs.
+
+| Change | Functions | Requests | Storage | Total |
+| --- | --- | --- | --- | --- |
+| First version: the sampled row size included a whole dictionary, so there were over 2,000 parts | $0.0030 | $0.0126 | $0.0009 | $0.0165 |
+| Parts of 48 MB | 0.0022 | 0.0016 | 0.0009 | 0.0047 |
+| One copy of the table, on huge pages, and 3 workers of 768 MB instead of 1 of 1,024 | 0.0021 | 0.0016 | 0.0009 | 0.0046 |
+| Deltas for integers, and no codec for predictions | 0.0024 | 0.0017 | 0.0006 | 0.0046 |
+| With later changes to the shared reader and runner, three runs | 0.0021 | 0.0014 | 0.0006 | 0.00396 to 0.00411 |
+| Training with the planner's fleet, alternately with those | 0.0056 | 0.0027 | 0.0008 | 0.00898 to 0.00904 |
+
+That is 44% to 45%, and the margin is small. An earlier training run cost $0.0082. These ids are consecutive, so deltas remove
+them. Random 64-bit ids would add a projected $0.0007, which gives about 52%.
+
+The third row was expected to save a quarter. It cut the time from 134 s to 56 s, but each further worker's start and heartbeats
+took what the shorter run saved.
+
+Under `chaos`, with 8 workers and lifetimes of 30 s, the benchmark found each id once, in order, with the bits of `predict`.
