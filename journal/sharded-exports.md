@@ -28,5 +28,6 @@ in CPU time on an overloaded machine, with the files in the page cache, alternat
 | 50,000 | 0.51 to 0.67 µs per row | 1.42 to 1.77 |
 | 100 | 0.67 to 0.99 | 5.16 to 5.40 |
 
-The predictions were equal, and mapping and verifying took 0.20 s. A small batch pays for about three NumPy calls per shard, or
-0.45 ms. A gather kernel over the shards' addresses should remove that. Reads from a cold disk were not measured.
+The predictions were equal, and mapping and verifying took 0.20 s. A small batch paid for about three NumPy calls per shard, or
+0.45 ms. With a gather kernel over the shards' addresses, the same benchmark measured 1.62 to 1.71 µs per row for batches of 100
+(private: 0.65 to 0.94), and 1.02 to 1.16 for 50,000 (private: 0.59 to 0.60). Reads from a cold disk were not measured.
