@@ -3,7 +3,10 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from scatterfit.worker.rounds.stragglers import HostHistory
+from scatterfit.worker.worker import run_worker
 from simulation.faults import WRITES, Fault
 from simulation.models import AppendingReplica
 from simulation.runtime import SimulatedRuntime
@@ -66,6 +69,31 @@ def test_handovers_get_rarer_if_the_shard_is_the_cause(monkeypatch):
     monkeypatch.setattr(AppendingReplica, "train_shard", train_longer)
     counts = count_invocations(simulate_and_check(TRAINING, round_count=48))
     assert 8 < counts.total() == 7 + counts[1] <= 11
+
+
+def test_the_process_of_a_straggler_forwards_each_successor_of_that_run_once(slow_host):
+    world = simulate_and_check(TRAINING, round_count=12)
+    first, *_, successor = (w.invocation for w in world.functions.started if w.invocation)
+    history = HostHistory()
+    assert not history.reject_successor(successor)
+    history.record_straggler(first)
+    assert not history.reject_successor(first)
+    assert not history.reject_successor(replace(successor, run_id="other"))
+    assert [history.reject_successor(successor) for _ in range(2)] == [True, False]
+
+
+def test_a_forwarded_successor_still_replaces_the_straggler(slow_host, monkeypatch):
+    history = HostHistory()
+
+    def run_on_one_host(runtime, invocation, start_seconds):
+        history.record_straggler(invocation)
+        return run_worker(runtime, invocation, start_seconds, history.reject_successor(invocation))
+
+    monkeypatch.setattr("simulation.functions.run_worker", run_on_one_host)
+    world = simulate_and_check(TRAINING, round_count=16)
+    reports = [worker.report for worker in world.functions.started if worker.invocation]
+    reasons = [report.exit_reason for report in reports if report.worker_index == 1]
+    assert reasons == ["handed over", "forwarded from a slow host", "the run is complete"]
 
 
 def test_idle_workers_run_the_queued_join_tasks_of_a_straggler(slow_host):

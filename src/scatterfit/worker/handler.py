@@ -33,6 +33,7 @@ from scatterfit.worker.allocator import (
     release_previous_invocation,
     retain_freed_memory,
 )
+from scatterfit.worker.rounds.stragglers import HostHistory
 from scatterfit.worker.row_source import StoreRowSource
 from scatterfit.worker.runtime import Item, RowSource
 from scatterfit.worker.worker import WorkerResult, run_worker
@@ -43,6 +44,7 @@ MAX_READER_COUNT = 8
 """One thread decodes rows. Others may still be finishing the reads of abandoned tasks."""
 
 _invocation_indices = itertools.count()
+_host_history = HostHistory()
 
 
 def handle_event(payload: dict[str, Any], context: Any, start_seconds: float = 0.0) -> WorkerResult:
@@ -67,7 +69,11 @@ async def serve_event(event: Event, context: Any, start_seconds: float = 0.0) ->
         runtime = LambdaRuntime(event, context, bridge)
         runtime.start_imports(has_descendants=bool(event.invocation.descendant_count))
         try:
-            return await run_worker(runtime, event.invocation, start_seconds)
+            is_slow_host = _host_history.reject_successor(event.invocation)
+            result = await run_worker(runtime, event.invocation, start_seconds, is_slow_host)
+            if result.is_straggler:
+                _host_history.record_straggler(event.invocation)
+            return result
         finally:
             runtime.stop_threads()
 

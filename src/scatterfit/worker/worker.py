@@ -35,6 +35,7 @@ from scatterfit.worker.startup import Startup
 from scatterfit.worker.timing import Progress, Timeline
 
 STOP_TIMEOUT_SECONDS = 2.0
+FORWARDING_SECONDS = 3.0
 REPAIRABLE_ERRORS = (
     CorruptObjectError,
     ImportError,
@@ -53,16 +54,18 @@ class WorkerResult(NamedTuple):
     report: InvocationReport
     is_run_complete: bool
     """Whether the invocation ended with `RunComplete`."""
+    is_straggler: bool = False
 
 
 async def run_worker(
-    runtime: Runtime, invocation: Invocation, start_seconds: float = 0.0
+    runtime: Runtime, invocation: Invocation, start_seconds: float = 0.0, is_slow_host: bool = False
 ) -> WorkerResult:
     """Serve `invocation` until it has nothing left to do, and store its report.
 
-    `start_seconds` is the billed time before this call, that of a cold start.
+    `start_seconds` is the billed time before this call, that of a cold start. With `is_slow_host`,
+    it only sends `invocation` again.
     """
-    return await _Worker(runtime, invocation, start_seconds).run_and_report()
+    return await _Worker(runtime, invocation, start_seconds).run_and_report(is_slow_host)
 
 
 class _Worker:
@@ -81,10 +84,10 @@ class _Worker:
             runtime, invocation, self._client, self._scope, self._timeline, self._progress, children
         )
 
-    async def run_and_report(self) -> WorkerResult:
+    async def run_and_report(self, is_slow_host: bool) -> WorkerResult:
         start_time = self._runtime.get_wall_time()
         try:
-            await self._serve_until_exit()
+            await (self._forward_invocation() if is_slow_host else self._serve_until_exit())
         except Exception as exception:
             # The exception itself would keep the frames of the round, and their buffers, alive.
             cause = type(exception)
@@ -111,7 +114,13 @@ class _Worker:
             spans=self._timeline.spans,
         )
         await self._account.store_exit_records(report, cause)
-        return WorkerResult(report, is_run_complete=cause is RunComplete)
+        return WorkerResult(report, cause is RunComplete, self._progress.is_straggler.is_set())
+
+    async def _forward_invocation(self) -> NoReturn:
+        """Occupy this warm process until the platform has chosen another one."""
+        await self._runtime.invoke(self._invocation)
+        await asyncio.sleep(FORWARDING_SECONDS)
+        raise WorkerExit("forwarded from a slow host")
 
     async def _serve_until_exit(self) -> NoReturn:
         try:

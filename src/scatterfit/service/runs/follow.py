@@ -42,6 +42,7 @@ POLL_INTERVAL_SECONDS = 0.15
 MAX_POLL_INTERVAL_SECONDS = 2.0
 POLL_DELAY_FRACTION = 0.03
 """Polls are billed, so they get rarer in a long round, at this fraction of its duration."""
+SEARCH_INTERVAL_SECONDS = 1.5
 BLOCKED_POLL_INTERVAL_SECONDS = 10.0
 """The interval while `UsageMeter.is_client_blocked` is true."""
 WATCHDOG_INTERVAL_SECONDS = 5.0
@@ -101,7 +102,7 @@ async def follow_run(
             now = get_monotonic_time()
             round_seconds = now - first_seen_times.setdefault(run.get_open_round_index(), now)
             interval = min(POLL_DELAY_FRACTION * round_seconds, MAX_POLL_INTERVAL_SECONDS)
-            await asyncio.sleep(max(POLL_INTERVAL_SECONDS, interval))
+            await _wait_for_manifest(run, max(POLL_INTERVAL_SECONDS, interval), meter)
             while newest_control.state == "running" and meter.is_client_blocked():
                 if get_monotonic_time() > now + BLOCKED_POLL_INTERVAL_SECONDS:
                     break
@@ -127,6 +128,19 @@ async def follow_run(
         return await correct_wall_seconds(run, describe_run(run, control, launcher.get_wall_time()))
     except StoreError as error:
         return describe_store_failure(run, control, launcher.get_wall_time(), error)
+
+
+async def _wait_for_manifest(run: Run, interval_seconds: float, meter: UsageMeter) -> None:
+    """Return when the next manifest exists, or when the search of all records is due.
+
+    That search takes four requests, because either copy of each record may be deleted.
+    """
+    location = run.get_manifest_location(run.get_open_round_index())
+    for _ in range(math.ceil(SEARCH_INTERVAL_SECONDS / interval_seconds) - 1):
+        await asyncio.sleep(interval_seconds)
+        if run.is_finished() or meter.is_client_blocked() or await run.client.head(location):
+            return
+    await asyncio.sleep(interval_seconds)
 
 
 def describe_store_failure(run: Run, control: Control, now: float, error: StoreError) -> RunResult:

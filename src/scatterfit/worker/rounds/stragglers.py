@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from scatterfit.core.concurrency import gather
 from scatterfit.errors import StoreError
+from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
@@ -23,6 +24,25 @@ HANDOVER_SECONDS = 4.0
 MIN_DELAYED_ROUND_COUNT = 3
 MAX_DELAY = "maximum delay"
 """An entry of `Durations`. It doubles with each such handover, as the rows may be the cause."""
+
+
+class HostHistory:
+    """Outlives an invocation. A platform prefers the warm process that a straggler has left."""
+
+    def __init__(self) -> None:
+        self._slow_run_id: str | None = None
+        self._rejected_predecessor_ids: set[str | None] = set()
+
+    def record_straggler(self, invocation: Invocation) -> None:
+        self._slow_run_id = invocation.run_id
+
+    def reject_successor(self, invocation: Invocation) -> bool:
+        """Return whether a straggler's successor should run elsewhere. Each is rejected once."""
+        if invocation.run_id != self._slow_run_id or MAX_DELAY not in invocation.durations:
+            return False
+        is_new = invocation.predecessor_id not in self._rejected_predecessor_ids
+        self._rejected_predecessor_ids.add(invocation.predecessor_id)
+        return is_new and not invocation.claims_at_once
 
 
 async def record_delay(worker: WorkerContext, outputs: RoundOutputs, has_waited: bool) -> None:
