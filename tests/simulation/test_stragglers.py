@@ -89,7 +89,7 @@ def test_a_forwarded_successor_still_replaces_the_straggler(slow_host, monkeypat
         history.record_straggler(invocation)
         return run_worker(runtime, invocation, start_seconds, history.reject_successor(invocation))
 
-    monkeypatch.setattr("simulation.functions.run_worker", run_on_one_host)
+    monkeypatch.setattr("scatterfit.worker.worker.run_worker", run_on_one_host)
     world = simulate_and_check(TRAINING, round_count=16)
     reports = [worker.report for worker in world.functions.started if worker.invocation]
     reasons = [report.exit_reason for report in reports if report.worker_index == 1]

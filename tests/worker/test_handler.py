@@ -37,11 +37,12 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     )
     run.get_inputs().train.summary.base_shard_count = 300
 
-    async def exit_during_load(runtime, invocation, _):
+    async def exit_during_load(runtime, *_):
         model = await runtime.load_model(run, Mock())
         threads.append(threading.Thread(target=lambda: create_replica(model), daemon=True))
         threads[0].start()
         await version.has_reader.wait()
+        return Mock(is_straggler=False)
 
     def create_replica(model):
         with suppress(CancelledError):
@@ -62,7 +63,7 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
 def test_a_warm_process_waits_for_an_abandoned_merge_and_frees_its_replica(monkeypatch):
     references = []
 
-    async def exit_during_merge(runtime, invocation, _):
+    async def exit_during_merge(runtime, *_):
         replica = Mock()
         has_started = threading.Event()
         replica.cycle = replica
@@ -76,6 +77,7 @@ def test_a_warm_process_waits_for_an_abandoned_merge_and_frees_its_replica(monke
         merge = asyncio.create_task(runtime.run_blocking(merge_slice))
         await asyncio.to_thread(has_started.wait)
         merge.cancel()
+        return Mock(is_straggler=False)
 
     monkeypatch.setattr(handler, "S3Store", Mock())
     monkeypatch.setattr(handler, "run_worker", exit_during_merge)

@@ -10,12 +10,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.exchange.columns import NARROW_ROW_SIZE
+from scatterfit.exchange.columns import NARROW_ROW_SIZE, NARROW_VALUE_COUNT
 from scatterfit.exchange.stored_matrix import StoredMatrix, prefetch_later_row
 from scatterfit.kernels.arrays import Bytes, Floats, Indices, view_bytes, view_read_only
 from scatterfit.kernels.decorators import inline_kernel, kernel
 
 PARAMETER_COUNT = 8
+TILE_SIZE = 64
 MIN_STEP_EXPONENT = 127 - 13
 """As in a float32. Parameters are clipped to 127 times the largest step, which is 508."""
 MIN_ACCUMULATOR_CODE = (127 - 4) << 1
@@ -40,7 +41,7 @@ class NarrowRows:
 def encode_narrow_rows(values: StoredMatrix, indices: Indices) -> NarrowRows:
     """Round the rows `indices` of the bfloat16 `values` to the nearest narrow rows."""
     data = np.empty((len(indices), NARROW_ROW_SIZE), np.uint8)
-    _encode_rows(values.view_bits(), view_read_only(indices), data)
+    _encode_rows(values.view_bits(), view_read_only(indices), data.view(np.uint16))
     return NarrowRows(data)
 
 
@@ -57,24 +58,54 @@ def _create_float(bits: int) -> np.float32:
     return np.uint32(bits).view(np.float32)
 
 
+@inline_kernel
+def _encode_level(bfloat16_bits: int, inverse_step: np.float32) -> np.int32:
+    level = np.rint(_create_float(bfloat16_bits << 16) * inverse_step)
+    return np.int32(min(max(level, np.float32(-127)), np.float32(127)))
+
+
 @kernel
-def _encode_rows(bits: NDArray[np.uint16], indices: Indices, data: Bytes) -> None:
-    for entry, index in enumerate(indices):
-        prefetch_later_row(bits, indices, entry)
-        row = np.uint64(entry)
-        maximum = 0
+def _encode_rows(bits: NDArray[np.uint16], indices: Indices, pairs: NDArray[np.uint16]) -> None:
+    """Transpose each tile of rows, so that `_encode_tile` vectorizes over the rows."""
+    columns = np.zeros((NARROW_VALUE_COUNT, TILE_SIZE), np.uint16)
+    encoded = np.empty((NARROW_ROW_SIZE // 2, TILE_SIZE), np.uint16)
+    inverse_steps = np.empty(TILE_SIZE, np.float32)
+    for start in range(0, len(indices), TILE_SIZE):
+        count = np.uint64(min(TILE_SIZE, len(indices) - start))
+        for entry in range(count):
+            prefetch_later_row(bits, indices, start + np.int64(entry))
+            index = indices[np.uint64(start) + entry]
+            for column in range(NARROW_VALUE_COUNT):
+                columns[column, entry] = bits[index, column]
+        _encode_tile(columns, inverse_steps, encoded)
+        for entry in range(count):
+            for column in range(NARROW_ROW_SIZE // 2):
+                pairs[np.uint64(start) + entry, column] = encoded[column, entry]
+
+
+@kernel
+def _encode_tile(
+    columns: NDArray[np.uint16], inverse_steps: Floats, encoded: NDArray[np.uint16]
+) -> None:
+    for entry in range(TILE_SIZE):
+        maximum = np.int32(0)
         for column in range(PARAMETER_COUNT):
-            maximum = max(maximum, bits[index, column] & 0x7FFF)
-        code = min(max((maximum >> 7) - 6 - MIN_STEP_EXPONENT, 0), 15)
-        inverse_step = _create_float(254 - MIN_STEP_EXPONENT - code << 23)
-        for column in range(PARAMETER_COUNT):
-            level = np.rint(_create_float(bits[index, column] << 16) * inverse_step)
-            data[row, column] = np.int32(min(max(level, np.float32(-127)), np.float32(127)))
-        for group in range(2):
-            rounded = (bits[index, PARAMETER_COUNT + group] + 32 >> 6) - MIN_ACCUMULATOR_CODE
-            code |= min(max(rounded, 0), 63) << 4 + 6 * group
-        data[row, PARAMETER_COUNT] = code
-        data[row, PARAMETER_COUNT + 1] = code >> 8
+            maximum = max(maximum, np.int32(columns[column, entry] & 0x7FFF))
+        code = np.int32((maximum >> 7) - 6 - MIN_STEP_EXPONENT)
+        code = min(max(code, np.int32(0)), np.int32(15))
+        inverse_steps[entry] = _create_float(254 - MIN_STEP_EXPONENT - int(code) << 23)
+        encoded[PARAMETER_COUNT // 2, entry] = code
+    for group in range(2):
+        for entry in range(TILE_SIZE):
+            value = columns[PARAMETER_COUNT + group, entry]
+            code = np.int32((value + 32 >> 6) - MIN_ACCUMULATOR_CODE)
+            code = min(max(code, np.int32(0)), np.int32(63))
+            encoded[PARAMETER_COUNT // 2, entry] |= np.uint16(code << 4 + 6 * group)
+    for column in range(PARAMETER_COUNT // 2):
+        for entry in range(TILE_SIZE):
+            low = _encode_level(columns[2 * column, entry], inverse_steps[entry])
+            high = _encode_level(columns[2 * column + 1, entry], inverse_steps[entry])
+            encoded[column, entry] = low & 255 | high << 8
 
 
 @kernel
