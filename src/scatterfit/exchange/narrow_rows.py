@@ -73,7 +73,7 @@ def _encode_rows(bits: NDArray[np.uint16], indices: Indices, pairs: NDArray[np.u
     for start in range(0, len(indices), TILE_SIZE):
         count = np.uint64(min(TILE_SIZE, len(indices) - start))
         for entry in range(count):
-            prefetch_later_row(bits, indices, start + np.int64(entry))
+            prefetch_later_row(bits, indices, start + int(np.int64(entry)))
             index = indices[np.uint64(start) + entry]
             for column in range(NARROW_VALUE_COUNT):
                 columns[column, entry] = bits[index, column]

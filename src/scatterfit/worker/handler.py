@@ -19,6 +19,7 @@ import msgspec
 import uvloop
 
 from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.memory import trim_heap
 from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary
 from scatterfit.fleet.invoker import Event, LambdaLauncher
@@ -109,6 +110,7 @@ class LambdaRuntime(LambdaLauncher):
 
     def free_unreachable_objects(self) -> None:
         gc.collect()
+        trim_heap()  # After a join, the mapped buffers of training cannot use its free pages.
 
     def start_imports(self, has_descendants: bool) -> None:
         """Import Numba while the spec is being read. `load_model` reports a failure."""

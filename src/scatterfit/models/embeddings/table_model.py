@@ -156,6 +156,13 @@ class TableModel(CompositeModel):
         rows = self.requests.partition.slices[slice_index]
         table = convert(rows, SliceState(parameters[0], owner_state[0]))
         return SliceState(
-            join_payloads([table.parameters, *parameters[1:]]),
-            join_payloads([table.optimizer_state, *owner_state[1:]]),
+            self._replace_table(state.parameters, table.parameters),
+            self._replace_table(state.optimizer_state, table.optimizer_state),
         )
+
+    def _replace_table(self, joined: Buffer, table: Buffer) -> Buffer:
+        """Return `joined` with `table` as its first payload, without a copy if it already is."""
+        previous, *dense = self._split_payloads(joined)
+        if np.may_share_memory(np.frombuffer(previous, np.uint8), np.frombuffer(table, np.uint8)):
+            return joined
+        return join_payloads([table, *dense])

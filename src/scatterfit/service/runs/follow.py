@@ -41,7 +41,7 @@ from scatterfit.service.status import (
 POLL_INTERVAL_SECONDS = 0.15
 MAX_POLL_INTERVAL_SECONDS = 2.0
 POLL_DELAY_FRACTION = 0.03
-"""Polls are billed, so they get rarer in a long round, at this fraction of its duration."""
+"""Polls are billed, so their interval is this fraction of the run so far, or of a last round."""
 SEARCH_INTERVAL_SECONDS = 1.5
 BLOCKED_POLL_INTERVAL_SECONDS = 10.0
 """The interval while `UsageMeter.is_client_blocked` is true."""
@@ -101,7 +101,9 @@ async def follow_run(
             on_progress(describe_run(run, control, launcher.get_wall_time()))
             now = get_monotonic_time()
             round_seconds = now - first_seen_times.setdefault(run.get_open_round_index(), now)
-            interval = min(POLL_DELAY_FRACTION * round_seconds, MAX_POLL_INTERVAL_SECONDS)
+            is_near_end = run.get_open_round_index() >= run.topology.result_round_index - 1
+            seconds = round_seconds if is_near_end else now - min(first_seen_times.values())
+            interval = min(POLL_DELAY_FRACTION * seconds, MAX_POLL_INTERVAL_SECONDS)
             await _wait_for_manifest(run, max(POLL_INTERVAL_SECONDS, interval), meter)
             while newest_control.state == "running" and meter.is_client_blocked():
                 if get_monotonic_time() > now + BLOCKED_POLL_INTERVAL_SECONDS:
