@@ -10,7 +10,7 @@ the prediction.
 **Status:** open. The planner's [margin](../worker-memory.md) covers the measured difference, but a
 `workers.memory_mb` that a job sets near the prediction does not. The size of a task does not explain it: two workers
 that trained 140 million rows in four rounds peaked at 1,199 MB, against a predicted 1,266 MB, while their heaps grew
-from 72 to at most 133 MB (one run, 8 distinct files, a link of 400 MB/s). Hedged downloads and a prefetch buffer that
-fills at long barriers are untested suspects, since both need a loaded cluster.
+from 72 to at most 133 MB (one run, 8 distinct files, a link of 400 MB/s). Pauses, which cause hedges and long barriers, explain
+little: three workers of 1,024 MB on 90 million rows peaked at 870 to 920 MB, against a predicted 892 MB (one run).
 
 **Test:** none.
