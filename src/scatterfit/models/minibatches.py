@@ -12,13 +12,31 @@ def iterate_minibatches(batches: Iterable[RowBatch], size: int) -> Iterator[RowB
 
     A minibatch of a few rows would be a noisy step, and batch normalization rejects a single row.
     """
-    pending: RowBatch | None = None
-    for batch in batches:
-        pending = batch if pending is None else concatenate_batches([pending, batch])
-        end = max(0, pending.row_count // size - 1) * size
-        for start in range(0, end, size):
-            yield select_rows(pending, slice(start, start + size))
+    previous = None
+    for block in _iterate_blocks(batches, size):
+        if previous is not None and block.row_count < size:
+            block = concatenate_batches([previous, block])
+        elif previous is not None:
+            yield previous
             report_advance()
-        pending = select_rows(pending, slice(end, None))
-    if pending is not None and pending.row_count:
-        yield pending
+        previous = block
+    if previous is not None:
+        yield previous
+
+
+def _iterate_blocks(batches: Iterable[RowBatch], size: int) -> Iterator[RowBatch]:
+    """Yield `size` rows at a time, and then any others. Only a block of two batches is a copy."""
+    parts: list[RowBatch] = []
+    missing_count = size
+    for batch in batches:
+        start = 0
+        while count := min(missing_count, batch.row_count - start):
+            parts.append(select_rows(batch, slice(start, start + count)))
+            start += count
+            missing_count -= count
+            if not missing_count:
+                yield concatenate_batches(parts)
+                parts = []
+                missing_count = size
+    if parts:
+        yield concatenate_batches(parts)

@@ -52,6 +52,8 @@ def convert_times(array: pa.Array, kind: TimeKind) -> tuple[Times, Mask]:
 
 def _convert_timestamps(array: pa.Array) -> Times:
     if pa.types.is_dictionary(array.type):
+        if not array.null_count and len(array.dictionary) <= 4 * len(array):
+            return _convert_timestamps(array.dictionary).take(view_numbers(array.indices))
         array = array.dictionary.take(array.indices)
     counts = view_numbers(array.view(pa.int64()))
     unit = array.type.unit

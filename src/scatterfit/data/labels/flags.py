@@ -45,9 +45,9 @@ def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -
             flags[:, names.index(name)] |= np.uint8(OPEN) * ~(batch.times < open_start)
     for name, condition_name in config.conditional_labels.items():
         index = names.index(name)
-        condition = flags[:, names.index(condition_name)]
-        flags[:, index] &= condition | ~np.uint8(POSITIVE)
-        flags[:, index] |= np.uint8(UNMET) * (condition & (POSITIVE | OPEN) != POSITIVE)
+        condition = flags[:, names.index(condition_name)].copy()
+        column = flags[:, index].copy() & (condition | ~np.uint8(POSITIVE))
+        flags[:, index] = column | np.uint8(UNMET) * (condition & (POSITIVE | OPEN) != POSITIVE)
     batch = _drop_unused_rows(_replace_flags(batch, flags), flags)
     return batch if len(names) > 1 else replace(batch, label_flags=None)
 
@@ -64,10 +64,12 @@ def select_head(batch: RowBatch, label_index: int) -> RowBatch:
     """Return the rows of one head as a batch with a single label."""
     if (flags := batch.label_flags) is None:
         return batch
-    labels = _convert_labels(flags[:, label_index])
-    batch = replace(batch, labels=labels, label_flags=None, label_index=label_index)
-    is_used = flags[:, label_index] <= POSITIVE
-    return batch if is_used.all() else select_rows(batch, np.flatnonzero(is_used))
+    column = flags[:, label_index].copy()  # NumPy vectorizes only contiguous operands.
+    if column.max(initial=0) > POSITIVE:
+        rows = np.flatnonzero(column <= POSITIVE)
+        batch = select_rows(batch, rows)
+        column = column.take(rows)
+    return replace(batch, labels=_convert_labels(column), label_flags=None, label_index=label_index)
 
 
 def count_labels(flags: Flags) -> tuple[LabelCounts, ...]:
@@ -102,8 +104,11 @@ def _copy_flags(batch: RowBatch, label_count: int) -> Flags:
 
 def _replace_flags(batch: RowBatch, flags: Flags) -> RowBatch:
     """A label whose sign is unchanged keeps its value, which may be any number."""
-    labels = _convert_labels(flags[:, 0])
-    labels = np.where(labels == (batch.labels > 0), batch.labels, labels)
+    is_positive = flags[:, 0].copy() & POSITIVE != 0
+    labels = batch.labels
+    if len(rows := np.flatnonzero(is_positive != (labels > 0))):
+        labels = labels.copy()
+        labels[rows] = is_positive[rows]
     return replace(batch, labels=labels, label_flags=flags)
 
 

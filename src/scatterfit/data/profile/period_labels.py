@@ -1,6 +1,7 @@
 """Sums the labels of each hour, so that the intercept's fit sees time in any training order."""
 
 from collections.abc import Sequence
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -10,6 +11,7 @@ from scatterfit.config.data import MAX_LABEL_COUNT
 from scatterfit.config.times import MICROSECONDS_PER_HOUR
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import MAX_RELATIVE_WEIGHT
+from scatterfit.data.batches import RowSelection
 from scatterfit.data.labels.flags import select_head
 from scatterfit.data.profile.interface import ProfiledRun, ProfiledTask, ProfileMember
 
@@ -52,14 +54,15 @@ class _Counter:
     def _sum_periods(
         self, batch: RowBatch, periods: NDArray[np.int64]
     ) -> dict[int, tuple[int, int]]:
-        weights = np.full(batch.row_count, float(WEIGHT_SCALE))
-        if batch.weights is not None:
-            ratios = np.minimum(batch.weights / np.float64(self._unit_weight), MAX_RELATIVE_WEIGHT)
-            weights = np.rint(weights * ratios)
         periods, indices = index_periods(periods)
-        columns = (
-            np.bincount(indices, values) for values in (weights, weights * (batch.labels > 0))
-        )
+        selections: list[RowSelection] = [slice(None), np.flatnonzero(batch.labels > 0)]
+        count_rows = partial(np.bincount, minlength=len(periods))
+        if batch.weights is None:
+            columns = [WEIGHT_SCALE * count_rows(indices[rows]) for rows in selections]
+        else:
+            ratios = np.minimum(batch.weights / np.float64(self._unit_weight), MAX_RELATIVE_WEIGHT)
+            weights = np.rint(WEIGHT_SCALE * ratios)
+            columns = [count_rows(indices[rows], weights[rows]) for rows in selections]
         return {
             int(period): (int(weight), int(positive_weight))
             for period, weight, positive_weight in zip(periods, *columns, strict=True)
