@@ -24,6 +24,7 @@ def test_download_precedes_the_kernels_and_decoding_follows_them(tmp_path, monke
     run = Mock()
     run.spec.job = resolve_computation(job, inputs.train)
     run.spec.shard_count = 1
+    run.spec.scoring = None
     run.topology = Topology(list_training_stages(1), 1, 1)
     run.get_inputs.return_value = inputs
 
