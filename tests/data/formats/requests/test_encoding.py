@@ -3,6 +3,8 @@
 import datetime
 import random
 from decimal import Decimal
+from enum import IntEnum, StrEnum
+from uuid import UUID
 
 import numpy as np
 import pandas as pd
@@ -36,6 +38,11 @@ POOLS = [
     [Decimal("1.50"), Decimal(7)],
     [b"bytes", 1, "1", True, 1.5],
     [np.int64(3), np.uint8(7)],
+    [UUID(int=7), UUID(bytes=b"printable-bytes!")],
+    [b"7", b"\xff", bytearray(b"a")],
+    [Decimal(2**60 + 1), Decimal("1E+3"), Decimal("-0.00")],
+    [*StrEnum("Site", ["a", "null"])],
+    [*IntEnum("Slot", ["top", "side"])],
 ]
 DTYPES = ["i8", "u8", "i4", "u4", "i2", "u1", "f8", "f4", "?", "U", "O"]
 
@@ -109,7 +116,9 @@ def test_supported_request_has_the_hashes_of_the_table_converter(seed):
             table = pa.table(columns)
         except (TypeError, OverflowError, pa.ArrowException):
             continue
-        outcomes.append(check_request(config, table[rng.randrange(row_count) :]))
+        rows = slice(start := rng.randrange(row_count), rng.randint(start + 1, row_count))
+        batch = pa.RecordBatch.from_struct_array(table.to_struct_array().chunk(0)[rows])
+        outcomes += [check_request(config, table[rows]), check_request(config, batch)]
         outcomes.append(check_request(config, pd.DataFrame(columns)))
     assert 0.4 < np.mean(outcomes) < 0.9
 
@@ -117,7 +126,7 @@ def test_supported_request_has_the_hashes_of_the_table_converter(seed):
 def test_ordinary_requests_are_supported():
     columns = create_columns(300) | {"id": list(range(300)), "price": [None, 1, 2.5] * 100}
     table = pa.table(columns)
-    context = {"count": 4, "SITE": np.str_("b"), "tags": [["x", "z"]], "id": np.arange(300)}
+    context = {"count": 4, "SITE": np.str_("b"), "tags": [["x", "z"]], "id": np.arange(300)[::-1]}
     for request in (
         columns,
         table,
@@ -126,6 +135,9 @@ def test_ordinary_requests_are_supported():
         table.to_pandas().astype({"price": "f4"}),
         pl.from_arrow(table),
         context | {"price": np.ones((300, 2), np.float32)[:, 0]},
+        pa.table(
+            columns | {"id": np.arange(-150, 150, dtype="i2"), "count": np.full(300, 200, "u1")}
+        ),
         columns | {"tags": np.arange(900).reshape(300, 3)},
         {"count": 1, "price": None, "id": "Paris", "tags": "x"},
     ):
