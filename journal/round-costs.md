@@ -47,6 +47,9 @@ Real barriers also wait for [stragglers](stragglers.md), so `deepfm` has one lev
 | Narrow rows are encoded in transposed tiles | 6 ns per merged row and 16 ns per gathered row, instead of 22 (measured): 0.04 s a round |
 | A dense checkpoint is not copied, and the heap is trimmed after a join | Not measured |
 
+With 40 shards, 101 rounds, one level and the first five changes, the job cost $1.32 (measured once, with other changes too, on
+other machines). A full round took 5.1 to 8.3 s, of which the median worker trained for 2.2 s. Its training no longer downloaded input.
+
 ## Not kept
 
 | Attempt | Result |

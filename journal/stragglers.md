@@ -40,3 +40,10 @@ straggler had left. That process now sends the invocation again, and stays busy 
 
 `benchmarks.working_sets.stragglers` suspends two of eight real workers for half of the time. On four cores, one of them handed
 over, and rounds went from about 4.1 to 3.6 s (one run). The workers competed for those cores, so this shows only that it works.
+
+## At full size
+
+Neither mechanism gained anything in the next full-size run (40 workers, measured once), whose hosts were more even. The key tasks
+ended after 76 to 89 s, and every worker wrote eight. The two slowest workers averaged 1.3 times the median and did not hand over. Without
+them, the slowest task of a round would have taken 3.08 s instead of 3.28 s, against a median of 2.2 s. So most of that run's waiting
+was for a worker that was slow for only a few rounds, which a handover cannot help.
