@@ -80,6 +80,10 @@ Fewer draws alone were wrong. The tests passed only because the threshold was co
 the threshold lowered, bins of the minute of the day covered 8 hours. So the small sample now counts only if the filter and the ranks
 of every field are alike in all its parts. Otherwise the full one follows, as it does for the fortnight job's `hour`.
 
+That was not enough either. With the small sample forced on, four tests of the order failed: three shuffled logs that need no shuffle,
+and one missed sorted labels in the last 15%. The comparison now includes the label and the probes, and a small sample that suggests
+any reordering is replaced by the full one. The tests of the order run with both.
+
 ## Reusing an inspection
 
 | Option | Why not |

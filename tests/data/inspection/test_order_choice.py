@@ -16,6 +16,7 @@ from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.data.order.paths import list_partition_values
 from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import FILE_ORDER
+from scatterfit.data.sampling.sampler import Sampler
 from scatterfit.errors import InvalidInputError
 from tests.data.helpers import MemoryStorage
 from tests.data.order.helpers import apply_revision
@@ -109,13 +110,16 @@ def replace_ads(rows, generation_count):
 
 
 @pytest.fixture(
-    params=[("text", 10**8), ("text", 0), ("gzip", 0), ("parquet", 0)],
-    ids=["small", "text", "gzip", "parquet"],
+    params=[("text", 10**8), ("text", 0), ("gzip", 0), ("parquet", 0), ("few groups", 0)],
+    ids=["small", "text", "gzip", "parquet", "few-parquet-groups"],
 )
 def encoding(request, monkeypatch):
     name, size_limit = request.param
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", size_limit)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SAMPLE_ROW_COUNT", 200)
+    if name == "few groups":
+        monkeypatch.setattr(Sampler, "_get_divisor", lambda sampler, _: sampler._divisor)
+        return "parquet"
     return name
 
 

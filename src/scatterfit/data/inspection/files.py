@@ -60,6 +60,21 @@ def inspect_samples(
     base: DataConfig | None,
 ) -> Inspection:
     """Like `inspect_files`, for a caller that reads more rows from `sampler`."""
+    inspection = _inspect_once(sampler, config, options, order_seed, base)
+    order = inspection.dataset.order
+    if sampler.is_reduced and config.shuffle is not False and (order.is_mixed or order.reason):
+        sampler.require_all_draws()  # Few samples can only confirm that the rows are unsorted.
+        return _inspect_once(sampler, config, options, order_seed, base)
+    return inspection
+
+
+def _inspect_once(
+    sampler: Sampler,
+    config: DataConfig,
+    options: RowOptions,
+    order_seed: int | None,
+    base: DataConfig | None,
+) -> Inspection:
     files = sampler.files
     config, samples = inspect_features(sampler, config, options, base)
     columns = get_columns(config, options)

@@ -93,6 +93,8 @@ class Sampler:
         """Whether the samples are all rows."""
         self.has_heads = False
         """Whether the samples are both heads and deep units, either of which may be one-sided."""
+        self.is_reduced = False
+        """Whether the samples come from the fewer draws of `ROW_GROUP_DIVISOR`."""
         self._efforts = [effort, MAX_EFFORT]
         self._file_layouts: dict[int, Layout] = {}
         self._head_size = 1.0
@@ -142,6 +144,10 @@ class Sampler:
                 UnitRead([(part, False) for part in parts], unit.is_deep, is_head=unit.is_head)
             )
         return list(chain.from_iterable(self._read_parts(reads, request, math.inf)))
+
+    def require_all_draws(self) -> None:
+        """Keep later calls of `read_samples` from returning a reduced sample."""
+        self._divisor = 1
 
     def list_delimiters(self) -> tuple[str, ...]:
         """Return the delimiters of the files that `read_samples` has described."""
@@ -261,7 +267,8 @@ class Sampler:
 
     def _sample_rows(self, request: RowRequest, effort: float) -> list[RowSample]:
         divisor = self._get_divisor(effort)
-        growth = 2 * divisor if divisor > 1 else 1
+        self.is_reduced = divisor > 1
+        growth = 2 * divisor if self.is_reduced else 1
         row_count = SAMPLE_ROW_COUNT * growth
         units = self._choose_units(request, effort, SAMPLE_ROW_COUNT, divisor)
         self.has_heads = any(unit.is_head and unit.draw_count for unit in units)
@@ -269,8 +276,8 @@ class Sampler:
         unit_samples = self._read_parts(reads, request, math.inf)
         self._are_heads_typical = are_heads_typical(units, unit_samples)
         samples = list(chain.from_iterable(unit_samples))
-        if divisor > 1 and not (self._are_heads_typical and are_samples_alike(samples)):
-            self._divisor = 1
+        if self.is_reduced and not (self._are_heads_typical and are_samples_alike(samples)):
+            self.require_all_draws()
             return self._sample_rows(request, effort)
         if not self._are_heads_typical:
             units = discount_heads(units, number_partitions(self.files, SAMPLE_COUNT))
