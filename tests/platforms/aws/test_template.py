@@ -1,7 +1,9 @@
 """The template: valid, complete and least-privilege."""
 
+import asyncio
 import fnmatch
 import json
+from unittest.mock import AsyncMock
 
 import cfnlint.api
 import msgspec
@@ -13,6 +15,7 @@ from scatterfit.platforms.aws.template import create_template
 from scatterfit.service.api.deployment import add_scheduled_jobs
 from scatterfit.service.events import ServiceEvent
 from tests.jobs import run_command
+from tests.nightly import test_retention
 
 IMAGE = "123456789012.dkr.ecr.eu-west-1.amazonaws.com/scatterfit:1"
 KMS_KEY = "arn:aws:kms:eu-west-1:123456789012:key/1234abcd"
@@ -20,6 +23,7 @@ BOUNDARY = "arn:aws:iam::123456789012:policy/boundary"
 DEPLOYMENT = Deployment(
     image=IMAGE,
     log_locations=("s3://ads/logs/",),
+    score_locations=("s3://out/scores",),
     kms_key_arns=(KMS_KEY,),
     glue_tables=("iceberg://prod/ads.clicks",),
 )
@@ -36,6 +40,7 @@ def test_printed_template_passes_cfn_lint(tmp_path):
         IMAGE,
         "--logs",
         "s3://ads/logs/",
+        "--scores=s3://out/scores",
         "--glue-table",
         *DEPLOYMENT.glue_tables,
         "--kms-key",
@@ -52,7 +57,7 @@ def test_template_with_every_option_passes_cfn_lint(tmp_path):
         --glue-table iceberg://prod/ads.clicks --allow-model-deletion --memory-mb 2048
         --lifetime-seconds 300 --bucket-count 2 --architecture arm64 --alarm-email a@example.com
         --tag team=ads --tag rule=a=b --permissions-boundary {BOUNDARY}
-        --bucket-kms-key {KMS_KEY}"""
+        --scores s3://out --bucket-kms-key {KMS_KEY}"""
     text = run_command(tmp_path, "deploy", *options.split(), "--print-template").stdout
     assert cfnlint.api.lint(text, regions=["eu-west-1"]) == []
     resources = {name: item["Properties"] for name, item in json.loads(text)["Resources"].items()}
@@ -113,6 +118,9 @@ def test_schedule_sends_the_event_of_the_watchdog():
         ("ads", {"ListBucket"}),
         ("ads/logs/day_1.gz", {"GetObject"}),
         ("ads/logs-private/day_1.gz", set()),
+        ("out", {"ListBucket"}),
+        ("out/scores/a/part.parquet", {"GetObject", "PutObject"}),
+        ("out/scores-private/a", set()),
         ("other/logs/day_1.gz", set()),
         ("{}-7", {"ListBucket"}),
         ("{}-7/runs/a/rounds/1", {"GetObject", "PutObject", "DeleteObject"}),
@@ -139,6 +147,22 @@ def test_only_a_job_with_keep_count_lets_the_role_delete_models(keep_count):
     tables = {"data": data, "schedule": {"time": "02:00"}, "registry": {"keep_count": keep_count}}
     deployment = add_scheduled_jobs(DEPLOYMENT, [load_job_template(tables)])
     assert ("/models/*" in json.dumps(create_template(deployment))) == bool(keep_count)
+
+
+def test_role_may_delete_every_key_that_retention_deletes(monkeypatch):
+    registry = test_retention.create_deployment(3)
+    monkeypatch.setattr(registry.client, "delete", delete := AsyncMock())
+    asyncio.run(test_retention.delete_runs(registry))
+    deployment = Deployment(image=IMAGE, allows_model_deletion=True)
+    buckets = dict(zip(registry.buckets, deployment.get_platform().store.buckets, strict=False))
+    role = create_template(deployment)["Resources"]["FunctionRole"]["Properties"]
+    statements = role["Policies"][0]["PolicyDocument"]["Statement"]
+    (patterns,) = (s["Resource"] for s in statements if s["Action"] == ["s3:DeleteObject"])
+    assert delete.call_args_list
+    for call in delete.call_args_list:
+        for bucket, key in call.args[0]:
+            arn = f"arn:aws:s3:::{buckets[bucket]}/{key}"
+            assert any(fnmatch.fnmatchcase(arn, pattern) for pattern in patterns), key
 
 
 def test_option_lets_the_role_delete_models(tmp_path):
