@@ -13,6 +13,8 @@ from scatterfit.errors import MemoryLimitError
 
 MIN_CHECKED_SIZE = 8 << 20
 """The planned memory covers smaller allocations."""
+MIN_MAPPED_SIZE = 6 * 2**20
+"""A worker's heap retains smaller buffers. Larger ones, such as slices, would fragment it."""
 
 
 def trim_heap() -> None:

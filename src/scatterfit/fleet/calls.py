@@ -10,6 +10,7 @@ from scatterfit.config.platform import get_function_name
 from scatterfit.errors import FunctionError, WorkerImageError
 from scatterfit.fleet.invoker import LambdaLauncher
 from scatterfit.protocol.failures import create_invocation_failure
+from scatterfit.storage.credentials import summarize_aws_error
 
 
 class LambdaCaller(LambdaLauncher):
@@ -38,5 +39,4 @@ def _translate_errors(activity: str) -> Iterator[None]:
     try:
         yield
     except (BotoCoreError, ClientError) as error:
-        # The message of a signature error repeats the session token after line 1.
-        raise FunctionError(f"cannot {activity}: " + str(error).partition("\n")[0]) from None
+        raise FunctionError(f"cannot {activity}: {summarize_aws_error(error)}") from None

@@ -22,6 +22,7 @@ from scatterfit.config.platform import (
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.failures import QUOTA_FAILURE, Failure, create_invocation_failure
+from scatterfit.storage.credentials import summarize_aws_error
 
 CONCURRENCY = 32
 MAX_ATTEMPT_COUNT = 6
@@ -157,8 +158,7 @@ class LambdaLauncher:
             except (BotoCoreError, ClientError) as error:
                 code = error.response["Error"]["Code"] if isinstance(error, ClientError) else None
                 if code not in _PENDING_CODES or attempt == ACTIVATION_ATTEMPT_COUNT:
-                    # The message of a signature error repeats the session token after line 1.
-                    summary = str(error).partition("\n")[0]
+                    summary = summarize_aws_error(error)
                     raise FunctionError(f"cannot invoke {name}: {summary}") from None
             time.sleep(ACTIVATION_POLL_SECONDS)
 

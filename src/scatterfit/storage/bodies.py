@@ -6,10 +6,9 @@ import weakref
 from collections import deque
 from contextlib import suppress
 
+from scatterfit.core.memory import MIN_MAPPED_SIZE
 from scatterfit.kernels.pages import map_pages
 
-MIN_MAPPED_SIZE = 6 * 2**20
-"""A worker's heap retains smaller buffers."""
 HUGE_PAGE_SIZE = 2 * 2**20
 MAX_REUSED_SIZE = 32 * 2**20
 

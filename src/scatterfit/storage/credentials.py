@@ -69,3 +69,8 @@ def _find_chain_credentials() -> Any:
             "AWS_SECRET_ACCESS_KEY"
         ) from None
     return credentials
+
+
+def summarize_aws_error(error: Exception) -> str:
+    """Return the first line, because a signature error repeats the session token after it."""
+    return str(error).partition("\n")[0]

@@ -5,15 +5,13 @@ import gc
 import threading
 import time
 
-from scatterfit.core.memory import trim_heap
+from scatterfit.core.memory import MIN_MAPPED_SIZE, trim_heap
 
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
 M_ARENA_MAX = -8
 """Parameters of glibc's `mallopt`."""
 MAX_RETAINED_SIZE = 512 * 2**20
-MIN_MAPPED_SIZE = 6 * 2**20
-"""Larger buffers, such as downloaded blocks and slices, would fragment the heap."""
 THREAD_NAME_PREFIX = "invocation"
 THREAD_TIMEOUT_SECONDS = 5.0
 

@@ -18,6 +18,7 @@ from scatterfit.errors import DeploymentError, InvalidJobError
 from scatterfit.platforms.aws.settings import DEFAULT_NAME, Deployment
 from scatterfit.platforms.aws.stack import Stack
 from scatterfit.platforms.aws.template import create_template
+from scatterfit.storage.credentials import summarize_aws_error
 
 
 def apply_deployment(
@@ -48,8 +49,7 @@ def _open_stack(name: str, region: str | None) -> Iterator[Stack]:
     try:
         yield Stack(_create_client(region), name)
     except (BotoCoreError, ClientError) as error:
-        # The message of a signature error repeats the session token after line 1.
-        raise DeploymentError(f"stack {name}: " + str(error).partition("\n")[0]) from None
+        raise DeploymentError(f"stack {name}: {summarize_aws_error(error)}") from None
 
 
 def check_scheduled_job(deployment: Deployment, job: Job) -> None:

@@ -12,6 +12,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, PlannedJob, ResolvedJob, assign_workers
 from scatterfit.config.model import MAX_SHARD_COUNT, ResolvedTraining
 from scatterfit.config.section import extend_section
+from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.core.input_files import FileRange, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import create_empty_batch
@@ -45,7 +46,6 @@ START_SECONDS = 6.0
 FOLLOWING_COST = 0.5
 """Of the requests that watch a run for a second, in the same unit."""
 PARSED_BYTES_PER_SECOND = 200e6
-MEMORY_MB_PER_CPU = 1769
 BASE_MEMORY_MB = 560
 """The libraries, the downloads, the smallest prefetch buffer and one part."""
 EXPRESSION_MEMORY_MB = 150
@@ -137,7 +137,7 @@ def _estimate_seconds(
     read_size = dataset.size * dataset.layout.read_fraction
     cpu_seconds = read_size * dataset.layout.expansion / PARSED_BYTES_PER_SECOND
     cpu_seconds += dataset.summary.row_count * profile.evaluation_seconds_per_row
-    cpu_seconds *= environment.cpu_time_factor * max(1, MEMORY_MB_PER_CPU / memory_mb)
+    cpu_seconds *= environment.cpu_time_factor * max(1, MEMORY_MB_PER_VCPU / memory_mb)
     return max(cpu_seconds, read_size / environment.bytes_per_second)
 
 
