@@ -163,6 +163,7 @@ class TableModel(CompositeModel):
     def _replace_table(self, joined: Buffer, table: Buffer) -> Buffer:
         """Return `joined` with `table` as its first payload, without a copy if it already is."""
         previous, *dense = self._split_payloads(joined)
-        if np.may_share_memory(np.frombuffer(previous, np.uint8), np.frombuffer(table, np.uint8)):
+        old, new = (np.frombuffer(data, np.uint8) for data in (previous, table))
+        if (old.ctypes.data, len(old)) == (new.ctypes.data, len(new)):
             return joined
         return join_payloads([table, *dense])
