@@ -13,6 +13,7 @@ from scatterfit.data.formats.interface import Layout
 from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.order.alignment import list_file_ends
 from scatterfit.data.order.plan import STREAM_COUNT, ReadPlan
+from scatterfit.data.reader import MAX_CURSOR_SIZE, MIN_WHOLE_FILE_FRACTION
 from scatterfit.data.row_order import FILE_ORDER, RowOrder
 from scatterfit.data.skew import Skew, assume_skew
 from scatterfit.data.sources.content import READ_SIZE, WHOLE_FILE_SIZE
@@ -163,11 +164,13 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
 
 
 def count_file_gets(layout: Layout, file_size: int) -> int:
-    """Parquet's first bytes and its footer take a request each."""
+    """Parquet's first bytes and its footer take a request each, unless the file is read whole."""
     if file_size <= WHOLE_FILE_SIZE:
         return min(file_size, 1)
     if layout.format != "parquet":
         return math.ceil(file_size / READ_SIZE)
+    if file_size <= MAX_CURSOR_SIZE and layout.read_fraction >= MIN_WHOLE_FILE_FRACTION:
+        return 1
     span_size = max(layout.unit_size, READ_SIZE * (layout.range_count <= 1), 1)
     return 2 + layout.range_count * max(1, round(file_size / span_size))
 

@@ -15,7 +15,10 @@ MAX_DIRECT_KEY_SHARD_COUNT = 900
 
 
 class Step(StrEnum):
-    """The kind of a task, named after its output. A task reads only outputs of earlier steps."""
+    """The kind of a task, named after its output.
+
+    A task reads only outputs of steps that are declared before its own. `StepOrder` relies on that.
+    """
 
     KEYS = "keys"
     RELAYED_KEYS = "relayed-keys"
