@@ -156,6 +156,14 @@ class TableModel(CompositeModel):
         rows = self.requests.partition.slices[slice_index]
         table = convert(rows, SliceState(parameters[0], owner_state[0]))
         return SliceState(
-            join_payloads([table.parameters, *parameters[1:]]),
-            join_payloads([table.optimizer_state, *owner_state[1:]]),
+            self._replace_table(state.parameters, table.parameters),
+            self._replace_table(state.optimizer_state, table.optimizer_state),
         )
+
+    def _replace_table(self, joined: Buffer, table: Buffer) -> Buffer:
+        """Return `joined` with `table` as its first payload, without a copy if it already is."""
+        previous, *dense = self._split_payloads(joined)
+        old, new = (np.frombuffer(data, np.uint8) for data in (previous, table))
+        if (old.ctypes.data, len(old)) == (new.ctypes.data, len(new)):
+            return joined
+        return join_payloads([table, *dense])
