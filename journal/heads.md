@@ -80,6 +80,9 @@ The generated job on raw streams has a holdout. With 3 shards and conversions op
 | 6M | 0.976 | 0.935, on 1,093 conversions, which are 2.7% more than their true probabilities predict |
 | 40M | 0.975 | 0.959 |
 
+With one shard, three seeds at 6M have 0.945, 1.012 and 1.013 for conversions. With a registry, which
+[forecasts the serving day](chains-on-raw-streams.md#a-history-of-daily-levels), the first two have 0.964 and 1.025.
+
 At 6M, the emulator's bill at list prices was $0.0070 and $0.0072 in two runs, against $0.0066 in one run for clicks alone.
 
 ## Rows, sums and the gate

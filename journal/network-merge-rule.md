@@ -9,6 +9,8 @@ the rows: 16 to 26 fields with millions of Zipf ids, in time order, with driftin
 fields' ids replaced. **Only the truth `cubic` decided anything here.** `mlp`, `trees` and `fm` gave the verdict. (The
 constants that did not change came from an earlier generator of the kind `mlp`.)
 
+[A later study](network-schedule.md) changed the schedule of large shards and the pilot of very many.
+
 ## What was tried
 
 These figures are simulated: the product's kernel with an exact exchange. Each is the mean of two seeds on 8 million rows

@@ -44,6 +44,21 @@ the earlier rule, since these runs do not cover them.
 
 A longer pilot was rejected for large jobs: a task with a working set holds its rows, so the pilot would set every worker's memory.
 
+## The round count
+
+`streams` with 500M rows and 100M parameters, a tenth of the fortnight job. With their default rates, `fm` has 4.917 and one shard 3.420.
+
+| 32 shards, `ramped` | 64 rounds | 91 rounds, the default |
+| --- | --- | --- |
+| The earlier rule | 3.719 (80%) | 3.637 (86%) |
+| **The new rule** | 3.637 (86%) | 3.593 (88%) |
+| With a collinearity that falls to 1.0 | | 3.551 (91%) |
+
+The default stays at `16 √K` rounds. For `12 √K`, the planner projects $1.23 and 708 s instead of $1.27 and 737 s, because larger
+rounds need more memory. That would leave no margin above 85%. The gain at 5 billion rows was not measured.
+
+On the truth `fm` with 32M rows and 32 shards, the new rule has 4.60 and sequential `fm` 4.36, so it keeps 99% of the improvement.
+
 ## 300 small shards
 
 `cubic` with 8M rows and 26 rounds. `fm` has 12.30 on one shard and 12.48 on these, and `deepfm` 8.58 on one.
@@ -57,5 +72,6 @@ A longer pilot was rejected for large jobs: a task with a working set holds its 
 | That with one Newton-Schulz iteration; with the sequential dense rate | | 12.88; 13.26 |
 | That with minibatches of 128 instead of 32 | | 11.77 |
 
-So the pilot now has 10,000 rows per shard, up to 40%, which trades parallelism for quality. `dcn` lost because its batch size
+So the pilot now has 10,000 rows per shard, up to 40%, which trades parallelism for quality. It retains 67% on `cubic`,
+87% on `trees` and only 54% on `mlp`, against baselines without the intercept. `dcn` lost because its batch size
 followed the small shards, also in the pilot. It now follows the larger of the two, and has 11.56.
