@@ -152,6 +152,19 @@ def test_resume_completes_the_directory_of_a_cancelled_run(platform, model_direc
         assert pq.read_table("scores").to_pydict() == {"prediction": expected}
 
 
+def test_refused_download_leaves_no_file_in_the_directory(platform, model_directory):
+    generate_rows(500).to_parquet("rows.parquet")
+
+    def write_other_output(_):
+        Path("scores").mkdir(exist_ok=True)
+        Path("scores/other.parquet").touch()
+
+    arguments = model_directory, "rows.parquet", "scores"
+    with pytest.raises(InvalidJobError, match="must be empty"):
+        scatterfit.score(*arguments, platform=platform, on_progress=write_other_output)
+    assert [path.name for path in Path("scores").iterdir()] == ["other.parquet"]
+
+
 @pytest.mark.parametrize(
     ("options", "message"),
     [

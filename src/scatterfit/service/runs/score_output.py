@@ -87,21 +87,24 @@ async def finish_output(run: Run, scoring: ScoringSpec, directory: OutputPath | 
 async def _download_parts(client: StoreClient, scoring: ScoringSpec, directory: Path) -> None:
     """The files have hidden names until all are on disk."""
 
-    async def download_file(name: str) -> Path:
+    async def read_file(name: str) -> Buffer:
         if (content := await _read_object(client, scoring.locate_file(name))) is None:
             raise InvalidJobError(
                 f"the store no longer has {name}: the scores were deleted, or already moved to a "
                 "directory"
             )
+        return content
+
+    async def download_file(name: str) -> Path:
         path = directory / f".{name}.tmp"
-        await asyncio.to_thread(_write_file, path, content)
+        await asyncio.to_thread(_write_file, path, await read_file(name))
         return path
 
-    index_path = await download_file(SUCCESS_NAME)
-    names = list(msgspec.json.decode(index_path.read_bytes(), type=OutputIndex).files)
+    names = list(msgspec.json.decode(await read_file(SUCCESS_NAME), type=OutputIndex).files)
     _check_empty(directory, _list_visible_names(directory).difference(names))
+    names.append(SUCCESS_NAME)
     paths = await map_concurrently(download_file, names, DOWNLOAD_CONCURRENCY)
-    for path, name in zip([*paths, index_path], [*names, SUCCESS_NAME], strict=True):
+    for path, name in zip(paths, names, strict=True):
         path.replace(directory / name)
 
 
