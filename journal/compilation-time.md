@@ -29,3 +29,16 @@ Timing could not show a difference on that machine, where one kernel varied by a
 operations and reference counts of each cached kernel before and after did.
 So did both versions as concurrent processes on one core: the fastest of ten rounds of `fm`, `linear` and `deepfm` differed by
 -3% to +5% on three cores, with a median of +1%.
+
+## Whole commands
+
+Seconds on two cores of an idle machine, in three alternating runs with compiled bytecode and no reused inspection (measured):
+
+| Command | a154f47 | Now |
+| --- | --- | --- |
+| The first `demo` | 73.3, 69.1, 69.4 | 43.6, 43.5, 41.2 |
+| `train` of 60,000 rows | 6.5, 5.8, 5.9 | 6.3, 6.5, 6.3 |
+| The same with an empty registry | 13.0, 13.1, 13.0 | 13.2, 13.3, 13.6 |
+
+The goal of 35 s for the demo is missed. Half of a small `train` is the one worker's start and round. The gate runs in a cold
+function and sends over a hundred requests one after the other.
