@@ -58,6 +58,7 @@ def draw_job(
         "model": model,
         "training": training,
         **draw_optional_keys(random, date=[datetime.date(2024, 2, 29)]),
+        **draw_optional_keys(Random(f"hour {training['seed']}"), hour=[13]),
     }
     if logs.has_time:
         data |= _draw_time(time_random, data)

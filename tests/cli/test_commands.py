@@ -16,7 +16,7 @@ from tests.jobs import COMMAND, run_command, run_json_command, write_job
 
 def test_help_starts_with_the_first_commands_of_a_user(tmp_path):
     commands = run_command(tmp_path, "-h").stdout.partition("Commands:")[2]
-    assert re.findall(r"^  (\w+)", commands, re.MULTILINE)[:2] == ["demo", "train"]
+    assert re.findall(r"^  (\w+)", commands, re.MULTILINE)[:3] == ["init", "demo", "train"]
 
 
 def test_version_is_printed(tmp_path):

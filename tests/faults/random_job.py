@@ -151,7 +151,7 @@ def _draw_final_damage(random, round_count):
 
 
 def _draw_registry(random):
-    return draw_optional_keys(
+    table = draw_optional_keys(
         random,
         warm_start=[False],
         require_comparison=[False],
@@ -167,3 +167,5 @@ def _draw_registry(random):
         promote=[False],
         keep_count=[1],
     )
+    # A separate generator leaves the other draws of each seed unchanged.
+    return table | draw_optional_keys(Random(repr(table)), max_auc_gain_share=[1])
