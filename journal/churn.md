@@ -62,7 +62,7 @@ deaths, and each restart counted from 0. A restart now counts as the death of ev
 | --- | --- | --- | --- |
 | Before | 595, two stalls | 542 to 693 | 715 to 889 |
 | Leases | 595, two stalls | 601, 766, one stall | 622 to 739 |
-| Leases, also after a restart | 314, 323, one stall | 317 to 485 | 269 to 438 |
+| Leases, also after a restart | 269, 388, one stall | 220 to 507 | 353 to 487 |
 
 One or two workers still often die before anyone can replace them. The watchdog then needs up to 90 s for each attempt, so the run can
 reach its stall timeout. Before this change, so did every tested fleet with tasks of 14 s, which three of four attempts do not survive. That case
