@@ -36,3 +36,44 @@ real machines costs the difference between the median and the slowest one, four 
 
 Wrong guess: I first read the growth of the rounds' row counts in the log as the counts themselves, and reported nearly empty rounds.
 They had 9M to 17M rows.
+
+## One level and 40 shards
+
+The later runs used new streams (seed 20270112) on 32 machines: 20 for the workers and the logs, 11 for 21 run buckets, and the client.
+One of those buckets was on a disk, so that its machine could lose power. Few of these hosts were persistently slow, so the
+comparison with the first run does not isolate any change.
+
+At commit faf37766, the defaults chose 64 shards, for a projected $1.87. I cancelled that run after its join, which took 119 s,
+and [changed the planner](planner.md). With `training.shard_count = 40`, the job took **776 s and $1.32** (functions $0.85, requests
+$0.40, storage $0.07). About $0.2 of the difference from the first run is [accounting](round-costs.md): a deleted object is now billed for an hour.
+
+| Step | Seconds per worker |
+| --- | --- |
+| Inspection, which is not billed | 33 |
+| The join: scanning keys; owners and answers | 80; 48 |
+| Training and encoding | 204 |
+| Listing keys and building working sets | 16 |
+| Uploading contributions; waiting for all of them | 27; 147 |
+| Merging; checkpoints | 36; 14 |
+| Uploading rows; waiting for them and downloading them | 47; 112 |
+
+A worker used 390 s of CPU in 741 s. A full round moves 15 MB of contributions and 31 MB of rows in each direction, in four
+transfers of which none overlaps training. That is 1.2 s of its 5.9 s at 78 MB/s. The slowest worker trains 1.35 times as long as the median one.
+
+The goal of 6 minutes and $0.65 is out of reach of this design: the CPU time alone costs $0.45, and the requests $0.40. It would need
+rounds that overlap the exchange with training, or fewer rows per response, and far fewer GETs.
+
+## Machine faults
+
+The same commit and fleet, with lifetimes of 240 s: **the same digest, in 855 s and for $1.56.** There were 181 invocations, of which 4
+were lost. Each worker machine also serves logs, so its failure delays the readers too.
+
+| Start, s | Fault | Slowest round nearby, s |
+| --- | --- | --- |
+| 80 | A worker machine is killed, and restarts after 5 s | The join ended 3 s later than without faults |
+| 135 | One is paused for 10 s | In the same join |
+| 300 | One is partitioned for 10 s | 15 |
+| 370 | The store machine with the disk loses power, and restarts after 5 s | 10 |
+| 430 | A worker machine has 200 Mbit/s for 40 s | 21 |
+| 530 | One is killed, and restarts after 5 s | 23 |
+| 585 | One is paused for 10 s | 17 |
