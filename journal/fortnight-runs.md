@@ -70,7 +70,7 @@ were lost. Each worker machine also serves logs, so its failure delays the reade
 
 | Start, s | Fault | Slowest round nearby, s |
 | --- | --- | --- |
-| 80 | A worker machine is killed, and restarts after 5 s | The join ended 3 s later than without faults |
+| 80 | A worker machine is killed, and restarts after 5 s | The join took 1 s longer than without faults |
 | 135 | One is paused for 10 s | In the same join |
 | 300 | One is partitioned for 10 s | 15 |
 | 370 | The store machine with the disk loses power, and restarts after 5 s | 10 |
