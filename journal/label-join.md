@@ -73,6 +73,12 @@ planner's time per file was raised from 4 to 9 ms afterwards. The profile is fla
 Python, 90 in the event loop, 85 in the HTTP client, 85 in copies and page faults, 45 in NumPy and Arrow, and 40 in Snappy. Opening 8
 files ahead instead of 32 changed nothing. Untried: hashing keys straight from Parquet pages, which would save three copies or 30 ns.
 
+Later runs took 0.76 to 1.05 µs, and were not repeated on their input. With 40M impressions in 432 files, the command gave 0.63 µs
+before [response bodies were reused](worker-row-cost.md#receiving-and-raw-streams), and 0.63, 0.62 and 0.63 µs afterwards. So the figure
+holds only for about 80,000 impressions per file or more. The table above implies 11 ms per file and 0.48 µs per row, which gives the
+higher range for 25M to 50M impressions over 14 days. That is the likely cause, besides the machine's load. In one process, a source
+takes 0.20 to 0.24 µs per impression, of which Snappy has 0.05.
+
 In training, applying the answers added about 100 ns per row, of which 43 were the fancy index that dropped the duplicates.
 `select_rows` now uses `take`, which was not timed again.
 

@@ -22,3 +22,16 @@ would have kept apart. For null words that is exactly the sample's rule.
 | What happens then | The run fails | A restart with the revised rule needs no key, but the spec, the export and the gate all assume one feature spec |
 
 The other notations (`7.0`, `f`, times, the case of UUIDs) are still decided by the sample alone.
+
+## Cost
+
+Measured on a loaded machine, for 26 hexadecimal and 13 numeric columns, as medians of 26 alternating passes on each of two cores:
+
+| Decoding, ns per row | Without the codes | With them |
+| --- | --- | --- |
+| Text | 252, 294 | 275, 321 |
+| Parquet | 412, 439 | 461, 483 |
+
+That is 9% to 12% of decoding, and about 2% of a worker's CPU time. The aim of being far cheaper than the check of each batch
+was missed. That check had once been measured at 17% for text, but took only 1% to 5% when it was timed again. The first version of the
+codes took 20% to 45%, mostly because it read the hash of every row with an integer, which missed the cache.

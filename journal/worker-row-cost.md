@@ -84,3 +84,45 @@ misses the aim of 1.3. Opening a file takes 0.18 ms in a loop and 1.1 ms in a wo
 its thread wakes on cold caches. The GET takes as much again. Reusing the parser and opening files in
 bursts saved 4% and 7% in two runs, which is not enough. They were dropped: the job uses 95% of its link, so
 its bill does not depend on that CPU time.
+
+## Receiving, and raw streams
+
+`py-spy` on real workers, one run each on a loaded machine, as shares of the samples:
+
+| | Text | Gzip | Parquet | Raw streams with `deepfm` |
+| --- | --- | --- | --- | --- |
+| The training kernel | 28% | 29% | 33% | 33% |
+| Decompressing, parsing and hashing | 17% | 35% | 25% | 7% |
+| Allocating response bodies | 10% | 2% | 4% | 2% |
+
+| Change | Measured effect | Verdict |
+| --- | --- | --- |
+| A new mapping of huge pages for each body, with text parsed in parts of 6 MiB | 49 CPU seconds for 24M rows of text, beside 47 for a154f47. Clearing the pages still took 4% | Not enough |
+| **Reusing one mapping** | 54 to 47 CPU seconds for those rows, in one pair of runs side by side | Kept |
+| **Parts of 6 MiB** | Decoding text: 343 to 321 ns, and 276 to 275 on another core | Kept, since the batches stay on the heap |
+| **Fewer copies for minibatches, heads and hourly labels** | Reading, flagging and profiling a row of raw streams: 320 to 275 ns | Kept |
+| Decoding all plain Parquet columns side by side in one kernel, in blocks of 2,048 rows, with the hash and the spelling code in one word | 439 to 443 ns, and 483 to 529 with the codes | Dropped. The transposition became cheap, but the lookups became slower, probably because the dictionaries evicted each other |
+
+The `deepfm` kernel has no large lever that keeps its bits. A task on 1.2M rows of 20 fields with 1B parameters takes 1.07 µs per row.
+By sampled addresses, 35% are fused multiply-adds, 10% cache misses of the table, 7% the working set's positions, 5% the lists of
+active units and 5% RMSProp.
+
+The bill for 48M rows, two shards and 4M parameters against a154f47, in three pairs of runs, with the logs in the store. It has the
+functions and requests at list prices, and includes other changes, such as those of [shorter rounds](shorter-rounds.md). Text and
+Parquet ran side by side, and gzip alternately.
+
+| | Bill, relative | Seconds at a154f47 | Seconds |
+| --- | --- | --- | --- |
+| Text | 0.90, 0.91, 0.89 | 102, 100, 92 | 90, 91, 82 |
+| Gzip | 0.87, 0.98, 1.01 | 56, 44, 45 | 49, 44, 46 |
+| Parquet | 0.84, 0.85, 0.89 | 56, 52, 51 | 46, 46, 47 |
+| All | 0.87, 0.92, 0.93 | | |
+
+That misses the target of 0.75. Requests are 41% of the bill, mostly 176 to 219 PUTs for 12 rounds, and text is within 15% of its
+link's limit. A text worker now peaks at 513 to 615 MB instead of 479 to 504, and the planner predicts 547. The cause was not isolated.
+
+## A shuffle of JSON lines
+
+A shuffle of 800,000 rows took 20 to 32 s of CPU time, against under 8 s in file order. The cost is per block and not per row. A modest
+input has `MIN_BLOCK_COUNT` = 4,096 blocks, and each opens a cursor with its own parser and thread: 6.3 s for 4,276 cursors, besides the
+threads themselves. Parsing took 4.6 instead of 4.1 s. Fewer blocks would change the bits of released jobs, so nothing was changed.
