@@ -24,9 +24,12 @@ class StorageLedger:
         self._swept_size += size
 
     def record_commit(self, round_index: int) -> None:
-        """Count the outputs that `collect_garbage` deletes up to this commit."""
+        """Count the outputs that `collect_garbage` deletes before this commit.
+
+        This commit's deletion may still be in flight, and a cancellation would interrupt it.
+        """
         for index in list(self._round_sizes):
-            if index <= round_index - RETAINED_ROUND_COUNT:
+            if index < round_index - RETAINED_ROUND_COUNT:
                 self._usage.short_lived_bytes += self._round_sizes.pop(index)
 
     def record_completion(self) -> None:
