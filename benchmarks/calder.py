@@ -8,6 +8,12 @@ from benchmarks import machines
 from benchmarks.calder_logs import SUFFIXES, LogLayout, estimate_row_count, generate_bucket
 from scatterfit.emulator.daemon import STORE_DIRECTORY_NAME
 
+FLEETS = {
+    "planned": {},
+    "fast": {"limits": {"deadline_seconds": 55}},
+    "300": {"training": {"shard_count": 300}, "workers": {"count": 300, "memory_mb": 3008}},
+}
+
 
 def create_parser():
     parser, add_command, job_parsers = machines.create_parser(__doc__, create_job)
@@ -22,6 +28,7 @@ def create_parser():
     for job_parser in job_parsers:
         add = job_parser.add_argument
         add("--input-format", choices=SUFFIXES, default="parquet")
+        add("--fleet", choices=FLEETS, default="planned")
         add("--parameter-count", type=int, default=50_000_000)
         add("--input-fraction", type=float, default=1.0, help="use only the first files")
     return parser
@@ -66,6 +73,7 @@ def create_job(arguments):
         "name": "calder",
         "data": {"train": train, "holdout": holdout},
         "model": {"parameter_count": arguments.parameter_count},
+        **FLEETS[arguments.fleet],
     }
 
 

@@ -34,7 +34,7 @@ class StreamLayout(msgspec.Struct, frozen=True, kw_only=True):
 
 def create_parser():
     parser, add_command, job_parsers = machines.create_parser(__doc__, create_job)
-    parser.set_defaults(input_format="parquet")
+    parser.set_defaults(input_format="parquet", fleet="planned")
     configure = add_command("configure", write_configuration)
     machines.add_platform_options(configure)
     configure.add_argument("--row-count", type=int, default=5_000_000_000)

@@ -173,7 +173,7 @@ def run_job(arguments):
     fields = json.loads(result.encode_json()) | {
         "input_format": arguments.input_format,
         "parameter_count": spec.job.model.parameter_count,
-        "fleet": str(arguments.worker_count or arguments.shard_count or "planned"),
+        "fleet": str(arguments.worker_count or arguments.shard_count or arguments.fleet),
         "input_bytes": sum(file.size for file in files),
         "worker_count": spec.job.workers.count,
         "shard_count": spec.shard_count,
