@@ -109,7 +109,7 @@ def select_host_buckets(arguments, buckets):
 
 
 def complete_job(arguments):
-    """Return the job with the options applied. A value of None removes its key."""
+    """Return the job with the options applied. A null in `--tables` removes its key."""
     job = arguments.create_job(arguments)
     options = {
         "training": {"shard_count": arguments.shard_count, "round_count": arguments.round_count},
@@ -119,10 +119,14 @@ def complete_job(arguments):
             "lifetime_seconds": arguments.lifetime_seconds,
         },
     }
-    for name, changes in (*options.items(), *arguments.tables.items()):
-        table = job.get(name, {}) | changes
-        job[name] = {key: value for key, value in table.items() if value is not None}
+    for name in options | arguments.tables:
+        table = job.get(name, {}) | _omit_none_values(options.get(name, {}))
+        job[name] = _omit_none_values(table | arguments.tables.get(name, {}))
     return job
+
+
+def _omit_none_values(table):
+    return {key: value for key, value in table.items() if value is not None}
 
 
 def print_job(arguments):

@@ -36,7 +36,8 @@ class EmulatorConfig(ConfigSection, frozen=True, kw_only=True):
     worker_bytes_per_second: _Limit = WORKER_BYTES_PER_SECOND
     """The bandwidth of each worker in each direction. 0 is unlimited."""
     store_process_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None
-    """The number of store server processes. The default is one for every 4 cores."""
+    """The number of store server processes. The default is one for every 4 cores, or for every 2
+    on a machine that runs no workers."""
     concurrency_quota: PositiveInt = 1000
     """The number of invocations that can run at once. Further events wait in a queue."""
     cold_start_seconds: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.25

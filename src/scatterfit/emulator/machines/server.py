@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.platform import Credentials, PlatformConfig
+from scatterfit.core.concurrency import get_core_count
 from scatterfit.emulator.daemon import STORE_DIRECTORY_NAME, create_stop_event, open_store
 from scatterfit.emulator.functions.scheduler import WatchdogEvent
 from scatterfit.emulator.functions.server import FunctionServer
@@ -95,6 +96,9 @@ async def _serve_until_stopped(
     # Without this, the same request of every machine would draw the same latency.
     seed = zlib.crc32(f"{machine.config.seed}/{machine.host}".encode())
     config = replace(machine.config, seed=seed)
+    if config.store_process_count is None and not machine.worker_core_count:
+        # The polls of a large fleet saturate a single process: see journal/calder-runs.md.
+        config = replace(config, store_process_count=max(get_core_count() // 2, 1))
     directory = machine.directory
     revision_check = None
     async with contextlib.AsyncExitStack() as stack:
