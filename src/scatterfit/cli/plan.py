@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 import scatterfit
+from scatterfit.cli.allocation import share_one_heap
 from scatterfit.cli.application import (
     DateOption,
     JobArgument,
@@ -32,6 +33,7 @@ def plan_job(
     platform: PlatformOption = None,
 ) -> None:
     """Predict the time, bill and memory of a job, and spend nothing."""
+    share_one_heap()
     job = scatterfit.load_job(job_path, date, overrides=parse_overrides(assignments))
     plan = scatterfit.plan(job, platform=platform)
     if is_json:

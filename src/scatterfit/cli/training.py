@@ -9,6 +9,7 @@ import typer
 from msgspec.structs import replace
 
 import scatterfit
+from scatterfit.cli.allocation import share_one_heap
 from scatterfit.cli.application import (
     CheckOption,
     DateOption,
@@ -78,6 +79,7 @@ def train_job(
     platform: PlatformOption = None,
 ) -> None:
     """Run a job on function workers."""
+    share_one_heap()
     job = scatterfit.load_job(job_path, date, overrides=parse_overrides(assignments))
     if is_trial and job.registry is not None:
         job = replace(job, registry=replace(job.registry, promote=False))

@@ -101,8 +101,15 @@ class BotoRequests:
                 return objects
             parameters["ContinuationToken"] = page["NextContinuationToken"]
 
-    def _create_boto_client(self, endpoint: str | None) -> Any:
+    @functools.cached_property
+    def _session(self) -> Any:
+        """Shared by all endpoints, since each session parses the service model for 0.1 s."""
         import boto3  # This takes 0.2 s, which a job with small files does not spend.
+
+        keys = structs.asdict(self._credentials) if self._credentials else {}
+        return boto3.Session(**{f"aws_{name}": value for name, value in keys.items()})
+
+    def _create_boto_client(self, endpoint: str | None) -> Any:
         from botocore.config import Config
 
         config = Config(
@@ -117,9 +124,8 @@ class BotoRequests:
                 "payload_signing_enabled": False,
             },
         )
-        keys = structs.asdict(self._credentials) if self._credentials else {}
-        session = boto3.Session(**{f"aws_{name}": value for name, value in keys.items()})
-        client = session.client("s3", self._config.region, endpoint_url=endpoint, config=config)
+        region = self._config.region
+        client = self._session.client("s3", region, endpoint_url=endpoint, config=config)
         client.meta.events.register("after-call.s3", _mark_truncated_request)
         return client
 

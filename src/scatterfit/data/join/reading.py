@@ -20,11 +20,14 @@ class KeyOrigin(NamedTuple):
     file: InputFile
 
 
-def create_key_reader(stream: KeyInput, source: FileSource) -> RangeReader:
+def create_key_reader(
+    stream: KeyInput, source: FileSource, reads_heads: bool = False
+) -> RangeReader:
     columns = get_columns(stream.config)._replace(
         has_times=True, requires_times=stream.requires_times, has_row_keys=True, has_positions=True
     )
-    return RangeReader(stream.files, RowRequest(stream.config, columns), source, stream.layout)
+    request = RowRequest(stream.config, columns, reads_heads=reads_heads)
+    return RangeReader(stream.files, request, source, stream.layout)
 
 
 def iterate_keys(

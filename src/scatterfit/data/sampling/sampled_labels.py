@@ -16,7 +16,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.fingerprints import select_lowest
 from scatterfit.data.formats.interface import Cursor, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
-from scatterfit.data.join.reading import iterate_keys
+from scatterfit.data.join.reading import create_key_reader, iterate_keys
 from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.labels.cursors import OpenCursor
 from scatterfit.data.labels.flags import add_label_flags
@@ -113,10 +113,10 @@ def _read_heads(stream: KeyInput, source: FileSource) -> Iterator[RowBatch]:
     offsets = np.linspace(1, stream.size, HEAD_COUNT if stream.size else 0)
     indices = np.cumsum([file.size for file in stream.files]).searchsorted(offsets)
     size = 1 + round(HEAD_EVENT_COUNT * stream.layout.row_size)
+    reader = create_key_reader(stream, source, reads_heads=True)
 
     def read_head(index: int) -> list[RowBatch]:
-        head = FileRange(index, 0, min(size, stream.files[index].size))
-        return list(iterate_keys(stream, [head], source))
+        return reader.read_range(FileRange(index, 0, min(size, stream.files[index].size)))
 
     heads = map_ahead(read_head, np.unique(indices).tolist(), stream.layout.limit_concurrency(16))
     return chain.from_iterable(heads)

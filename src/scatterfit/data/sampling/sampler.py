@@ -175,9 +175,9 @@ class Sampler:
         count = CONCURRENCY if self.is_exact or self.layout.is_streamed else ROW_GROUP_CONCURRENCY
         return self._limit_concurrency(count)
 
-    def _get_divisor(self, effort: float) -> int:
-        is_large = self.size * self.layout.read_fraction > 2 * MAX_DOWNLOAD_SIZE * effort
-        return self._divisor if self.layout.footer_size and is_large and effort <= 1 else 1
+    def _get_divisor(self, layout: Layout, effort: float) -> int:
+        is_large = self.size * layout.read_fraction > 2 * MAX_DOWNLOAD_SIZE * effort
+        return self._divisor if layout.footer_size and is_large and effort <= 1 else 1
 
     def _limit_concurrency(self, count: int) -> int:
         return min(
@@ -186,13 +186,17 @@ class Sampler:
 
     def _set_layout(self, request: RowRequest) -> None:
         """Describe evenly spaced files, which include the first and the last."""
-        offsets = select_evenly(self.size, DESCRIBED_FILE_COUNT)
-        indices = [bisect_right(self._offsets, offset) - 1 for offset in offsets]
-        self._describe_files(indices[-1:], request)  # Its footer limits the concurrency.
-        layouts = list(map(self._describe_files(indices, request).__getitem__, indices))
-        if any(layout.footer_size for layout in layouts):  # A large footer makes its file large.
-            sizes = {index: file.size for index, file in enumerate(self.files) if file.size}
-            self._describe_files(nlargest(DESCRIBED_FILE_COUNT, sizes, sizes.__getitem__), request)
+        last_index = bisect_right(self._offsets, self.size - 1) - 1
+        # Its footer limits the concurrency.
+        last_layout = self._describe_files([last_index], request)[last_index]
+        count = DESCRIBED_FILE_COUNT // self._get_divisor(last_layout, self._efforts[0])
+        indices = [bisect_right(self._offsets, i) - 1 for i in select_evenly(self.size, count)]
+        sizes = {index: file.size for index, file in enumerate(self.files) if file.size}
+        largest = nlargest(count, sizes, sizes.__getitem__)  # A large footer makes its file large.
+        self._describe_files(indices + largest * bool(last_layout.footer_size), request)
+        layouts = [self._file_layouts[index] for index in indices]
+        if any(layout.footer_size for layout in layouts):
+            self._describe_files(largest, request)
         typical = sorted(layouts, key=lambda layout: layout.unit_size)[len(layouts) // 2]
         expansions = [layout.expansion for layout in layouts if layout.expansion != 1]
         typical = replace(typical, expansion=statistics.median(expansions or [1]), unit_offsets=())
@@ -266,7 +270,7 @@ class Sampler:
         return sorted({file for i in indices for file in range(bounds[i], bounds[i + 2] + 1)})
 
     def _sample_rows(self, request: RowRequest, effort: float) -> list[RowSample]:
-        divisor = self._get_divisor(effort)
+        divisor = self._get_divisor(self.layout, effort)
         self.is_reduced = divisor > 1
         growth = 2 * divisor if self.is_reduced else 1
         row_count = SAMPLE_ROW_COUNT * growth
@@ -295,16 +299,19 @@ class Sampler:
         affordable_count = MAX_DOWNLOAD_SIZE * effort / self._head_size
         count = int(min(sample_count, max(MIN_DRAW_COUNT * min(1, effort), affordable_count)))
         positions = draw_positions(files, math.ceil(count / divisor))
-        indices = {file_index for file_index, _ in positions}
         first_index, last_index = (bisect_right(self._offsets, i) - 1 for i in (0, self.size - 1))
+        ends = [(first_index, 0.0), (last_index, 1.0)] if effort >= 1 else []
+        if ends and divisor > 1:  # All units must be alike, so the ends can count as draws.
+            positions = [ends[0], *positions[1:-1], ends[1]]
+        indices = {file_index for file_index, _ in positions}
         strata: Sequence[int] = [0] * len(files)
         if effort >= 1:
             strata = range(len(files)) if len(files) <= count else number_partitions(files, count)
-            indices.update(choose_probed_files(files, strata, indices, count // 4 // divisor))
+            probe_count = 1 if divisor > 1 else count // 4
+            indices.update(choose_probed_files(files, strata, indices, probe_count))
             indices.update((first_index, last_index))
         layouts = self._describe_files(indices, request)
         locator = UnitLocator(files, layouts, row_count * sample_count / len(positions))
-        ends = [(first_index, 0.0), (last_index, 1.0)] if effort >= 1 else []
         units = locator.choose_units(positions, ends, MAX_DOWNLOAD_SIZE * effort / divisor)
         return weigh_units(units, files, strata)
 

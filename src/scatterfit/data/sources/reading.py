@@ -96,10 +96,14 @@ class FileReader:
         end = min(end, self.file.size)
         if start >= end:
             return b""
+        return self.get_buffered_range(start, end) or self._storage.read_file(self.file, start, end)
+
+    def get_buffered_range(self, start: int, end: int) -> Buffer | None:
+        """Return the bytes `start` to `end` if this reader holds them in memory."""
         index = bisect_right(self._starts, start) - 1
         if index >= 0 and end <= self._starts[index] + len(self._buffers[index]):
             return memoryview(self._buffers[index])[start - self._starts[index] :][: end - start]
-        return self._storage.read_file(self.file, start, end)
+        return None
 
     def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
         """Act as the `FileSource` of this one file."""

@@ -3,9 +3,10 @@
 Only imported for a job with that key. See journal/declared-time.md.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from itertools import islice
+from statistics import median_high
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,9 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile, TailSource, TimeKind
 from scatterfit.data.dataset import describe_files
 from scatterfit.data.formats.parquet.footer import (
+    TAIL_SIZE,
+    TRAILER_SIZE,
+    parse_footer_size,
     read_footer,
     read_trailer,
     translate_parquet_errors,
@@ -33,9 +37,9 @@ HEAD_SIZE = 32 << 10
 MAX_HEAD_COUNT = 512
 """Of more files with dated paths, only the first of each date is read."""
 CONCURRENCY = 16
-TAIL_SIZE = 64 << 10
-"""What pyarrow reads of a file before it knows the size of the footer."""
-TAIL_BATCH_SIZE = 1024
+FIRST_TAIL_COUNT = 128
+TAIL_BATCH_SIZE = 64 << 20
+"""The bytes of the footers that are downloaded before they are decoded."""
 
 _TEXT_SUFFIXES = (".csv", ".tsv", ".json", ".jsonl", ".gz", ".zst")
 
@@ -143,12 +147,25 @@ def _read_footers(
             groups = [] if footer.is_empty else list_group_bounds(reader, footer, config)
         return [item for i, item in enumerate(groups) if footer.metadata.row_group(i).num_rows]
 
-    statistics: list[list[ColumnBounds | None]] = []
-    for start in range(0, len(files), TAIL_BATCH_SIZE):
-        batch = files[start : start + TAIL_BATCH_SIZE]
-        statistics += map(read_bounds, batch, source.read_tails(batch, TAIL_SIZE))
+    statistics = list(map(read_bounds, files, _iterate_tails(files, source)))
     bounds = iter(convert_bounds([item for groups in statistics for item in groups], config))
     return [list(islice(bounds, len(groups))) for groups in statistics]
+
+
+def _iterate_tails(files: Sequence[InputFile], source: TailSource) -> Iterator[Buffer]:
+    """Yield the end of each file. The footers of a batch set the request size of the next one."""
+    tail_size = TAIL_SIZE
+    count = FIRST_TAIL_COUNT
+    while batch := files[:count]:
+        tails = dict(zip(batch, source.read_tails(batch, tail_size), strict=True))
+        sizes = {file: parse_footer_size(tail) + TRAILER_SIZE for file, tail in tails.items()}
+        if truncated := [file for file in batch if sizes[file] > tail_size]:
+            size = min(max(sizes.values()), TAIL_BATCH_SIZE // len(truncated))
+            tails.update(zip(truncated, source.read_tails(truncated, size), strict=True))
+        yield from map(tails.pop, batch)
+        files = files[count:]
+        tail_size = min(2 * median_high(sizes.values()), TAIL_BATCH_SIZE // CONCURRENCY)
+        count = TAIL_BATCH_SIZE // max(tail_size, TAIL_SIZE)
 
 
 def _measure_rows(

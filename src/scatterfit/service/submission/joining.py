@@ -7,11 +7,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileSource, InputFile
-from scatterfit.data.join.creation import create_join
-from scatterfit.data.join.local import run_join
 from scatterfit.data.join.spec import LabelJoin
-from scatterfit.data.sampling.sampled_labels import SampledLabelSource
-from scatterfit.data.times.values import has_column
 from scatterfit.service.submission.selection import Selection
 
 MAX_LOCAL_SIZE = 256 << 20
@@ -34,6 +30,10 @@ def prepare_labels(
     config: DataConfig, selection: Selection, source: FileSource, may_tune: bool
 ) -> Labelling:
     """The time of this call is bounded, whatever the size of the inputs."""
+    from scatterfit.data.join.creation import create_join
+    from scatterfit.data.join.local import run_join
+    from scatterfit.data.sampling.sampled_labels import SampledLabelSource
+
     row_files = list(selection.listed_rows)
     has_joined_holdout = bool(config.holdout_range)
     if config.holdout and not has_columns(selection.holdout, list(config.events), config, source):
@@ -61,5 +61,7 @@ def has_columns(
     files: Sequence[InputFile], names: Sequence[str], config: DataConfig, source: FileSource
 ) -> bool:
     """Test the largest of `files`. If it has `names`, reading another file without them fails."""
+    from scatterfit.data.times.values import has_column  # Imports pyarrow.
+
     largest = sorted(files, key=lambda file: file.size)[-1:]
     return all(has_column(file, name, config, source) for file in largest for name in names)

@@ -10,7 +10,7 @@ from itertools import chain, compress
 
 from scatterfit.config.job import CATALOG_URL
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import ThreadBridge, map_concurrently
+from scatterfit.core.concurrency import TaskScope, ThreadBridge, map_concurrently
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.sources.listing import list_local_patterns
 from scatterfit.data.sources.patterns import get_listing_prefix, has_wildcard, select_keys
@@ -100,12 +100,13 @@ async def _list_urls(
     table_schemas: dict[str, bytes],
     live_files: dict[str, LiveFile],
 ) -> dict[str, list[InputFile]]:
-    lister = _ObjectLister(client)
-    await lister.list_siblings(urls)
-    others = [url for url in urls if url not in lister.siblings]
-    listings = await map_concurrently(lister.list_pattern, others, LISTING_CONCURRENCY)
-    listings = await lister.remove_directory_markers(listings)
-    listed_urls = await lister.list_markers(listings)
+    async with TaskScope() as scope:
+        lister = _ObjectLister(client, scope)
+        await lister.list_siblings(urls)
+        others = [url for url in urls if url not in lister.siblings]
+        listings = await map_concurrently(lister.list_pattern, others, LISTING_CONCURRENCY)
+        listings = await lister.remove_directory_markers(listings)
+        listed_urls = await lister.list_markers(listings)
     with ThreadBridge() as bridge:
         file_system = _StoreFileSystem(client, bridge)
         selector = FileSelector(file_system, listed_urls, table_schemas, live_files)
@@ -134,8 +135,10 @@ def _check_unlisted_metadata(
 class _ObjectLister:
     """Lists URLs, and then looks for the markers of tables once for all of them."""
 
-    def __init__(self, client: StoreClient) -> None:
+    def __init__(self, client: StoreClient, scope: TaskScope) -> None:
         self._client = client
+        self._scope = scope
+        self._marker_listings: dict[str, asyncio.Task[list[InputFile]]] = {}
         self._listed_urls: list[str] = []
         self._listed_prefixes: set[str] = set()
         self.siblings: dict[str, InputFile] = {}
@@ -181,6 +184,8 @@ class _ObjectLister:
             return [named_file]
         empty_files = [named_file] if named_file else []
         directory = f"{URL_PREFIX}{bucket}/{prefix}"
+        if not named_file:
+            self._prefetch_markers(directory)
         try:
             files = {
                 file.path: file for file in await _list_directory(self._client, directory, url)
@@ -192,6 +197,12 @@ class _ObjectLister:
         self._listed_prefixes.add(directory)
         self._listed_urls += (file.name for file in files.values())
         return [files[key] for key in select_keys(pattern, files)] or empty_files
+
+    def _prefetch_markers(self, directory: str) -> None:
+        """Start listing the marker directories of the ancestors of `directory`."""
+        for url in sorted(list_marker_directories([directory]) - self._marker_listings.keys()):
+            if not url.startswith(directory) and len(self._marker_listings) < LISTING_CONCURRENCY:
+                self._marker_listings[url] = self._scope.start(_list_directory(self._client, url))
 
     async def remove_directory_markers(self, listings: list[Listing]) -> list[Listing]:
         """Only a request tells an empty file from the marker of an empty directory.
@@ -232,7 +243,7 @@ class _ObjectLister:
 
     async def _list_marker_directory(self, names: list[str], url: str) -> None:
         try:
-            files = await _list_directory(self._client, url)
+            files = await (self._marker_listings.get(url) or _list_directory(self._client, url))
         except InvalidInputError:  # The credentials may allow listing only the prefix of the logs.
             check_unlisted_marker(url, names)
             self.unlisted_directories.append(url)

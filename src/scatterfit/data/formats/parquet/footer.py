@@ -20,9 +20,11 @@ from scatterfit.errors import InvalidInputError
 
 MAX_FOOTER_SIZE = 32 << 20
 """A decoded footer takes about ten times its stored size."""
+TAIL_SIZE = 64 << 10
+"""The first request for a footer of unknown size."""
+TRAILER_SIZE = 8
+"""A file ends with the size of the footer and 4 magic bytes."""
 
-_TAIL_SIZE = 64 << 10
-"""What pyarrow reads first. It ends with the size of the footer and 4 magic bytes."""
 _PEAK_SIZE_FACTOR = 20
 _MAX_CACHED_FOOTER_COUNT = 16
 _MAX_CACHED_SIZE = 4 << 20
@@ -180,17 +182,26 @@ def open_reader(
     return reader
 
 
+def parse_footer_size(tail: Buffer) -> int:
+    """Return the size that the last bytes of a file declare, or 0 without a plaintext footer."""
+    trailer = bytes(tail[-TRAILER_SIZE:])
+    return int.from_bytes(trailer[:4], "little") if trailer[4:] == b"PAR1" else 0
+
+
 def read_trailer(reader: FileReader) -> tuple[FileReader, int]:
     """Return a reader that holds the file's end, and the size of the footer, or 0 if invalid."""
     file = reader.file
-    tail_reader = reader.prefetch_ranges([range(max(0, file.size - _TAIL_SIZE), file.size)])
-    trailer = bytes(tail_reader.read_range(max(0, file.size - 8), file.size))
-    size = int.from_bytes(trailer[:4], "little")
+    tail_reader = reader
+    start = max(0, file.size - TRAILER_SIZE)
+    if not reader.get_buffered_range(start, file.size):
+        tail_reader = reader.prefetch_ranges([range(max(0, file.size - TAIL_SIZE), file.size)])
+    trailer = bytes(tail_reader.read_range(start, file.size))
+    size = parse_footer_size(trailer)
     if trailer[4:] == b"PARE":
         raise InvalidInputError(
             f"{file.name}: the Parquet footer is encrypted; write a copy without Parquet encryption"
         )
-    if trailer[4:] != b"PAR1" or size >= file.size:  # pyarrow reports it.
+    if size >= file.size:  # pyarrow reports it.
         return tail_reader, 0
     if size > MAX_FOOTER_SIZE:
         raise InvalidInputError(
@@ -206,7 +217,7 @@ def _decode_footer(reader: FileReader) -> Footer:
     if peak_size < MIN_CHECKED_SIZE:
         return _decode_metadata(tail_reader, size)
     end = reader.file.size
-    tail_reader = reader.prefetch_ranges([range(max(0, end - 8 - size), end)])
+    tail_reader = reader.prefetch_ranges([range(max(0, end - TRAILER_SIZE - size), end)])
     with _large_footer_lock:
         check_free_memory(peak_size, f"{reader.file.name}: the Parquet footer")
         return _decode_metadata(tail_reader, size)
@@ -215,11 +226,10 @@ def _decode_footer(reader: FileReader) -> Footer:
 def _decode_metadata(tail_reader: FileReader, size: int) -> Footer:
     file = tail_reader.file
     has_unsupported_type = False
+    stored = bytes(tail_reader.read_range(max(0, file.size - TRAILER_SIZE - size), file.size))
     try:
-        with RandomAccessFile(tail_reader) as source:
-            metadata = open_reader(source).metadata
+        metadata = open_reader(pa.BufferReader(stored)).metadata
     except pa.ArrowNotImplementedError:  # Such as Polars' Int128. No option ignores that schema.
-        stored = bytes(tail_reader.read_range(file.size - 8 - size, file.size))
         renamed = stored.replace(b"ARROW:schema", b"ARROW:unused")
         metadata = open_reader(pa.BufferReader(renamed)).metadata
         has_unsupported_type = True
@@ -251,7 +261,7 @@ def _check_chunk_metadata(reader: FileReader, footer: Footer, leaf_indices: list
 def _check_not_encrypted(reader: FileReader, footer: Footer, leaf: Leaf) -> None:
     """Decode one value. pyarrow aborts the process if asked for an encrypted column's metadata."""
     with RandomAccessFile(reader) as source:
-        file = open_reader(source, footer.metadata, _TAIL_SIZE)
+        file = open_reader(source, footer.metadata, TAIL_SIZE)
         try:
             groups = range(footer.metadata.num_row_groups)
             next(file.iter_batches(1, groups, [leaf.leaf_index], use_threads=False), None)
