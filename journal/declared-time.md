@@ -41,6 +41,24 @@ The job touches 1.42 times the day's bytes, including the log and the footer. A 
 inspection and once by training, which makes 2.84 times in total. The client and the workers share no memory, and tuning needs the rows, so
 a small day cannot be read less than twice. The inspection's download is bounded, so its share falls for a large day.
 
+`python -m benchmarks.range_bytes` counts the bytes of larger days, with a reader for each shard. Its tables have only 3 to 40 days, because
+the log excludes the files of all others. These are multiples of the day's bytes:
+
+| Day, MB | Rows of a row group | Shards | Inspection | Training | Total |
+| --- | --- | --- | --- | --- | --- |
+| 6 | 32,768 | 1 | 1.37 | 1.37 | 2.74 |
+| 120 | 122,880 | 1 | 1.03 | 1.03 | 2.06 |
+| 429 | 1,048,576 | 1 | 0.55 | 1.11 | 1.66 |
+| 1,283 | 1,048,576 | 3 | 0.49 | 1.51 | 2.00 |
+
+So the target of 2 is missed for small days. Nothing is read by mistake: the excess has three causes, and no remedy was built.
+
+| Cause | Remedy | Why not |
+| --- | --- | --- |
+| The row groups at both ends have rows of other days | Select pages by the page index | pyarrow writes none by default |
+| The sample of a day with few row groups touches all of them | Sample only half of the groups | Tuning and the bins would miss half of the hours |
+| Each boundary between the spans of two shards is inside a row group, which both download | Divide spans only between groups | With two or three groups a span, a round would wait for a shard with up to half as many rows again |
+
 Listing and selecting 4,190 plain Parquet files of 40 columns at S3's latency (`python -m benchmarks.time_selection`):
 
 | Version | Seconds |
@@ -51,6 +69,9 @@ Listing and selecting 4,190 plain Parquet files of 40 columns at S3's latency (`
 
 The guess that latency dominates was wrong. The time is CPU under the GIL, for the requests and for pyarrow's decoding.
 Fewer seconds need several processes, or statistics that the workers read. A table needs no footer.
+
+Each batch now requests twice the median footer size of the previous one, and repeats the truncated footers together. For the fortnight job that
+downloads 122 MB instead of 234 MB, in the same time on loopback. A footer above 64 KiB used to take a sequential request of its own.
 
 ## Integer partitions
 

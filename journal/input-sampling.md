@@ -84,6 +84,30 @@ That was not enough either. With the small sample forced on, four tests of the o
 and one missed sorted labels in the last 15%. The comparison now includes the label and the probes, and a small sample that suggests
 any reordering is replaced by the full one. The tests of the order run with both.
 
+The small sample loses no quality. These are holdout log losses from `python -m benchmarks.sample_quality`, measured on one seed each:
+
+| Generated input | Small sample | Full sample |
+| --- | --- | --- |
+| Criteo-like, 6.4M rows | 0.1364327 | 0.1364328 |
+| With drift and a click rate of 0.3% | 0.0188547 | 0.0188548 |
+| With logarithms as numbers, which get 790 sampled boundaries | 0.1356320 | 0.1356347 |
+| Retail without time features, 11.5M rows | 0.1089622 | 0.1089623 |
+
+## Bytes and page faults
+
+A real client spent 8 s on the Calder job's inspection, and a page fault there cost 2 s per GB. Locally, decoding the sample took 0.9 s and
+receiving it 1.2 s, mostly in the kernel. The process grew to 980 MB for 250 MB of downloads, because each thread had its own arena.
+
+| Change | Measured by itself, on a loaded machine |
+| --- | --- |
+| The first and the last row group count as draws, and only the smallest file is probed | 188 MB instead of 240 MB |
+| A small sample describes 8 files instead of 32, in one step less | 91 fewer requests, and 0.5 s with a holdout of 75 files |
+| `train` and `plan` on the command line use one heap, as workers do | 585 MB instead of 815 MB, and half the page faults |
+| pyarrow uses that heap too | 540 MB |
+| Table markers are listed beside the input, and all endpoints share a boto session | Not timed separately. A session took 0.1 s |
+| 2 or 4 decoding threads, a shorter switch interval, or no barrier before the deep units | No gain beyond the noise, so dropped |
+| uvloop in the client | About 5%, within the noise, so dropped |
+
 ## Reusing an inspection
 
 | Option | Why not |

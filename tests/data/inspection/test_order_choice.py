@@ -118,7 +118,7 @@ def encoding(request, monkeypatch):
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", size_limit)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SAMPLE_ROW_COUNT", 200)
     if name == "few groups":
-        monkeypatch.setattr(Sampler, "_get_divisor", lambda sampler, _: sampler._divisor)
+        monkeypatch.setattr(Sampler, "_get_divisor", lambda sampler, *_: sampler._divisor)
         return "parquet"
     return name
 

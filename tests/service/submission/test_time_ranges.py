@@ -17,9 +17,11 @@ from pyiceberg.transforms import DayTransform
 
 import scatterfit
 from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant
+from scatterfit.core.input_files import InputFile
 from scatterfit.data.inspection import order_choice
 from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.data.sources.local import LocalStorage
+from scatterfit.data.times.declared import measure_times
 from scatterfit.errors import InvalidInputError
 from scatterfit.service.submission.inputs import select_inputs
 from tests.jobs import INSTANT_EMULATOR
@@ -197,6 +199,31 @@ def test_one_day_of_a_year_reads_at_most_twice_its_bytes(layout, file_count, mon
     footer_size = pq.read_metadata(file.path).serialized_size + 65536
     day_size = sum(path.stat().st_size for path in Path("logs").rglob("*.parquet")) / 365
     assert sum(storage.sizes) - footer_size <= 2 * day_size
+
+
+def test_footers_of_any_size_are_read_in_batches(monkeypatch):
+    """The footers grow from far below the first request to above it."""
+    monkeypatch.setattr("scatterfit.data.times.declared.FIRST_TAIL_COUNT", 2)
+    files = []
+    for index, group_count in enumerate([1, 1, 1, 20, 1000]):
+        path = Path(f"{index}.parquet")
+        table = pa.table({"time": np.arange(20_000) + index * 20_000})
+        pq.write_table(table, path, len(table) // group_count)
+        files.append(InputFile(str(path), path.stat().st_size))
+    tail_sizes = []
+
+    class TailStorage(CountingStorage):
+        def read_tails(self, files, size):
+            tail_sizes.append(size)
+            return [Path(file.path).read_bytes()[-size:] for file in files]
+
+    storage = TailStorage()
+    config = scatterfit.load_job({"data": {"train": ".", "time": "time"}}).data
+    ranges = [item.file.time_range for item in measure_times(files, config, {}, storage)]
+    assert ranges == [(start, start + 19_999) for start in range(0, 100_000, 20_000)]
+    first_size, adapted_size, repeated_size = tail_sizes
+    assert 10 * adapted_size < first_size < repeated_size
+    assert not storage.sizes
 
 
 def write_days(template, days=range(4)):
