@@ -4,14 +4,20 @@ import ctypes
 import gc
 import threading
 import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, TypeVar
 
-from scatterfit.core.memory import MIN_MAPPED_SIZE, trim_heap
+from scatterfit.core.memory import MIN_MAPPED_SIZE, read_resident_size, trim_heap
+
+Result = TypeVar("Result")
 
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
 M_ARENA_MAX = -8
 """Parameters of glibc's `mallopt`."""
 MAX_RETAINED_SIZE = 512 * 2**20
+MAX_UNTRIMMED_GROWTH = 16 * 2**20
 THREAD_NAME_PREFIX = "invocation"
 THREAD_TIMEOUT_SECONDS = 5.0
 
@@ -25,6 +31,37 @@ def retain_freed_memory() -> None:
         set_option(M_ARENA_MAX, 1)
         set_option(M_MMAP_THRESHOLD, MIN_MAPPED_SIZE)
         set_option(M_TRIM_THRESHOLD, MAX_RETAINED_SIZE)
+
+
+class HeapTrimmer:
+    """Keeps the heap's fragmentation from raising the peak of the resident size.
+
+    Below that peak, free pages stay resident, because reusing them saves their page faults.
+    """
+
+    def __init__(self) -> None:
+        self._max_trimmed_size = 0
+
+    def trim_after_growth(self) -> None:
+        """Thread-safe: a race causes at most one further trim."""
+        if read_resident_size() > self._max_trimmed_size + MAX_UNTRIMMED_GROWTH:
+            trim_heap()
+            self._max_trimmed_size = max(self._max_trimmed_size, read_resident_size())
+
+
+class TrimmingExecutor(ThreadPoolExecutor):
+    """The threads of an invocation, which check the resident size before each call."""
+
+    def __init__(self, thread_count: int, trimmer: HeapTrimmer) -> None:
+        super().__init__(thread_count, THREAD_NAME_PREFIX)
+        self._trimmer = trimmer
+
+    def submit(self, fn: Callable[..., Result], /, *args: Any, **kwargs: Any) -> Future[Result]:
+        def run_function() -> Result:
+            self._trimmer.trim_after_growth()
+            return fn(*args, **kwargs)
+
+        return super().submit(run_function)
 
 
 def release_previous_invocation() -> None:

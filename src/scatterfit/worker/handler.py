@@ -8,7 +8,6 @@ import resource
 import sys
 import time
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
@@ -30,7 +29,8 @@ from scatterfit.protocol.stages import Stage
 from scatterfit.storage.interface import Store
 from scatterfit.storage.s3 import S3Store
 from scatterfit.worker.allocator import (
-    THREAD_NAME_PREFIX,
+    HeapTrimmer,
+    TrimmingExecutor,
     release_previous_invocation,
     retain_freed_memory,
 )
@@ -87,9 +87,10 @@ class LambdaRuntime(LambdaLauncher):
         self.random = Random()
         self._context = context
         self._bridge = bridge
-        self._serial_executor = ThreadPoolExecutor(1, THREAD_NAME_PREFIX)
-        self._compute_executor = ThreadPoolExecutor(2, THREAD_NAME_PREFIX)
-        self._input_executor = ThreadPoolExecutor(MAX_READER_COUNT, THREAD_NAME_PREFIX)
+        trimmer = HeapTrimmer()
+        self._serial_executor = TrimmingExecutor(1, trimmer)
+        self._compute_executor = TrimmingExecutor(2, trimmer)
+        self._input_executor = TrimmingExecutor(MAX_READER_COUNT, trimmer)
         self._has_kernels = asyncio.Event()
         self._disk_read_count = 0
 
