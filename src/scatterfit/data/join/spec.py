@@ -2,6 +2,7 @@
 
 import math
 from fractions import Fraction
+from functools import cached_property
 
 import msgspec
 
@@ -18,7 +19,7 @@ MAX_TASK_SIZE = 384 << 20
 """The bytes of the records that one task writes or reads."""
 
 
-class KeyInput(msgspec.Struct, frozen=True, kw_only=True):
+class KeyInput(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """One side of the join. `files` may be replaced by copies with the same names."""
 
     files: tuple[InputFile, ...]
@@ -34,7 +35,7 @@ class KeyInput(msgspec.Struct, frozen=True, kw_only=True):
     excluded_row_count: int = 0
     """The estimated rows that a filter or a range drops. The sample may have missed kept ones."""
 
-    @property
+    @cached_property
     def size(self) -> int:
         """The stored bytes of all files."""
         return sum(file.size for file in self.files)
