@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from bisect import bisect_right
 
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.choice import SHARD_COUNTS, predict_memory_sizes
 from scatterfit.planner.environment import Environment
+from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import MEMORY_MARGIN, Prediction, predict_run
 
@@ -19,7 +21,8 @@ CERTAINTY_FACTOR = 0.8
 MAX_MACHINE_MEMORY_FRACTION = 0.9
 """Here a doubt counts against the job, because the kernel would kill other programs too."""
 TIME_MARGIN = 1.5
-MAX_LIFETIME_SECONDS = 900
+MAX_GATE_SECONDS = 0.9 * MAX_LIFETIME_SECONDS
+PARAMETER_COUNT_STEP = 100_000_000
 MIN_ADVISED_PARAMETER_COUNT = 1000
 
 
@@ -32,7 +35,27 @@ def list_refusals(job: PlannedJob, inputs: InputProfile, environment: Environmen
     if not load_family(job.model).has_known_size:  # It is known only to read the rows.
         bounded_job = replace(job, model=ModelConfig(type="linear", parameter_count=1))
     prediction = predict_run(bounded_job, inputs, environment)
-    return list_limit_violations(job, inputs, environment, prediction, CERTAINTY_FACTOR)
+    refusals = list_limit_violations(job, inputs, environment, prediction, CERTAINTY_FACTOR)
+    return refusals + _list_gate_refusals(bounded_job, environment.config.bucket_count)
+
+
+def _list_gate_refusals(job: PlannedJob, bucket_count: int) -> list[str]:
+    """The gate cannot hand over. It reads both whole tables once a chain has trained every row."""
+
+    def predict_seconds(parameter_count: int | None) -> float:
+        model = replace(job.model, parameter_count=parameter_count)
+        return predict_gate_seconds(replace(job, model=model), bucket_count)
+
+    count = job.model.parameter_count
+    if job.registry is None or (seconds := predict_seconds(count)) <= MAX_GATE_SECONDS:
+        return []
+    counts = range(PARAMETER_COUNT_STEP, count or 0, PARAMETER_COUNT_STEP)
+    max_count = PARAMETER_COUNT_STEP * bisect_right(counts, MAX_GATE_SECONDS, key=predict_seconds)
+    return [
+        f"model.parameter_count is {count}, but the gate of [registry] needs about {seconds:.0f} s "
+        f"to read two such models, and may take {MAX_GATE_SECONDS:.0f} s in one function: "
+        f"set model.parameter_count = {max_count}, or train without [registry]"
+    ]
 
 
 def list_limit_violations(
