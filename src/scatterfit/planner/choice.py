@@ -18,7 +18,7 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, Environment
 from scatterfit.planner.inputs import InputProfile
-from scatterfit.planner.prediction import MEMORY_MARGIN, Prediction, predict_run
+from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
 
 SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 40, 48, 64, 81, 100)
 SHARD_COUNTS += (121, 144, 196, 300, 484, 729)
@@ -64,7 +64,7 @@ class Candidate(NamedTuple):
         return [
             prediction.required_memory_mb / job.workers.memory_mb,
             prediction.compute_min_lifetime() / job.workers.lifetime_seconds,
-            MEMORY_MARGIN * prediction.fleet_memory_mb / environment.machine_memory_mb,
+            MACHINE_MEMORY_MARGIN * prediction.fleet_memory_mb / environment.machine_memory_mb,
             prediction.cost.total / job.limits.max_cost_usd,
             deadline_fraction,
             environment.deadline_margin * deadline_fraction,

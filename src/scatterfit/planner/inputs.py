@@ -55,6 +55,7 @@ class DatasetProfile:
     row_count: int = 0
     record_size: int = 0
     file_count: int = 0
+    max_file_size: int = 0
     stored_bytes: int = 0
     read_bytes: float = 0.0
     """The stored bytes of the job's columns."""
@@ -73,7 +74,6 @@ class DatasetProfile:
     """See `Layout.decoded_size`."""
     window_size: int = 0
     """The part of `decoded_size` that fills only while a cursor is read."""
-    is_parquet: bool = False
     uses_arrow: bool = False
     has_expressions: bool = False
     is_resident: bool = False
@@ -145,6 +145,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         row_count=dataset.summary.row_count,
         record_size=dataset.parsed_row_size,
         file_count=len(dataset.files),
+        max_file_size=max(file.size for file in dataset.files),
         stored_bytes=size,
         read_bytes=size * layout.read_fraction,
         get_count=get_count,
@@ -155,7 +156,6 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         download_size=min(max(group_size, READ_SIZE), MAX_DOWNLOAD_SIZE),
         decoded_size=layout.decoded_size,
         window_size=layout.window_size,
-        is_parquet=layout.format == "parquet",
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,

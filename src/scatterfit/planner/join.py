@@ -41,9 +41,9 @@ PARQUET_SECONDS_PER_BYTE = 2e-9
 TEXT_SECONDS_PER_BYTE = 7e-9
 FILE_SECONDS = 9e-3
 SCAN_THREAD_COUNT = 2
-TASK_COPY_COUNT = 4
-JOIN_MEMORY_MARGIN = 1.2
-"""A worker that takes over holds about one further copy."""
+TASK_COPY_COUNT = 5
+"""Two tasks with their records and their sections, and one more on a worker that takes over."""
+JOIN_MEMORY_MARGIN = 1.03
 SCAN_BYTES = 150 << 20
 
 

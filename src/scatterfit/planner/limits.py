@@ -14,7 +14,7 @@ from scatterfit.planner.choice import SHARD_COUNTS, predict_memory_sizes
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
 from scatterfit.planner.inputs import InputProfile
-from scatterfit.planner.prediction import MEMORY_MARGIN, Prediction, predict_run
+from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
 
 CERTAINTY_FACTOR = 0.8
 """A job is refused only if this fraction of the prediction exceeds its limit."""
@@ -137,7 +137,7 @@ def _advise_count(job: PlannedJob, inputs: InputProfile, environment: Environmen
     while count := count * 3 // 4:
         smaller_job = replace(job, workers=replace(job.workers, count=count))
         fleet_memory_mb = predict_run(smaller_job, inputs, environment).fleet_memory_mb
-        if MEMORY_MARGIN * fleet_memory_mb <= environment.machine_memory_mb:
+        if MACHINE_MEMORY_MARGIN * fleet_memory_mb <= environment.machine_memory_mb:
             return f"set workers.count = {count}, which gives the same model"
     return f"lower model.parameter_count (now {job.model.parameter_count})"
 

@@ -56,12 +56,10 @@ from scatterfit.planner.working_sets import list_pull_steps
 from scatterfit.protocol.control import Fleet
 from scatterfit.worker.budget import plan_memory_budget
 
-MEMORY_MARGIN = 1.5
+MEMORY_MARGIN = 1.15
 """For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
-PARQUET_MEMORY_MARGIN = 1.15
-"""Only streamed text has exceeded its prediction, probably by holes in the heap."""
-JOIN_RESIDUE_FRACTION = 0.1
-"""The part of the join's memory that training cannot reuse."""
+MACHINE_MEMORY_MARGIN = 1.5
+"""For emulated workers, which share a machine with the store and with other programs."""
 UNKNOWN_MODEL_MEMORY_MB = 3008
 MAX_MODELED_ROUND_COUNT = 12
 PILOT_TIME_FACTOR = 3
@@ -248,7 +246,6 @@ class _RunModel:
         if (base_count := self._inputs.summary.base_shard_count or 0) not in (0, fleet.shard_count):
             merge_count = min(fleet.worker_shard_count, self._budget.merge_count)
             peak_bytes += merge_count * self._max_payloads.state_bytes / base_count
-        peak_bytes += JOIN_RESIDUE_FRACTION * self._join.peak_bytes
         join_bytes = self._model.runtime_bytes + self._join.peak_bytes
         required_mb = (
             max(self._estimate_required_bytes(peak_bytes), JOIN_MEMORY_MARGIN * join_bytes) / MB
@@ -310,8 +307,7 @@ class _RunModel:
         if self._job.workers.has_working_sets:
             payloads = self._max_payloads
             exact_bytes = estimate_slice_bytes(self._model, payloads, self._fleet, self._budget)
-        margin = PARQUET_MEMORY_MARGIN if self._inputs.train.is_parquet else MEMORY_MARGIN
-        return exact_bytes + margin * (peak_bytes - exact_bytes)
+        return exact_bytes + MEMORY_MARGIN * (peak_bytes - exact_bytes)
 
     def _add_pull(self, fraction: float) -> None:
         """Add the exchange of working sets for as many rows as `fraction` of the input has."""

@@ -8,9 +8,10 @@ from scatterfit.core.grid import Grid
 from scatterfit.data.order.plan import WINDOW_SIZE
 from scatterfit.data.reader import CURSOR_CACHE_SIZE
 from scatterfit.data.sources.content import READ_SIZE
-from scatterfit.models.interface.sizes import KEY_SIZE, ModelProfile
+from scatterfit.models.interface.sizes import KEY_INDEX_SIZE, KEY_SIZE, ModelProfile
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
+from scatterfit.worker.allocator import MAX_UNTRIMMED_GROWTH
 from scatterfit.worker.budget import WORKING_SET_CONCURRENCY, WORKING_SET_ROUND_COUNT, MemoryBudget
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 
@@ -18,10 +19,18 @@ RELATIVE_ERROR = 1.75
 """The typical root of a feature's summed squared errors, relative to the rarer label's rate."""
 STREAM_DOWNLOAD_COUNT = 3
 """The one that is being decoded, the next one, and the first of the next range."""
-BLOCK_COUNT = 4
-"""A further download, a hedge, and two batches outside the prefetch buffer."""
-PARQUET_RUNTIME_BYTES = 120 * 2**20
+SPARE_DOWNLOAD_COUNT = 2
+"""A hedge, and the idle buffer of a finished download."""
+UNBUFFERED_BATCH_BYTES = 2 * READ_SIZE
+"""The batch that is being parsed, and the one that is being trained on."""
+ROW_OVERHEAD_FACTOR = 1.1
+"""Batches have spare capacity, and pin the heap pages that they share with free chunks."""
+PARQUET_RUNTIME_BYTES = 100 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
+KEY_LIST_SIZE = 12
+"""A key of a working set is also in the undo log and in the next request."""
+KEY_INDEX_COUNT = 2
+"""The index of the working set, and that of the next round's keys."""
 FILE_BYTES = 1000
 """A file's entry in the spec, as stored and decoded, and its range in the plan."""
 EXPRESSION_RUNTIME_BYTES = 64 * 2**20
@@ -156,7 +165,9 @@ def _estimate_working_set_bytes(model: ModelProfile, payloads: Payloads, shard_c
     """Return the working set and the payloads of a worker that serves `shard_count` shards."""
     task_bytes = payloads.touched_count * model.response_size + payloads.contribution_bytes
     copy_count = 1 + min(shard_count, WORKING_SET_CONCURRENCY)
-    return model.estimate_working_set_size(payloads.touched_count) + copy_count * task_bytes
+    key_size = model.resident_size + model.touched_size + KEY_LIST_SIZE
+    index_bytes = KEY_INDEX_COUNT * KEY_INDEX_SIZE * model.hash_bucket_count
+    return index_bytes + key_size * payloads.touched_count + copy_count * task_bytes
 
 
 def estimate_peak_bytes(
@@ -178,13 +189,16 @@ def estimate_peak_bytes(
     parsed_bytes = train.row_count * train.record_size
     retained_bytes = min(budget.retained_bytes, count * payloads.task_row_count * train.record_size)
     row_bytes = min(planned_share * parsed_bytes, budget.prefetch_bytes + retained_bytes)
+    row_bytes *= ROW_OVERHEAD_FACTOR
     if train.is_resident:
         row_bytes += 2 * parsed_bytes  # Loading holds the batches and their concatenation.
     else:
         stream_bytes = train.stream_count * STREAM_DOWNLOAD_COUNT * train.download_size
-        row_bytes += min(stream_bytes + BLOCK_COUNT * READ_SIZE, 2 * train.read_bytes)
+        spare_bytes = SPARE_DOWNLOAD_COUNT * train.download_size + UNBUFFERED_BATCH_BYTES
+        row_bytes += min(stream_bytes + spare_bytes, 2 * train.read_bytes)
         if train.unit_fraction:
-            row_bytes += min((count - 1) * stream_bytes, CURSOR_CACHE_SIZE, train.read_bytes)
+            cached_bytes = min(stream_bytes, train.stream_count * train.max_file_size)
+            row_bytes += min((count - 1) * cached_bytes, CURSOR_CACHE_SIZE, train.read_bytes)
         row_bytes += (train.stream_count > 1) * 3 * WINDOW_SIZE
     row_bytes += _estimate_cursor_bytes(train, count)
     round_bytes = row_bytes + 4 * model.dense_bytes
@@ -197,5 +211,5 @@ def estimate_peak_bytes(
         round_bytes += model.hash_bucket_count * model.resident_size
         round_bytes += max(training_bytes, merge_bytes)
     runtime_bytes = model.runtime_bytes + train.uses_arrow * PARQUET_RUNTIME_BYTES
-    runtime_bytes += train.has_expressions * EXPRESSION_RUNTIME_BYTES
+    runtime_bytes += train.has_expressions * EXPRESSION_RUNTIME_BYTES + MAX_UNTRIMMED_GROWTH
     return runtime_bytes + train.file_count * FILE_BYTES + round_bytes

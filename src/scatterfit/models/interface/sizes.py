@@ -45,12 +45,6 @@ class ModelSizes:
         is_narrow &= self.value_count == NARROW_VALUE_COUNT
         return KEY_SIZE + (NARROW_ROW_SIZE if is_narrow else self.stored_value_size)
 
-    def estimate_working_set_size(self, key_count: float) -> int:
-        """Return the bytes of a working set without its responses. The model retains them."""
-        undo_size = 4 * self.value_count
-        key_size = self.resident_size + undo_size + 8
-        return int(KEY_INDEX_SIZE * self.hash_bucket_count + key_size * key_count)
-
     @property
     def version_size(self) -> int:
         """The stored bytes of one hash bucket: its values and its owner's state."""
