@@ -86,14 +86,14 @@ def write_rows(path, times):
     parquet.write_table(pa.table(columns), path)
 
 
-def create_job(late_rows=None, **data):
+def create_job(late_rows=None, keep_count=None, **data):
     holdout = {} if {"holdout", "holdout_range"} & set(data) else {"holdout_fraction": 0.2}
     return {
         "data": {"train": "logs", "categorical": ["user"]} | holdout | data,
         "model": {"type": "linear", "parameter_count": 4096},
         "training": {"shard_count": 1, "round_count": 1, "epoch_count": 1, "tune": False},
         "workers": {"count": 1},
-        "registry": {"late_rows": late_rows},
+        "registry": {"late_rows": late_rows, "keep_count": keep_count},
     }
 
 

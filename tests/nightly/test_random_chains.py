@@ -92,11 +92,14 @@ def draw_holdout(random, data):
 
 
 @pytest.mark.parametrize(
-    ("name", "seed"), [(name, seed) for name in JOBS for seed in range(3 if "range" in name else 1)]
+    ("name", "seed", "keep_count"),
+    [(name, seed, None) for name in JOBS for seed in range(3 if "range" in name else 1)]
+    + [(name, 3, 2) for name in JOBS if name != "filter"],
 )
-def test_rows_are_trained_once_and_evaluated_before_that(name, seed):
+def test_rows_are_trained_once_and_evaluated_before_that(name, seed, keep_count, monkeypatch):
+    monkeypatch.setattr("scatterfit.nightly.chain_expiry.EXACT_DAY_COUNT", 1)
     random = Random(f"{name}{seed}")
-    data = JOBS[name]
+    data = JOBS[name] | {"keep_count": keep_count}
     platform = IdlePlatform()
     logs = Logs(random, is_partitioned="path" in name)
     period = MICROSECONDS_PER_HOUR if "time" in data else MICROSECONDS_PER_DAY

@@ -77,7 +77,7 @@ class TrainedRows(msgspec.Struct, frozen=True, array_like=True):
     """False if the file has replaced trained ones, and no time shows whether it has their rows."""
 
 
-class TrainedFile(msgspec.Struct, frozen=True, array_like=True):
+class TrainedFile(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     name: str
     size: int
     version: str
@@ -87,6 +87,8 @@ class TrainedFile(msgspec.Struct, frozen=True, array_like=True):
     """None unless `intervals` tell the trained rows from those that arrive later."""
     intervals: Intervals
     """The times of the trained rows that no later file of the record has taken over."""
+    expired_pattern: str = ""
+    """If the entry stands for expired files, a pattern that selects them. `name` is the last."""
 
 
 class Chain(msgspec.Struct, frozen=True):
@@ -267,11 +269,11 @@ def get_held_out_fraction(spec: RunSpec, train: Dataset) -> float:
 
 def merge_files(files: Iterable[TrainedFile]) -> tuple[TrainedFile, ...]:
     """Return one entry for each version of a file, at the position of its last one."""
-    merged: dict[tuple[str, str], TrainedFile] = {}
+    merged: dict[tuple[str, str, str], TrainedFile] = {}
     for file in files:
-        key = (file.name, file.version)
+        key = (file.name, file.version, file.expired_pattern)
         earlier = merged.pop(key, None)
-        merged[key] = _combine_files([earlier, file]) if earlier else file
+        merged[key] = combine_files([earlier, file]) if earlier else file
     return tuple(merged.values())
 
 
@@ -288,7 +290,7 @@ def merge_rows(parts: frozenset[TrainedRows]) -> tuple[TrainedRows, ...]:
     return tuple(TrainedRows(key[0], tuple(group), key[1]) for key, group in indices.items())
 
 
-def _combine_files(files: Sequence[TrainedFile]) -> TrainedFile:
+def combine_files(files: Sequence[TrainedFile]) -> TrainedFile:
     """Times that a later run has learned replace unknown ones."""
     known_times = [file.intervals for file in files if file.intervals != ALL_TIMES]
     return replace(
@@ -306,8 +308,8 @@ def _merge_by_day(files: Iterable[TrainedFile]) -> list[TrainedFile]:
             is_number = file.time_kind == "number"
             day = None if is_number else file.intervals[0][0] // MICROSECONDS_PER_DAY
             series = re.split("[0-9]", file.name.rpartition("/")[0], maxsplit=1)[0]
-            days[series, file.time_kind, day].append(file)
+            days[series, file.expired_pattern, file.time_kind, day].append(file)
     return [
-        replace(_combine_files(group), size=sum(file.size for file in group), version="")
+        replace(combine_files(group), size=sum(file.size for file in group), version="")
         for group in days.values()
     ]

@@ -38,6 +38,16 @@ class ChainCounts(msgspec.Struct, frozen=True):
         files = (*self.files, *counts.files.values())[-MAX_KEY_COUNT:]
         return ChainCounts(self.selection_digest, hours, files, uncounted_times)
 
+    def remove_old_counts(self, end_time: float, file_count: int) -> "ChainCounts":
+        """Keep only the hours that end after `end_time`, and the last `file_count` files."""
+        first_hour = end_time // MICROSECONDS_PER_HOUR
+        if first_hour <= min(self.hours, default=first_hour):
+            return self
+        hours = {hour: count for hour, count in self.hours.items() if hour >= first_hour}
+        dropped_times = [(-MAX_TIME, first_hour * MICROSECONDS_PER_HOUR)]
+        uncounted_times = merge_intervals(self.uncounted_times, dropped_times)
+        return ChainCounts(self.selection_digest, hours, self.files[-file_count:], uncounted_times)
+
 
 def convert_hours(hours: Iterable[int]) -> Intervals:
     """Return the times of `hours`."""

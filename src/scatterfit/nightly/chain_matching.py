@@ -36,6 +36,7 @@ from scatterfit.nightly.chain import (
     merge_files,
     merge_rows,
 )
+from scatterfit.nightly.chain_expiry import expire_files, generalize_pattern, may_be_expired_file
 from scatterfit.protocol.inputs import DIGEST_RANGE_SIZE, list_ranges
 
 
@@ -79,6 +80,7 @@ class ChainMatcher:
         self._chain = chain
         self._config = config
         self._files = files
+        self._patterns = list_patterns(patterns)
         self._digests: dict[int, dict[int, xxhash.xxh3_64]] = {}
         """By file index and prefix size."""
         self._replaced_files: set[TrainedFile] = set()
@@ -86,7 +88,7 @@ class ChainMatcher:
         self.matches: dict[int, FileMatch] = {}
         """By index in `files`."""
         self._match_bytes()
-        self._match_replacements(list_patterns(patterns))
+        self._match_replacements(self._patterns)
 
     def add_copies(self, copied_times: Mapping[int, Intervals]) -> None:
         """Match the files whose rows at `copied_times` equal trained ones, by file index."""
@@ -118,6 +120,14 @@ class ChainMatcher:
         return replace(
             self._chain, files=merge_files([*files, *matched]), listed_count=len(matched)
         )
+
+    def expire_unlisted_files(self, chain: Chain, holdout: Iterable[InputFile]) -> Chain:
+        """Bound the size of a result of `update_record`, as `registry.keep_count` demands."""
+        find_pattern = _create_source_finder(map(generalize_pattern, self._patterns), self._files)
+        # Otherwise a fixed holdout among the logs could be taken for an expired file.
+        files = [*self._files, *(file for file in holdout if find_pattern(normpath(file.name)))]
+        times = merge_intervals(*(get_file_times(self._config, f) for f in files if f.size))
+        return expire_files(chain, times, find_pattern)
 
     def _match_bytes(self) -> None:
         rows: dict[tuple[int, str], set[TrainedRows]] = defaultdict(set)
@@ -173,8 +183,16 @@ class ChainMatcher:
                     removed[source].append(trained)
                 elif is_whole_log and trained.time_kind == "instant":
                     moved.append(trained)
+        expired = [trained for trained in self._chain.files if trained.expired_pattern]
         for source, indices in added.items():
-            self._match_source([*removed.get(source or "", ()), *moved], indices)
+            replaced = removed.get(source or "", [])
+            files = [self._files[index] for index in indices]
+            relisted = [
+                trained
+                for trained in expired
+                if any(may_be_expired_file(config, file, trained, bool(replaced)) for file in files)
+            ]
+            self._match_source([*replaced, *moved, *relisted], indices)
 
     def _match_source(self, removed: list[TrainedFile], indices: list[int]) -> None:
         list_rows = cache(lambda kind: _list_replaced_rows(removed, kind))

@@ -125,5 +125,5 @@ async def describe_model(run: Run, number: int) -> RegistryEntry:
         warm_start_run=job.warm_start_run,
         model_digest=evaluation.model_digest,
         metrics=evaluation.metrics,
-        settings=describe_settings(job),
+        settings=None if job.registry and job.registry.keep_count else describe_settings(job),
     )

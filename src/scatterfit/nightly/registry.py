@@ -63,7 +63,8 @@ class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
     model_digest: str
     metrics: Metrics
     settings: dict[str, Any] | None = None
-    """The tables of the run's job. Entries of earlier releases lack them."""
+    """The tables of the run's job. With `registry.keep_count`, and in earlier releases, they are
+    stored only with the model, and are None once that is deleted."""
     is_manual: bool = False
     """Whether the model was promoted by hand instead of by the gate."""
     restored_number: int | None = None

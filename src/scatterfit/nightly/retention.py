@@ -5,13 +5,17 @@ import re
 from collections.abc import Sequence
 from contextlib import suppress
 
+from msgspec.structs import replace
+
+from scatterfit.config.job import describe_settings
 from scatterfit.config.nightly import get_instant
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.errors import CorruptObjectError, InvalidJobError, StoreError
 from scatterfit.fleet.watchdog import list_active_runs
 from scatterfit.nightly.model_pins import expire_model, get_marker_prefix
-from scatterfit.nightly.registry import Registry, RegistryEntry
+from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.protocol.keys import MODEL_ROOT, RUN_ID_PATTERN, RUN_ROOT, KeyLayout
+from scatterfit.protocol.model_copies import read_model_copy
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.storage.client import StoreClient
@@ -68,6 +72,25 @@ async def delete_expired_runs(
     # The ids of one job's runs sort by their time of submission.
     run_ids = sorted(id_ for id_ in unused_ids if id_ in promoted_ids or id_ < min(kept_ids))
     await map_concurrently(delete_if_expired, run_ids, RUN_CONCURRENCY)
+
+
+async def add_model_settings(
+    client: StoreClient, buckets: Sequence[str], entries: list[RegistryEntry | DamagedEntry]
+) -> list[RegistryEntry | DamagedEntry]:
+    """Give each entry without `settings` those of its model, if the caller can read that."""
+
+    async def add_settings(entry: RegistryEntry | DamagedEntry) -> RegistryEntry | DamagedEntry:
+        if isinstance(entry, RegistryEntry) and not entry.settings and entry.run_id in run_ids:
+            with suppress(CorruptObjectError):
+                if model := await read_model_copy(client, buckets, entry.run_id):
+                    return replace(entry, settings=describe_settings(model.spec.job))
+        return entry
+
+    try:
+        run_ids = set(await client.list_directories(Location(buckets[0], MODEL_ROOT)))
+        return await map_concurrently(add_settings, entries)
+    except StoreError:  # A server may have access to the entries alone.
+        return entries
 
 
 async def _list_kept_runs(registry: Registry, last_number: int, keep_count: int) -> set[str]:

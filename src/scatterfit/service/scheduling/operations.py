@@ -13,7 +13,7 @@ from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.nightly.manual_entries import promote_manually, roll_back_registry
 from scatterfit.nightly.model_pins import open_retained_model
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
-from scatterfit.nightly.retention import apply_retention
+from scatterfit.nightly.retention import add_model_settings, apply_retention
 from scatterfit.nightly.schedules import (
     Schedule,
     get_schedule_location,
@@ -126,8 +126,13 @@ def list_models(
     name: str, *, platform: PlatformSource = None
 ) -> list[RegistryEntry | DamagedEntry]:
     """Return the promoted models of the job `name`, in order of their numbers."""
+
+    async def read_entries(connection: Connection) -> list[RegistryEntry | DamagedEntry]:
+        entries = await _open_registry(connection, name).list_entries()
+        return await add_model_settings(connection.client, connection.buckets, entries)
+
     with open_connection(platform) as connection:
-        return run_coroutine(_open_registry(connection, name).list_entries())
+        return run_coroutine(read_entries(connection))
 
 
 def export_promoted(

@@ -98,7 +98,10 @@ class Continuation:
         """Return the record that the run stores."""
         counts = self._chain.counts
         counts = replace(counts, hours=counts.hours | self._trained_counts)
-        return replace(self._matcher.update_record(self._job), counts=counts)
+        chain = replace(self._matcher.update_record(self._job), counts=counts)
+        if self._job.registry and self._job.registry.keep_count:
+            return self._matcher.expire_unlisted_files(chain, self._selection.holdout)
+        return chain
 
     def has_trained_rows(self) -> bool:
         """Return whether the chain may have trained on a row of `data.train`."""
@@ -248,7 +251,7 @@ class Continuation:
             cause = f"the rows differ ({late_rows.row_count_change:+,} in number)"
             raise LateRowsError(files, mixed, cause)
         if uncounted and not policy:
-            cause = "the chain has no row counts with this data.filter and data.time"
+            cause = "the chain has no row counts of that time with this data.filter and data.time"
             raise LateRowsError(files, uncounted, cause)
         late_times = recounter.convert_file_hours(late_rows.new_indices)
         for index, new_times in late_times.items():
