@@ -209,7 +209,7 @@ def exit_with_result(result: RunResult, is_json: bool, is_checking: bool = False
 
 def _describe_rows(result: RunResult) -> str:
     metrics = result.metrics
-    if metrics is not None and (metrics.rmse is not None or metrics.accuracy is not None):
+    if result.output or (metrics and (metrics.rmse is not None or metrics.accuracy is not None)):
         return f"{result.row_count:,}"  # Only binary labels have positives.
     return f"{result.row_count:,} ({result.positive_count:,} positive)"
 

@@ -40,7 +40,8 @@ def list_runs(is_json: JsonOption = False, platform: PlatformOption = None) -> N
         print_json({"runs": [run.get_fields() for run in runs]})
         return
     rows = [("RUN", "STATE", "VERSION", "ROWS"), *map(_describe_run, runs)]
-    print_comparison(rows, [run.metrics for run in runs], [run.settings for run in runs])
+    settings = [None if run.output else run.settings for run in runs]
+    print_comparison(rows, [run.metrics for run in runs], settings)
 
 
 def _describe_run(run: RunResult) -> tuple[object, ...]:
@@ -49,7 +50,7 @@ def _describe_run(run: RunResult) -> tuple[object, ...]:
     return (
         run.run_id,
         run.describe_state(),
-        f"{run.version}/{run.round_count}",
+        "scoring" if run.output else f"{run.version}/{run.round_count}",
         f"{run.row_count:,}",
     )
 

@@ -19,7 +19,7 @@ from scatterfit.service.connection import Connection
 from scatterfit.service.serving import score_planning
 from scatterfit.storage.interface import Location
 from tests import streams
-from tests.jobs import run_json_command
+from tests.jobs import run_command, run_json_command
 from tests.service.serving.logs import (
     BUCKET,
     export_model,
@@ -70,6 +70,12 @@ def test_command_scores_all_text_formats_into_a_directory_under_chaos(tmp_path):
     assert pq.read_table(tmp_path / "scores").to_pydict() == expected
     index = json.loads((tmp_path / "scores/_SUCCESS").read_text())
     assert {path.name for path in (tmp_path / "scores").iterdir()} == {*index["files"], "_SUCCESS"}
+    assert run_command(tmp_path, "list").stdout.split()[-4:] == [
+        "succeeded",
+        "scoring",
+        "9,000",
+        "-",
+    ]
 
 
 def test_sharded_heads_are_scored_from_urls_to_a_url(platform, monkeypatch):
@@ -104,7 +110,10 @@ def test_sharded_heads_are_scored_from_urls_to_a_url(platform, monkeypatch):
     assert scatterfit.get_logs(run_id, platform=platform)
     scatterfit.write_report(run_id, "report.html", platform=platform)
     scatterfit.prune_all(platform=platform)
-    assert scatterfit.resume(run_id, platform=platform).state == "succeeded"
+    for output in (None, f"{result.output}/"):
+        assert scatterfit.resume(run_id, output, platform=platform).state == "succeeded"
+    with pytest.raises(InvalidJobError, match=r"omit the output$"):
+        scatterfit.resume(run_id, "scores", platform=platform)
     assert read_objects(platform, "out") == objects
     with pytest.raises(ScatterfitError, match="only scores rows"):
         scatterfit.export(run_id, "exported", platform=platform)
@@ -146,6 +155,8 @@ def test_resume_completes_the_directory_of_a_cancelled_run(platform, model_direc
     run_id = str(interruption.value)
     scatterfit.cancel(run_id, platform=platform)
     assert not Path("scores").exists()
+    with pytest.raises(InvalidJobError, match="name a local directory"):
+        scatterfit.resume(run_id, f"s3://{BUCKET}/moved", platform=platform)
     expected = scatterfit.load_model(model_directory).predict(rows).tolist()
     for _ in range(2):
         assert scatterfit.resume(run_id, platform=platform).row_count == 500

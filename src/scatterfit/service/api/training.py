@@ -35,6 +35,7 @@ from scatterfit.service.runs.lifecycle import NO_CHANGES, RunChanges, resume_run
 from scatterfit.service.runs.liveness import (
     find_dead_launch,
 )
+from scatterfit.service.runs.score_output import check_resumed_output
 from scatterfit.service.status import (
     RunResult,
     add_labels,
@@ -127,11 +128,14 @@ def resume(
     """
     start_time = time.monotonic()
     if output_directory is not None and detach:
-        raise InvalidJobError("detach excludes an output directory: use `export` afterwards")
+        raise InvalidJobError("detach excludes an output directory: pass it to a later `resume`")
     check_local_output(output_directory)
 
     async def resume_and_finish(connection: Connection, run: Run) -> RunResult:
-        await check_store_output(connection, output_directory)
+        if run.spec.scoring:
+            check_resumed_output(run.spec.scoring, output_directory)
+        else:
+            await check_store_output(connection, output_directory)
         launcher = connection.platform.create_launcher()
         control = await find_last_control_record(run)
         requested, _ = changes.apply_to(control, run.spec.shard_count)

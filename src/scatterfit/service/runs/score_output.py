@@ -52,6 +52,16 @@ async def check_output(client: StoreClient, output: str) -> None:
         _check_empty(output, _list_visible_names(path))
 
 
+def check_resumed_output(scoring: ScoringSpec, output: OutputPath | None) -> None:
+    """Raise `InvalidJobError` unless `finish_output` can deliver the parts to `output`."""
+    if output is not None and locate_output(output) != locate_output(scoring.output):
+        alternative = "" if locate_output(scoring.output) else ", or name a local directory"
+        raise InvalidJobError(
+            f"the run writes its scores to {scoring.output}, and they cannot move to {output}: "
+            f"omit the output{alternative}"
+        )
+
+
 async def reserve_output(
     client: StoreClient, keys: KeyLayout, run_id: str, output: str
 ) -> Location:
@@ -70,8 +80,6 @@ async def finish_output(run: Run, scoring: ScoringSpec, directory: OutputPath | 
     """Move the parts of a run that has succeeded to its directory, or else to `directory`."""
     client = run.client
     marker = scoring.locate_file(SUCCESS_NAME)
-    if directory is not None and (locate_output(scoring.output) or locate_output(directory)):
-        raise InvalidJobError(f"the output is {scoring.output}, and cannot move to {directory}")
     if locate_output(scoring.output):
         await wait_briefly(lambda: client.head(marker))
         return
