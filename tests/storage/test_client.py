@@ -64,6 +64,15 @@ def test_create_stores_the_object_despite_a_fault(fault, is_known_winner):
     assert bytes(asyncio.run(client.get(KEY))) == b"first"
 
 
+def test_failed_head_after_a_conflict_does_not_repeat_the_upload():
+    client = StoreClient(MemoryStore(), Random(0))
+    assert asyncio.run(client.create(KEY, b"first"))
+    info = asyncio.run(client.head(KEY))
+    client.store.head = AsyncMock(side_effect=[StoreUnavailableError("closed"), info])
+    assert not asyncio.run(client.create(KEY, b"second"))
+    assert client.usage.requests.put == 2
+
+
 def test_an_unavailable_store_is_never_an_absent_object():
     client = StoreClient(ScriptedStore(*[throttle_request] * 99), Random(0), 0)
     with pytest.raises(StoreThrottledError):

@@ -156,14 +156,21 @@ class StoreClient:
                 await self.store.create(location, data)
             self.usage.stored_bytes += size
 
+        has_conflict = False
+
         async def create_once() -> bool:
-            try:
-                await self._uploads.send(send_request, location, size)
-            except ObjectExistsError:
-                if await self._head_once(location) is None:
-                    raise StoreUnavailableError(f"conflicting write of {location.key}") from None
-                return False
-            return True
+            # MinIO closes the connection after a conflict, so a HEAD directly after it often fails.
+            nonlocal has_conflict
+            if not has_conflict:
+                try:
+                    await self._uploads.send(send_request, location, size)
+                    return True
+                except ObjectExistsError:
+                    has_conflict = True
+            if await self._head_once(location) is None:
+                has_conflict = False
+                raise StoreUnavailableError(f"conflicting write of {location.key}")
+            return False
 
         return await self.retry(create_once)
 

@@ -1,4 +1,4 @@
-"""The fortnight job at a small size, on MinIO over TLS, with only the rights of the role."""
+"""A small fortnight job and `doctor` on MinIO, with only the rights of the role."""
 
 import json
 import tomllib
@@ -6,10 +6,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import boto3
+import msgspec
 import pytest
+import tomli_w
 import trustme
 from botocore.exceptions import ClientError
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 import scatterfit
 from scatterfit.config.platform import Credentials, PlatformConfig
@@ -106,3 +108,50 @@ def test_nights_of_the_fortnight_job_need_only_the_rights_of_the_role(tmp_path, 
             client.put_object(Bucket="ads", Key="train/new", Body=b"")
         with pytest.raises(ClientError, match="AccessDenied"):
             client.delete_object(Bucket=buckets[0], Key="registry/job/000001.json")
+
+
+def restrict_function_processes(directory, monkeypatch, credentials):
+    """The emulator would give them the client's access key and packages."""
+    variables = {f"AWS_{name.upper()}": value for name, value in asdict(credentials).items()}
+    (directory / "sitecustomize.py").write_text(
+        "import os, sys\n"
+        "if 'AWS_LAMBDA_RUNTIME_API' in os.environ:\n"
+        f"    os.environ.update({variables})\n"
+        "    sys.modules.update(torch=None, deltalake=None)\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(directory))
+
+
+@pytest.mark.slow
+def test_doctor_names_a_missing_extra_and_logs_that_the_role_cannot_read(tmp_path, monkeypatch):
+    def run_doctor(train, exit_status, **tables):
+        (tmp_path / "job.toml").write_text(tomli_w.dumps({"data": {"train": train}, **tables}))
+        arguments = "doctor", "job.toml", "--platform=platform.toml"
+        return run_command(tmp_path, *arguments, exit_status=exit_status).stdout
+
+    buckets = DEPLOYMENT.get_platform().store.buckets
+    with ExitStack() as stack:
+        server = start_minio(tmp_path / "minio", [*buckets, "ads", "other"])
+        store, root_credentials = stack.enter_context(server)
+        client = create_s3_client(store.endpoint, root_credentials)
+        delta_log = f"ads/train/table/_delta_log/{0:020}.json"
+        for path in ("ads/train/day/part", "ads/clicks/part", "other/day/part", delta_log):
+            bucket, key = path.split("/", 1)
+            client.put_object(Bucket=bucket, Key=key, Body=b"data")
+        credentials = assume_function_role(store.endpoint, root_credentials)
+        restrict_function_processes(tmp_path, monkeypatch, credentials)
+        store = replace(store, buckets=buckets)
+        root_keys = {name: value for name, value in asdict(root_credentials).items() if value}
+        tables = msgspec.to_builtins({"store": store, "credentials": root_keys})
+        (tmp_path / "platform.toml").write_text(tomli_w.dumps(tables))
+        schedule = {"schedule": {"time": "02:00"}}
+        assert "has read from 1 files" in run_doctor("s3://ads/train/day", 0)
+        for train, tables, cause, remedy in (
+            ("s3://ads/train/day", {"model": {"type": "dcn"}}, "import torch", "EXTRAS=torch"),
+            ("s3://ads/train/table", schedule, "scatterfit[delta]", "EXTRAS"),
+            ("s3://ads/clicks", {}, "cannot read s3://ads/clicks/part", "--logs"),
+            ("s3://other/day", {}, "cannot read s3://other/day/part", "--logs"),
+            ("s3://other/day", schedule, "s3://other/day", "--logs"),
+        ):
+            output = run_doctor(train, 1, **tables)
+            assert cause in output and remedy in output
