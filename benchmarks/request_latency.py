@@ -101,7 +101,8 @@ def measure_job(name, directory, forms):
     scatterfit.train_reference(job, directory / name)
     model = scatterfit.load_model(directory / name)
     names = NUMERIC + (data["categorical"] if name == "lists" else CATEGORICAL)
-    for form in forms if name == "fm" else ["dict of lists"]:
+    forms = {"fm": forms, "lists": ["dict of lists", "Arrow"]}.get(name, ["dict of lists"])
+    for form in forms:
         table = generate_table(1000 * REQUEST_COUNT, 1, "array" not in form).select(names)
         pq.write_table(table, directory / "rows")
         expected = model.predict(directory / "rows")

@@ -57,10 +57,18 @@ The second row was a surprise, because the kernel alone scaled by 2.8 to 3.9. A 
 18,000 sleeps in a second. With the spin there were 300 to 900. It costs CPU time only while requests overlap. With a copy of each
 NumPy array, the spin gave only 1.5 to 2.3, so those are read in place.
 
+List fields are now flattened in the same kernel. On one core, 100 rows with two lists fell from 153 to 101 µs as a dict of lists, and
+from 135 to 55 µs as Arrow. Four threads give 2.2 and 3.5 times the throughput (measured once each, on a busy machine).
+
+| Tried for Python objects | Outcome |
+| --- | --- |
+| A spin that is four times as long | No gain: 2.0 instead of 1.8 for a dict of lists, and 2.0 instead of 2.2 with list fields |
+| Reading a pandas frame by column | Merely getting the 15 arrays holds the GIL for 244 µs, which exceeds the kernel's time for 1,000 rows. Not built |
+
 ## What is left
 
 - Python objects must be read under the GIL, which bounds lists of values, lists of dicts and pandas.
-- List fields, several heads, other ranks and mapped tables use the hashing kernel, but separate kernels after it.
+- Several heads, other ranks and mapped tables use the hashing kernel, but separate kernels after it.
 - DuckDB needs about 0.5 ms per expression. One query for all expressions would divide that, and was not tried.
 - A check for shifted input takes longer than a request, so only the first 1,000 rows and then every 1,000th request get one.
 

@@ -65,3 +65,13 @@ def test_context_of_a_struct_a_list_and_an_embedding():
     rows = rows[:5].assign(user=[users[0]] * 5, viewed=[[4, 9]] * 5, device=[{"os": "a.com"}] * 5)
     request = context | {"item": items[:5], "ad": rows.ad.to_numpy()}
     assert model.predict(request).tolist() == predict_file(model, rows)
+
+
+@pytest.mark.parametrize("model_type", ["linear", "fm", "deepfm"])
+def test_empty_long_and_repetitive_lists(model_type):
+    rows = generate_rows(2000)
+    rows["viewed"] = [[ad, 1, ad][: index % 4] for index, ad in enumerate(rows.ad)]
+    data = {"train": rows, "categorical": ["ad", "viewed"]}
+    model = export_model("model", data, {"type": model_type, "parameter_count": 8000})
+    rows = rows[:130].assign(viewed=[list(range(500)), *rows.viewed[1:130]])
+    assert model.predict(rows.to_dict("list")).tolist() == predict_file(model, rows)

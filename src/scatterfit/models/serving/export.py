@@ -177,11 +177,11 @@ class TrainedModel:
             if self._shift_detector.count_request(rows.row_count):
                 list(self._shift_detector.observe_batches([rows]))
             return predict_batches(self, [rows], label)
-        kinds, hashes, predictions = self._request_predictor(*request.arguments)
+        kinds, hashes, lengths, elements, predictions = self._request_predictor(*request.arguments)
         if not request.accepts_result(kinds, hashes):
             return None
         if self._shift_detector.count_request(len(hashes)):
-            rows = RowBatch(np.zeros(len(hashes), np.float32), hashes)
+            rows = request.create_batch(hashes, lengths, elements)
             list(self._shift_detector.observe_batches([rows]))
         return predictions
 
@@ -197,7 +197,7 @@ class TrainedModel:
     def _request_predictor(self) -> "Callable[..., Result] | None":
         from scatterfit.models.serving.request_predictor import create_request_predictor
 
-        if len(self._heads) > 1 or get_features(self.description.data).list_fields:
+        if len(self._heads) > 1:
             return None
         return create_request_predictor(self.predictor)
 

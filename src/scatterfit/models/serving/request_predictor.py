@@ -26,7 +26,7 @@ from scatterfit.models.families.deepfm.logits import (
     Minibatch,
     add_logits,
 )
-from scatterfit.models.families.fm.flat_rows import FlatRows
+from scatterfit.models.families.fm.flat_rows import FlatRows, Lengths, join_lists
 from scatterfit.models.families.fm.logits import fill_logits
 from scatterfit.models.families.fm.predictor import HashedPredictor
 from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT, FM_SHAPE, FM_WIDTH
@@ -36,12 +36,12 @@ from scatterfit.models.serving.table_shards import MappedTable
 SPIN_CYCLES_PER_HASH = 24
 """A request spins for at most about half as long as it has computed."""
 
-Result = tuple[int, Indices, NDArray[np.float64]]
-"""The first two results of `hash_request`, and the predictions."""
+Result = tuple[int, Indices, Lengths, Indices, NDArray[np.float64]]
+"""The results of `hash_request`, and the predictions."""
 
 
 def create_request_predictor(predictor: Predictor) -> Callable[..., Result] | None:
-    """Return a function of the arguments of `hash_request`, for a model without list fields.
+    """Return a function of the arguments of `hash_request`.
 
     Returns None unless `predictor` has a table of the default rank in private memory.
     """
@@ -73,10 +73,14 @@ def _predict_with_table(
     table: Floats, has_factors: bool, bias: float, flag_address: int, *request: Any
 ) -> Result:
     mark_gil_released(flag_address)
-    kinds, hashes, _, _ = hash_request(*request)
+    kinds, hashes, lengths, elements = hash_request(*request)
     logits = np.empty(len(hashes), np.float32)
-    fill_logits(table, has_factors, np.float32(bias), _flatten_hashes(hashes), None, logits)
-    return _finish_request(kinds, hashes, logits, flag_address)
+    if lengths.size:
+        rows, lists = join_lists(hashes, lengths.copy(), elements, len(table))
+        fill_logits(table, has_factors, np.float32(bias), rows, lists, logits)
+    else:
+        fill_logits(table, has_factors, np.float32(bias), _flatten_hashes(hashes), None, logits)
+    return _finish_request(kinds, hashes, lengths, elements, logits, flag_address)
 
 
 @kernel
@@ -90,18 +94,22 @@ def _predict_with_network(
     *request: Any,
 ) -> Result:
     mark_gil_released(flag_address)
-    kinds, hashes, _, _ = hash_request(*request)
+    kinds, hashes, lengths, elements = hash_request(*request)
     logits = np.full(len(hashes), np.float32(bias), np.float32)
     count = min(PREDICTED_BLOCK_ROW_COUNT, len(hashes))
     minibatch = Minibatch(
-        np.empty(count * hashes.shape[1], np.uint32),
+        np.empty(count * hashes.shape[1] + len(elements), np.uint32),
         np.zeros((count, unit_offsets[-1] | CACHE_LINE_COLUMN_COUNT), np.float32),
         np.empty((count, FM_WIDTH), np.float32),
         np.empty(count, np.float32),
     )
     network = Network(parameters, parameter_offsets, unit_offsets)
-    add_logits(table, None, network, _flatten_hashes(hashes), None, minibatch, logits)
-    return _finish_request(kinds, hashes, logits, flag_address)
+    if lengths.size:
+        rows, lists = join_lists(hashes, lengths.copy(), elements, len(table))
+        add_logits(table, None, network, rows, lists, minibatch, logits)
+    else:
+        add_logits(table, None, network, _flatten_hashes(hashes), None, minibatch, logits)
+    return _finish_request(kinds, hashes, lengths, elements, logits, flag_address)
 
 
 @inline_kernel
@@ -111,10 +119,17 @@ def _flatten_hashes(hashes: Indices) -> FlatRows:
 
 
 @inline_kernel
-def _finish_request(kinds: int, hashes: Indices, logits: Floats, flag_address: int) -> Result:
+def _finish_request(
+    kinds: int,
+    hashes: Indices,
+    lengths: Lengths,
+    elements: Indices,
+    logits: Floats,
+    flag_address: int,
+) -> Result:
     probabilities = np.empty(len(logits), np.float64)
     for row in range(len(logits)):
         probabilities[row] = compute_probability(np.float64(logits[row]))
         kinds |= 0 if np.isfinite(logits[row]) else UNSUPPORTED
-    spin_for_gil(flag_address, SPIN_CYCLES_PER_HASH * hashes.size)
-    return kinds, hashes, probabilities
+    spin_for_gil(flag_address, SPIN_CYCLES_PER_HASH * (hashes.size + len(elements)))
+    return kinds, hashes, lengths, elements, probabilities

@@ -27,7 +27,7 @@ from scatterfit.data.formats.frames.lossy_types import check_lossy_types
 from scatterfit.data.formats.frames.readings import has_readings
 from scatterfit.data.formats.frames.short_forms import broadcast_column, count_rows
 from scatterfit.data.formats.requests.decoding import AMBIGUOUS, PADDING_SIZE, UNSUPPORTED, Integers
-from scatterfit.data.formats.requests.hashing import hash_request
+from scatterfit.data.formats.requests.hashing import Lengths, hash_request
 from scatterfit.data.formats.requests.program import compile_program, list_hashed_names
 from scatterfit.data.schema import (
     fold_name,
@@ -83,6 +83,10 @@ class EncodedRequest(NamedTuple):
         kinds, hashes, lengths, elements = hash_request(*self.arguments)
         if not self.accepts_result(kinds, hashes):
             return None
+        return self.create_batch(hashes, lengths, elements)
+
+    def create_batch(self, hashes: Hashes, lengths: Lengths, elements: Hashes) -> RowBatch:
+        """Return the rows of an accepted result of `hash_request`."""
         labels = _NO_LABELS[: self.row_count]
         if not lengths.size:
             return RowBatch(labels, hashes)

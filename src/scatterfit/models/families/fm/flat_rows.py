@@ -45,13 +45,9 @@ def flatten_rows(batch: RowBatch, hash_bucket_count: int) -> tuple[FlatRows, Lis
     row_count, field_count = hashes.shape
     if batch.list_lengths is None or batch.list_hashes is None:
         return FlatRows(hashes.reshape(-1), row_count, field_count, field_count), None
-    lists = Lists(np.array(batch.list_lengths, np.int32, order="C"), np.zeros(row_count + 1, int))
-    slot_count = max(SLOTS_PER_ELEMENT * int(lists.lengths.max(initial=0)), MIN_SLOT_COUNT)
-    slots = np.zeros(1 << (slot_count - 1).bit_length(), np.uint64)
-    elements = view_read_only(batch.list_hashes)
-    joined = view_read_only(_join_hashes(hashes, elements, hash_bucket_count, slots, lists))
-    max_value_count = int(np.diff(lists.offsets).max(initial=0))
-    return FlatRows(joined, row_count, field_count, max_value_count), lists
+    lengths = np.array(batch.list_lengths, np.int32, order="C")
+    rows, lists = join_lists(hashes, lengths, view_read_only(batch.list_hashes), hash_bucket_count)
+    return rows._replace(hashes=view_read_only(rows.hashes)), lists
 
 
 @inline_kernel_without_refcounts
@@ -69,14 +65,17 @@ def get_offset(rows: FlatRows, lists: Lists | None, row: int) -> int:
 
 
 @kernel
-def _join_hashes(
-    hashes: Indices,
-    elements: Indices,
-    hash_bucket_count: int,
-    slots: NDArray[np.uint64],
-    lists: Lists,
-) -> Indices:
-    """Return the flat hashes. Fill `lists.offsets` and subtract repetitions from its lengths."""
+def join_lists(
+    hashes: Indices, lengths: Lengths, elements: Indices, hash_bucket_count: int
+) -> tuple[FlatRows, Lists]:
+    """Return the rows of a batch with lists. Subtracts the repeated elements from `lengths`."""
+    lists = Lists(lengths, np.zeros(len(hashes) + 1, np.int64))
+    slot_count = MIN_SLOT_COUNT
+    for length in lengths.flat:
+        while slot_count < SLOTS_PER_ELEMENT * length:
+            slot_count *= 2
+    slots = np.zeros(slot_count, np.uint64)
+    max_value_count = 0
     joined = np.empty(hashes.size + len(elements), np.uint32)
     count = np.uint64(0)
     element_index = np.uint64(0)
@@ -95,7 +94,8 @@ def _join_hashes(
                 element_index += np.uint64(1)
             lists.lengths[row, list_index] = count - start
         lists.offsets[row + 1] = count
-    return joined[:count]
+        max_value_count = max(max_value_count, lists.offsets[row + 1] - lists.offsets[row])
+    return FlatRows(joined[:count], len(hashes), hashes.shape[1], max_value_count), lists
 
 
 @inline_kernel_without_refcounts
