@@ -33,7 +33,13 @@ BUCKET = "scatterfit-1"
 INPUT_URL = f"s3://{BUCKET}/logs"
 
 
-def write_logs(directory, row_count):
+def create_ids(first_row, count, id_kind):
+    if id_kind == "consecutive":
+        return first_row + np.arange(count)
+    return np.random.PCG64(0).advance(first_row).random_raw(count).view(np.int64)
+
+
+def write_logs(directory, row_count, id_kind):
     def write_file(first_row):
         path = directory / f"{first_row:012}.parquet"
         if not path.exists():
@@ -45,7 +51,7 @@ def write_logs(directory, row_count):
                 pyarrow.csv.ParseOptions(delimiter="\t"),
                 pyarrow.csv.ConvertOptions(column_types=COLUMN_TYPES, strings_can_be_null=True),
             )
-            pq.write_table(table.append_column("id", [first_row + np.arange(count)]), path)
+            pq.write_table(table.append_column("id", [create_ids(first_row, count, id_kind)]), path)
         return path
 
     directory.mkdir(parents=True, exist_ok=True)
@@ -53,7 +59,7 @@ def write_logs(directory, row_count):
         return list(executor.map(write_file, range(0, row_count, FILE_ROW_COUNT)))
 
 
-def check_output(bucket, expected):
+def check_output(bucket, expected, id_kind):
     index = json.loads(bucket.prepare_path("scores/_SUCCESS").read_bytes())
     keys = sorted(bucket.iterate_keys("scores/part-"))
     assert keys == [f"scores/{name}" for name in index["files"]]
@@ -61,7 +67,7 @@ def check_output(bucket, expected):
     for key in keys:
         table = pq.read_table(bucket.prepare_path(key))
         rows = np.arange(row_count, row_count + len(table))
-        assert np.array_equal(table["id"], rows)
+        assert np.array_equal(table["id"], create_ids(row_count, len(table), id_kind))
         assert np.array_equal(table["prediction"], expected[rows])
         row_count += len(table)
     assert row_count == index["row_count"] == len(expected)
@@ -83,7 +89,8 @@ def run_step(step, arguments, paths):
         options = {"keep_columns": ["id"], "overrides": overrides, "platform": platform}
         result = scatterfit.score(model, INPUT_URL, f"s3://{BUCKET}/scores", **options)
     assert result.state == "succeeded", result.reason
-    check_output(Bucket(store, BUCKET), scatterfit.load_model(model).predict(paths))
+    expected = scatterfit.load_model(model).predict(paths)
+    check_output(Bucket(store, BUCKET), expected, arguments.ids)
     return result
 
 
@@ -92,10 +99,12 @@ def run_benchmark():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--row-count", type=int, default=100_000_000)
     parser.add_argument("--type", default="fm")
+    parser.add_argument("--ids", choices=["random", "consecutive"], default="random")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--steps", nargs="+", default=["train", "score", "chaos"])
     arguments = parser.parse_args()
-    paths = write_logs(arguments.directory / f"logs-{arguments.row_count}", arguments.row_count)
+    directory = arguments.directory / f"logs-{arguments.row_count}-{arguments.ids}"
+    paths = write_logs(directory, arguments.row_count, arguments.ids)
     for step in arguments.steps:
         result = run_step(step, arguments, paths)
         print(
