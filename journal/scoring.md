@@ -25,7 +25,12 @@ emulator on four cores of a busy machine, computed at list prices. The first fou
 | Training with the planner's fleet, alternately with those | 0.0056 | 0.0027 | 0.0008 | 0.00898 to 0.00904 |
 
 That is 44% to 45%, and the margin is small. An earlier training run cost $0.0082. These ids are consecutive, so deltas remove
-them. Random 64-bit ids would add a projected $0.0007, which gives about 52%.
+them (`--ids consecutive`).
+
+With random 64-bit ids, now the default, scoring cost $0.00373 to $0.00391 in five runs, of which $0.00115 is a day of storage.
+Training cost $0.00779 in one run on three cores, which gives 48% to 50%. Three runs on two cores cost $0.0095 to $0.0101, but
+their four workers waited for a CPU, so they do not count. Any cheaper training will exceed half, since ids and predictions
+hardly compress.
 
 The third row was expected to save a quarter. It cut the time from 134 s to 56 s, but each further worker's start and heartbeats
 took what the shorter run saved.
