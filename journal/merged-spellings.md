@@ -21,7 +21,18 @@ would have kept apart. For null words that is exactly the sample's rule.
 | Filters | A code per row | Masks per batch: they include dropped rows, so `country = 'US'` would fail on Austria's postal codes |
 | What happens then | The run fails | A restart with the revised rule needs no key, but the spec, the export and the gate all assume one feature spec |
 
-The other notations (`7.0`, `f`, times, the case of UUIDs) are still decided by the sample alone.
+## The other notations
+
+At first the sample alone decided them. That can be wrong only where two spellings have two meanings.
+
+| Pair | Two meanings in an ordinary file? | Decision |
+| --- | --- | --- |
+| `f` and `0`, `t` and `1` | Yes: a gender column with `m`, `f` and a rare `0` for unknown, or codes of one character | The letters are one more variant in the groups of 0 and 1. They already took the parsers' slow path, so other rows pay nothing |
+| `7.0` and `7` | No. As a number, an identifier or a version, both are the same, and a file has both if it joins the output of two writers. `7.1` and `7.10` are the ambiguous pair, which the workers report | Merged |
+| `true` and `1`, `07:05` and `07:05:00`, a UUID in both letter cases | No: each pair is one Boolean, time or UUID | Merged |
+
+A refusal of the last two rows would stop jobs that are right today. If the sample has such a pair, the column keeps it apart, as
+released. That divides one value's rows between two features, in training and prediction alike, and merges nothing.
 
 ## Cost
 

@@ -18,10 +18,11 @@ from scatterfit.data.profile.interface import ProfiledRun, ProfiledTask
 from scatterfit.data.profile.merged_spellings import MAX_GROUP_KEY_COUNT, SPELLINGS
 from scatterfit.errors import InvalidInputError
 
-WATCHED = notations.PADDED_INTEGER | notations.NULL_WORDS
+WATCHED = notations.INTEGER_NOTATIONS | notations.NULL_WORDS
 LONG = "12345678901234567890"
 TEXTS = ["", " ", "NA", " NULL", "None", "\\N", "#N/A N/A", "a", "0a", "-", "é", "0", "00", "-0"]
 TEXTS += ["7", " 7", "07", "007", "+7", "-7", "08", "-1", "-01", LONG, f"0{LONG}", f"0{LONG}a"]
+TEXTS += ["f", " f", "t", "F", "1", "01"]
 
 
 def is_refused(tasks, mask):
@@ -50,6 +51,23 @@ def test_verdict_is_that_of_a_complete_sample(texts, cuts):
     tasks = [texts[start:stop] for start, stop in pairwise(sorted({0, *cuts, 6}))]
     assert is_refused(tasks, WATCHED | notations.LISTS_INTEGERS) == expected
     assert is_refused(tasks, WATCHED) >= expected
+
+
+@pytest.mark.parametrize(
+    ("texts", "kept_notation", "expected"),
+    [
+        (["m", "f", "0"], 0, True),
+        (["t", "1"], 0, True),
+        (["t", "f", "2"], 0, False),
+        (["f", "0"], notations.BOOLEAN_LETTER, False),
+        (["f", "0"], notations.PADDED_INTEGER, True),
+        (["f", "00"], notations.PADDED_INTEGER, False),
+        (["7", "7.0", "1", "true"], 0, False),
+    ],
+)
+def test_letters_are_refused_if_they_merge_with_digits(texts, kept_notation, expected):
+    mask = WATCHED & ~kept_notation | notations.LISTS_INTEGERS
+    assert is_refused([[text] for text in texts], mask) == expected
 
 
 def test_identifiers_of_one_width_and_a_placeholder_need_no_list():

@@ -60,7 +60,9 @@ def test_unsampled_version_needs_a_declaration(small_sample, tmp_path, suffix, d
 
 @pytest.mark.parametrize("suffix", FORMATS)
 @pytest.mark.parametrize("data", [{}, {"filter": "label >= 0"}, {"segments": ["value"]}])
-@pytest.mark.parametrize("pair", [("7", "007"), ("007", "7"), (None, "NA"), ("NA", None)])
+@pytest.mark.parametrize(
+    "pair", [("7", "007"), ("007", "7"), (None, "NA"), ("NA", None), ("f", "0")]
+)
 def test_unsampled_spelling_needs_a_declaration(small_sample, tmp_path, suffix, data, pair):
     path = write_columns(tmp_path / f"logs.{suffix}", create_columns([pair[0], "123"], pair[1]))
     with pytest.raises(InvalidInputError, match=r'outside the sample .* data\.spellings\."value"'):
@@ -72,7 +74,9 @@ def test_unsampled_spelling_needs_a_declaration(small_sample, tmp_path, suffix, 
 
 
 @pytest.mark.parametrize("suffix", FORMATS)
-@pytest.mark.parametrize("pair", [("7", "008"), ("a", "NA"), (None, "\\N"), ("a b", "0123")])
+@pytest.mark.parametrize(
+    "pair", [("7", "008"), ("a", "NA"), (None, "\\N"), ("a b", "0123"), ("t", "2")]
+)
 def test_unsampled_spelling_of_no_other_value_is_accepted(small_sample, tmp_path, suffix, pair):
     path = write_columns(tmp_path / f"logs.{suffix}", create_columns([pair[0], "123"], pair[1]))
     assert scatterfit.train_reference(create_job(path)).row_count == ROW_COUNT

@@ -40,6 +40,9 @@ NOTATIONS = {name: 1 << index for index, name in enumerate(_NAMES, CLASS_COUNT)}
 NULL_WORDS = sum(NOTATIONS[marker.decode()] for marker in NULL_MARKERS) - HIVE_NULL
 """The null markers that can also be values."""
 
+INTEGER_NOTATIONS = PADDED_INTEGER | BOOLEAN_LETTER
+"""The spellings of an integer that can also be other values."""
+
 LISTS_INTEGERS = INTEGER
 """In `FeatureSpec.watched_notations`: tasks report each integer, and not only its spelling code."""
 HEXADECIMAL = 1 << 60

@@ -1,8 +1,9 @@
 """Kernels that give each categorical token a *spelling code* while it is hashed.
 
 The low bits of a code are the token's *group*: missing values, zero, or the integers of one sign
-and digit count. The high bits are its *variant*: the null marker, or the leading zeros and a
-redundant sign. Two spellings of one value have one group and two variants. Other tokens have 0.
+and digit count. The high bits are its *variant*: the null marker, the leading zeros and a
+redundant sign, or `LETTER_VARIANT`. Two spellings of one value have one group and two variants.
+Other tokens have 0.
 """
 
 import numpy as np
@@ -24,6 +25,8 @@ PART_BIT_COUNT = 6
 """Of a group, and of a variant."""
 PART_MASK = (1 << PART_BIT_COUNT) - 1
 MISSING_GROUP, _ZERO_GROUP, _NEGATIVE_GROUP = 1, 2, 32
+LETTER_VARIANT = 31
+"""Of `f` and `t`, which are in the groups of 0 and 1."""
 CODE_SHIFT = uint64(44)
 """The position of the code above a hash, and in `ValueSample.flags`."""
 KEY_GROUP_SHIFT = 32 + PART_BIT_COUNT
@@ -54,7 +57,9 @@ def _classify_spelling(start: int, end: int) -> int:
     for address in range(first_digit, end, 8):
         is_integer &= find_non_digits(load_word(address), end - address) == 0
     if not is_integer:
-        flags = parse_keyword(start, end)[1] if end - start <= 8 else 0
+        value, flags = parse_keyword(start, end) if end - start <= 8 else (0.0, 0)
+        if flags & notations.BOOLEAN_LETTER:
+            return _ZERO_GROUP + int(value) | LETTER_VARIANT << PART_BIT_COUNT
         if not flags & notations.MISSING:
             return 0
         marker = flags // notations.ESCAPED_HIVE_NULL
@@ -64,7 +69,7 @@ def _classify_spelling(start: int, end: int) -> int:
         first += 1
     digit_count = min(end - first, _MAX_DIGIT_COUNT) * (load_byte(first) != _ZERO)
     is_negative = sign < 0 and digit_count > 0
-    variant = min(first - first_digit, _SIGN_VARIANT - 1)
+    variant = min(first - first_digit, LETTER_VARIANT - 1)
     variant += _SIGN_VARIANT * (first_digit > start and not is_negative)
     group = (_NEGATIVE_GROUP if is_negative else _ZERO_GROUP) + digit_count
     return int(group | variant << PART_BIT_COUNT)

@@ -82,7 +82,7 @@ def needs_integer_list(writers: Sequence[ValueSample]) -> bool:
     """
     spellings: set[int] = set()
     for writer in writers:
-        records = writer.records[writer.flags & notations.PADDED_INTEGER != 0]
+        records = writer.records[writer.flags & notations.INTEGER_NOTATIONS != 0]
         codes = set(extract_codes(records[:, 0]).tolist())
         if len({code & PART_MASK for code in codes}) < len(codes):
             return True

@@ -17,6 +17,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.spelling_codes import (
     KEY_GROUP_SHIFT,
     KEY_HASH_MASK,
+    LETTER_VARIANT,
     MISSING_GROUP,
     PART_BIT_COUNT,
     PART_MASK,
@@ -145,9 +146,14 @@ def _describe_merged_nulls(variants: frozenset[int], watched: int) -> str | None
 def _describe_merged_integers(variants: frozenset[int], watched: int, keys: Keys) -> str | None:
     """`variants` are those of one file, and `keys` those of the group in all files."""
     if not watched & notations.PADDED_INTEGER:
-        return None
+        variants &= {0, LETTER_VARIANT}
+    if not watched & notations.BOOLEAN_LETTER:
+        variants -= {LETTER_VARIANT}
     if watched & notations.LISTS_INTEGERS and len(keys) < MAX_GROUP_KEY_COUNT:
-        by_value = _find_mixed_variants(keys.tolist(), PART_BIT_COUNT)
-        if all(len(value_variants & variants) < 2 for value_variants in by_value.values()):
-            return None
+        by_value = _find_mixed_variants(keys.tolist(), PART_BIT_COUNT).values()
+        variants = max((variants & mixed for mixed in by_value), key=len, default=frozenset())
+    if len(variants) < 2:
+        return None
+    if LETTER_VARIANT in variants:
+        return "the letter f or t beside integers, which would equal 0 or 1,"
     return "integers with different numbers of leading zeros, like 007 and 7,"

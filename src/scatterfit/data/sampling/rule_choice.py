@@ -100,7 +100,7 @@ def list_watched_notations(
         if rules.kind != "text" and not is_released:
             fixed_names = {*rules.kept_notations, *inherited.rewritten_notations.get(name, ())}
             fixed_mask = sum(map(notations.NOTATIONS.__getitem__, fixed_names))
-            watched[name] = (notations.PADDED_INTEGER | notations.NULL_WORDS) & ~fixed_mask
+            watched[name] = (notations.INTEGER_NOTATIONS | notations.NULL_WORDS) & ~fixed_mask
     for writers in _group_samples(batches):
         if writers[0].name in watched and not writers[0].is_numeric and needs_integer_list(writers):
             watched[writers[0].name] |= notations.LISTS_INTEGERS
