@@ -2,6 +2,7 @@
 
 from typing import Any
 
+import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
@@ -9,9 +10,12 @@ from numba.extending import intrinsic
 
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
+from scatterfit.kernels.intrinsics import prefetch_address
 from scatterfit.kernels.vector import LANE_COUNT, VECTOR_TYPE, shuffle_lanes, store_vector
 
 _HALF_LANE_COUNT = LANE_COUNT // 2
+_PREFETCH_DISTANCE = 64
+_MAX_CACHED_VALUE_COUNT = 1 << 17
 _INTERLEAVINGS = [0, 8, 1, 9, 4, 12, 5, 13], [2, 10, 3, 11, 6, 14, 7, 15]
 """These shuffles stay within the halves of a vector, and are one instruction each."""
 
@@ -71,10 +75,17 @@ gather_two_columns = _create_gather(2)
 def transpose_matrix(source: Floats, target: Floats) -> None:
     """Copy the bits of `source.T` to `target`. `source` may have more columns than that needs."""
     row_count, column_count = target.shape
+    source_address = int(np.int64(source.ctypes.data))
+    target_address = int(np.int64(target.ctypes.data))
+    is_large = target.size > _MAX_CACHED_VALUE_COUNT
     vector_row_count = row_count & -16 if column_count >= LANE_COUNT else 0
     for start in range(0, vector_row_count, 16):
+        later_row = start + _PREFETCH_DISTANCE
         for group_start in range(0, column_count, LANE_COUNT):
             column = min(group_start, column_count - LANE_COUNT)
+            for lane in range(column, column + LANE_COUNT if is_large else column):
+                prefetch_address(source_address + 4 * (lane * source.shape[1] + later_row))
+                prefetch_address(target_address + 4 * (later_row * column_count + 16 * lane))
             for row in range(start, start + 16, 4):
                 first, second, third, fourth = gather_four_columns(source, column, row)
                 store_vector(target, row, column, first)

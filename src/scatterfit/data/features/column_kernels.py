@@ -86,20 +86,27 @@ def hash_strings(
     """
     base = int(np.int64(data.ctypes.data))
     hashes = np.empty(len(offsets) - 1, uint64)
-    for row in range(len(hashes)):
-        start = base + offsets[row]
-        end = base + offsets[row + 1]
-        if end - start <= 8:
-            word = load_word(start)
-            result, is_correct = hash_short_value(hash_key, word, end - start)
-            if is_correct:
-                hashes[row] = result | encode_short_spelling(word, end - start)
-                continue
-        if is_binary:
-            hashes[row] = hash_binary_value(hash_key, mask, start, end)
-        else:
-            hashes[row] = hash_value(hash_key, mask, start, end)
-        hashes[row] |= encode_spelling(start, end)
+    for first in range(0, len(hashes), 64):
+        block = hashes[first : first + 64]
+        bounds = offsets[first:]
+        for row in range(len(block)):
+            block[row] = load_word(base + bounds[row])
+        pending_rows = uint64(0)
+        for row in range(len(block)):  # Vectorized, since it has no branch and no indirect load.
+            size = bounds[row + 1] - bounds[row]
+            result, is_correct = hash_short_value(hash_key, block[row], size)
+            block[row] = result | encode_short_spelling(block[row], size)
+            pending_rows |= uint64(not is_correct) << uint64(row)
+        while pending_rows:
+            row = count_trailing_zeros(pending_rows)
+            pending_rows &= pending_rows - uint64(1)
+            start = base + bounds[row]
+            end = base + bounds[row + 1]
+            if is_binary:
+                block[row] = hash_binary_value(hash_key, mask, start, end)
+            else:
+                block[row] = hash_value(hash_key, mask, start, end)
+            block[row] |= encode_spelling(start, end)
     return hashes
 
 

@@ -55,6 +55,8 @@ MAX_GAP_SIZE = 256 << 10
 MAX_IN_MEMORY_SIZE = 512 << 20
 
 _MIN_BUFFER_SIZE = 64 << 10
+_PLAIN_BATCH_FACTOR = 1.45
+"""Plain columns take no memory besides their hashes, which must stay below `MIN_MAPPED_SIZE`."""
 
 
 def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> Cursor:
@@ -121,12 +123,12 @@ class ParquetCursor:
         self._offsets = [0, *accumulate(self._row_counts[i] for i in self._group_indices)]
         self._group_rows = dict(zip(self._group_indices, pairwise(self._offsets), strict=True))
         fields = _find_plain_fields(request, converter.selector, names, self._projection)
+        batch_factor = _PLAIN_BATCH_FACTOR if 2 * len(fields) > len(self._leaves) else 1
         self._create_decoder = partial(
             SpanDecoder,
             footer=self._footer,
             leaves=self._leaves,
-            # Plain columns take no memory besides their hashes.
-            batch_size=converter.batch_row_count * (1 + (2 * len(fields) > len(self._leaves))),
+            batch_size=round(batch_factor * converter.batch_row_count),
             plain_fields=fields,
             field_count=request.columns.field_count,
         )

@@ -151,8 +151,6 @@ class PageDecoder:
 
     def hash_rows(self, field: PlainField, hashes: Indices, codes: Codes) -> None:
         """Fill `hashes`, and for a watched field `codes`, or raise `InvalidEntryError`."""
-        if field.is_watched:
-            codes.fill(0)
         start = 0
         while start < len(hashes):
             while not self._pages:
@@ -161,6 +159,8 @@ class PageDecoder:
             if entries.converted is None:
                 entries.converted = self._hash_entries(entries, field)
             table, code_table = entries.converted
+            if field.is_watched and code_table is NO_CODES:
+                codes[start:] = 0
             start += self._look_up_rows(table, hashes[start:], code_table, codes[start:])
 
     def load_rows(self, max_row_count: int) -> int:

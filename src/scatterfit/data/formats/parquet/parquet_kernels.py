@@ -4,6 +4,7 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
+from scatterfit.kernels.arithmetic import prefetch_row
 from scatterfit.kernels.arrays import Bytes, Indices
 from scatterfit.kernels.bit_packing import MAX_BIT_WIDTH, unpack_values
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
@@ -150,6 +151,10 @@ def look_up_rows(
     is_present = np.empty(_BLOCK_ROW_COUNT + 16, np.uint32)
     entries = np.empty(_BLOCK_ROW_COUNT + 16, np.uint32)
     bit_width = int(np.int64(values[0])) if len(values) else 0
+    # The other columns have evicted the dictionary, and sequential misses overlap best.
+    for index in range(0, 0 if is_plain else min(len(table), 8 * len(output)), 16):
+        prefetch_row(table, index)
+        prefetch_row(code_table, index if len(code_table) else 0)
     for start in range(0, len(output), _BLOCK_ROW_COUNT):
         block = output[start : start + _BLOCK_ROW_COUNT]
         if not _decode_runs(levels, 1, state[:2], is_present, len(block)):
