@@ -4,7 +4,7 @@
 - An entry depends on every module of the package that the kernel's module imports at its top
   level, directly or not, so an edit to an inlined function or to a constant invalidates it.
 - A cache that was built beforehand is usable on a read-only file system.
-- Loading does not import Numba's compiler registries, which it does not need.
+- Loading does not import Numba's compiler registries, or its implementations of NumPy.
 - Saving holds a lock, without which two processes can give two signatures the same file.
 """
 
@@ -50,8 +50,23 @@ class _Locator(caching.InTreeCacheLocator):
         return is_writable or any(directory.glob(f"{self.prefix}{self._digest}.*"))
 
 
+class _CalleeEnvironment:
+    """Unpickles as a callee's environment without its globals, which only object mode reads."""
+
+    def __init__(self, environment: Any) -> None:
+        self._environment = environment
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        rebuild, (_module_name, *arguments) = self._environment.__reduce__()
+        return rebuild, ("builtins", *arguments)
+
+
 class _Implementation(caching.CompileResultCacheImpl):
     _locator_classes = (_Locator,)
+
+    def reduce(self, result: Any) -> tuple[Any, ...]:
+        *fields, environments = super().reduce(result)
+        return *fields, tuple(map(_CalleeEnvironment, environments))
 
 
 class KernelCache(caching.FunctionCache):
