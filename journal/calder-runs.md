@@ -13,10 +13,10 @@ with one run bucket each in memory, and the client. Other tenants took a median 
 
 | Commit | Workers | The first bucket's server | Inspection, s | Whole command, s | Bill, $ | Log loss |
 | --- | --- | --- | --- | --- | --- | --- |
-| 6e5fc39a | 300 × 3,008 MB | One process | 8.0 | 153 | 2.24 | 0.131730 |
-| 6e5fc39a | 121 × 2,048 MB, for 55 s | One process | 7.6 | 108 | 0.43 | 0.131677 |
-| a154f47 | 300 × 3,008 MB | One process | 54.9 | 191 | 2.12 | 0.131730 |
-| 6e5fc39a | 300 × 3,008 MB | Five, on a new machine of 8 cores | 9.5 | 51 | 0.76 | The same digest as above |
+| 6e5fc39a | 300 × 3,008 MB | One process | 8.0 | 167 | 2.24 | 0.131730 |
+| 6e5fc39a | 121 × 2,048 MB, for 55 s | One process | 7.6 | 113 | 0.43 | 0.131677 |
+| a154f47 | 300 × 3,008 MB | One process | 54.9 | 210 | 2.12 | 0.131730 |
+| 6e5fc39a | 300 × 3,008 MB | Five, on a new machine of 8 cores | 9.5 | 53 | 0.76 | The same digest as above |
 
 A further slow run of 300 workers was stopped before its end. I first suspected a regression, but a154f47 was as slow. The first bucket has all records and
 heartbeats, and its only server process used 471 s of CPU where another bucket's used 83 s. Late heartbeats then caused 17 to 30 further invocations. In the last run, the other
