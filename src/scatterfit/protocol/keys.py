@@ -24,6 +24,14 @@ RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]*-[0-9]{8}-[0-9]{6}-[0-9a-f]{8}"
 """The ids that submissions create. A bucket may also have a user's objects under these prefixes."""
 
 
+def count_striped_buckets(shard_count: int, bucket_count: int) -> int:
+    """Return how many buckets a run uses. Each costs a write probe and listings.
+
+    One worker cannot reach the rate limit of a bucket.
+    """
+    return min(shard_count, bucket_count)
+
+
 def get_replay_input(first_copy: Location, generation: int) -> Location:
     """Return the key under which a local file is uploaded again for the replay of `generation`."""
     return Location(first_copy.bucket, f"{first_copy.key}{REPLAY_INPUT_INFIX}{generation:04}")

@@ -17,6 +17,8 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     layout_version: int = 1
     """The meaning of the stored slices. Whoever reads the model must match it."""
     buckets: tuple[str, ...]
+    striped_bucket_count: int | None = None
+    """How many of the first `buckets` hold the run's objects. None means all."""
     job: PlannedJob
     """The job with every default filled in."""
     shard_count: int

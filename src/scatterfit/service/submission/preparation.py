@@ -14,7 +14,7 @@ from scatterfit.planner.limits import list_refusals
 from scatterfit.planner.measurements import apply_stored_measurements
 from scatterfit.planner.prediction import predict_run
 from scatterfit.protocol.backups import create_both_copies
-from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.keys import KeyLayout, count_striped_buckets
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.service.connection import Connection
@@ -59,19 +59,21 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     checkpoint_interval = predict_run(job, profile, environment).checkpoint_interval
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
+    bucket_count = count_striped_buckets(job.training.shard_count, len(connection.buckets))
     while True:
         run_id = create_run_id(job)
-        if copies := await upload_inputs(connection, KeyLayout(run_id, connection.buckets), inputs):
+        keys = KeyLayout(run_id, connection.buckets[:bucket_count])
+        if copies := await upload_inputs(connection, keys, inputs):
             break
     if connection.platform.shares_client_disk:
         fill_kernel_cache(job.model)
     if base_chain is not None:
-        keys = KeyLayout(run_id, connection.buckets)
         await create_both_copies(
             connection.create_billed_client(run_id), keys.chain_copies, base_chain
         )
     return replace(
         create_spec(run_id, job, copies, connection.buckets, checkpoint_interval),
+        striped_bucket_count=bucket_count,
         listing_time=listing_time,
         last_model_number=last_model_number,
         larger_memory_sizes_mb=larger_sizes,

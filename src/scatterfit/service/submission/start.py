@@ -77,7 +77,8 @@ async def start_run(launcher: WorkerLauncher, client: StoreClient, spec: RunSpec
 
 async def store_run(client: StoreClient, spec: RunSpec) -> Run:
     """Check the buckets and store `spec`. Nothing refers to the run before `activate_run`."""
-    probes = KeyLayout(spec.run_id, spec.buckets).list_striped_prefixes("rounds")
+    buckets = spec.buckets[: spec.striped_bucket_count]
+    probes = KeyLayout(spec.run_id, buckets).list_striped_prefixes("rounds")
     await gather(check_conditional_writes(client, prefix) for prefix in probes)
     return await create_run(client, spec)
 
