@@ -73,8 +73,9 @@ class Waiter:
     ) -> list[Result]:
         """Return `read(task)` for all `tasks`, once none of them is None.
 
-        Unless polling is eager, the first attempt comes shortly before the last output usually
-        appears. If that is far off, one output is polled until it appears, and then the others.
+        Unless polling is eager, it begins shortly before the last output usually appears. If that
+        is far off, one output is polled until it appears, and then the others. The first attempt
+        for that one is immediate, so that a reader that is later than usual does not sleep.
         """
         start_time = get_monotonic_time()
         ready_time = start_time
@@ -87,14 +88,15 @@ class Waiter:
             with self._progress.mark_busy_on_slow_transfer():
                 return await read(task)
 
-        async def poll_input(task: Task, is_probe: bool = False) -> None:
+        async def poll_input(task: Task, is_probe: bool = False, resume_time: float = 0.0) -> None:
             nonlocal ready_time
             while (result := await read_input(task)) is None:
                 self._progress.has_waited_for_others |= not self._is_own_task(task)
                 self.awaited_steps.add(task.step)
-                ready_time = get_monotonic_time()
+                ready_time = max(ready_time, get_monotonic_time())
                 poll_count = 1 if is_probe else len(wait.pending)
-                await asyncio.sleep(self._get_poll_interval(start_time, poll_count))
+                interval_seconds = self._get_poll_interval(start_time, poll_count)
+                await asyncio.sleep(max(interval_seconds, resume_time - get_monotonic_time()))
             results[task] = result
             wait.pending.remove(task)
             self.record_input(task)
@@ -103,10 +105,12 @@ class Waiter:
         try:
             ready_seconds = self._get_ready_seconds(activity)
             delay = FIRST_ATTEMPT_FACTOR * ready_seconds if ready_seconds < math.inf else 0.0
-            await asyncio.sleep(min(delay, MAX_FIRST_ATTEMPT_SECONDS))
-            ready_time = start_time + delay / 2
+            resume_time = start_time + min(delay, MAX_FIRST_ATTEMPT_SECONDS)
+            ready_time = min(start_time + delay / 2, resume_time)
             if ready_seconds > MIN_PROBE_SECONDS:
-                await poll_input(wait.pending[0], is_probe=True)
+                await poll_input(wait.pending[0], is_probe=True, resume_time=resume_time)
+            else:
+                await asyncio.sleep(delay)
             # Other tasks keep this worker busy, so further probes cost little time.
             for task in wait.pending[: len(self.waits) * self._has_many_waits()]:
                 await poll_input(task, is_probe=True)
