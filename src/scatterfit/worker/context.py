@@ -69,6 +69,7 @@ class WorkerContext:
     """What the last update phase has read for a shard's next working set, by source and shard."""
     confirmation: asyncio.Task[None] | None = None
     """Ends once the store holds the manifest that this worker derived last."""
+    is_confirmation_awaited: asyncio.Event = field(default_factory=asyncio.Event)
     set_aside_cache: SetAsideCache = field(default_factory=SetAsideCache)
 
     def __post_init__(self) -> None:
@@ -78,6 +79,7 @@ class WorkerContext:
     async def wait_for_confirmation(self) -> None:
         """Return once the version that this worker computes on is known to be committed."""
         if self.confirmation is not None:
+            self.is_confirmation_awaited.set()
             await asyncio.shield(self.confirmation)
 
     def get_shards(self, worker_index: int) -> range:

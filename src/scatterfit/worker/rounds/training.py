@@ -42,6 +42,8 @@ from scatterfit.worker.timing import MERGE_PHASE, ROUND
 
 COMMIT_TIMEOUT_SECONDS = (1.5, 3.0)
 """The bounds of a random timeout, so that few workers write a manifest that is late."""
+CONFIRMATION_DELAY_SECONDS = 0.5
+"""Unless an output waits for the manifest, its first poll leaves this time for the write."""
 
 
 class TrainingRound(Round):
@@ -150,6 +152,7 @@ class TrainingRound(Round):
         if worker.run.get_open_round_index() > self._index:
             return
         commit = create_commit(add_digest(self._derive_manifest([groups[t] for t in tasks])), "")
+        worker.is_confirmation_awaited.clear()
         worker.confirmation = worker.scope.start(self._commit_version(commit))
         if worker.invocation.replay is None:
             worker.run.assume_commit(commit)
@@ -192,6 +195,9 @@ class TrainingRound(Round):
         if 0 not in worker.claim_manager.held:
             with suppress(TimeoutError):
                 async with asyncio.timeout(worker.runtime.random.uniform(*COMMIT_TIMEOUT_SECONDS)):
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(CONFIRMATION_DELAY_SECONDS):
+                            await worker.is_confirmation_awaited.wait()
                     commit = await self._read_manifest()
         commit = commit or await self._operations.write_manifest(expected.manifest)
         if commit.digest != expected.digest:
