@@ -5,6 +5,7 @@ import logging
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import pairwise
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -21,7 +22,7 @@ from scatterfit.fleet.stalls import (
     describe_timeout,
     wait_for_stall,
 )
-from scatterfit.fleet.watchdog import check_run
+from scatterfit.fleet.watchdog import MIN_OBSERVATION_SECONDS, check_run
 from scatterfit.protocol.control import (
     Control,
     append_control,
@@ -41,7 +42,7 @@ from scatterfit.service.status import (
 POLL_INTERVAL_SECONDS = 0.15
 MAX_POLL_INTERVAL_SECONDS = 2.0
 POLL_DELAY_FRACTION = 0.03
-"""Polls are billed, so their interval is this fraction of the run so far, or of a last round."""
+"""Polls are billed, so their interval is this fraction of the expected run, or of a last round."""
 SEARCH_INTERVAL_SECONDS = 1.5
 BLOCKED_POLL_INTERVAL_SECONDS = 10.0
 """The interval while `UsageMeter.is_client_blocked` is true."""
@@ -102,7 +103,7 @@ async def follow_run(
             now = get_monotonic_time()
             round_seconds = now - first_seen_times.setdefault(run.get_open_round_index(), now)
             is_near_end = run.get_open_round_index() >= run.topology.result_round_index - 1
-            seconds = round_seconds if is_near_end else now - min(first_seen_times.values())
+            seconds = round_seconds if is_near_end else _estimate_run_seconds(run, first_seen_times)
             interval = min(POLL_DELAY_FRACTION * seconds, MAX_POLL_INTERVAL_SECONDS)
             await _wait_for_manifest(run, max(POLL_INTERVAL_SECONDS, interval), meter)
             while newest_control.state == "running" and meter.is_client_blocked():
@@ -118,7 +119,7 @@ async def follow_run(
 
     try:
         async with TaskScope() as scope:
-            scope.start(_act_as_watchdog(launcher, run, meter, watcher))
+            scope.start(_act_as_watchdog(launcher, run, control, meter, watcher))
             if watcher is not None:
                 scope.start(watcher.replace_dead_workers(run, merge_control))
             scope.start(_record_stalls(launcher, run, meter, merge_control))
@@ -130,6 +131,16 @@ async def follow_run(
         return await correct_wall_seconds(run, describe_run(run, control, launcher.get_wall_time()))
     except StoreError as error:
         return describe_store_failure(run, control, launcher.get_wall_time(), error)
+
+
+def _estimate_run_seconds(run: Run, first_seen_times: dict[int, float]) -> float:
+    """Return the time so far, plus that of the later rounds if each is as short as the shortest."""
+    pairs = pairwise(first_seen_times.items())
+    durations = ((end - start) / (last - first) for (first, start), (last, end) in pairs)
+    later_count = run.topology.result_round_index - 1 - run.get_open_round_index()
+    # The first round includes the cold start.
+    later_seconds = later_count * min(durations) if len(first_seen_times) > 2 else 0.0
+    return get_monotonic_time() - min(first_seen_times.values()) + later_seconds
 
 
 async def _wait_for_manifest(run: Run, interval_seconds: float, meter: UsageMeter) -> None:
@@ -178,7 +189,7 @@ async def follow_replay(launcher: WorkerLauncher, run: Run, control: Control) ->
 
     try:
         async with TaskScope() as scope:
-            scope.start(_act_as_watchdog(launcher, apply_replay(run, control.replay)))
+            scope.start(_act_as_watchdog(launcher, apply_replay(run, control.replay), control))
             await scope.wait_for(scope.start(poll_until_end()))
         if control.follows_success and await is_replay_open(run, control.replay):
             raise RepairError(f"cannot repair run {run.spec.run_id}: {control.reason}")
@@ -255,15 +266,23 @@ async def _record_stalls(
 async def _act_as_watchdog(
     launcher: WorkerLauncher,
     run: Run,
+    control: Control,
     meter: UsageMeter | None = None,
     watcher: DeathWatcher | None = None,
 ) -> None:
     """React sooner than the schedule. Rounds of a few seconds cause no request here."""
+    # `check_run` deducts a long silence from its observation, so an earlier call ends no sooner.
+    min_round_seconds = control.get_inactivity_timeout() - MIN_OBSERVATION_SECONDS
+    if min_round_seconds < MIN_OBSERVATION_SECONDS:
+        min_round_seconds = 0.0
+    round_seconds = 0.0
     while True:
         round_index = run.get_open_round_index()
         await asyncio.sleep(WATCHDOG_INTERVAL_SECONDS)
+        is_same_round = run.get_open_round_index() == round_index
+        round_seconds = round_seconds + WATCHDOG_INTERVAL_SECONDS if is_same_round else 0.0
         if meter is not None and meter.is_client_blocked():
             continue
-        if run.get_open_round_index() == round_index:
+        if round_seconds > (0.0 if run.is_finished() else min_round_seconds):
             has_worker = watcher is not None and watcher.has_running_invocation()
             await check_run(launcher, run, has_worker=has_worker)
