@@ -21,6 +21,8 @@ MAX_BATCH_SECONDS = 5.0
 STARTUP = "startup"
 ROUND = "round"
 ROW_PHASE = "row phase"
+WHOLE_INPUT = "whole input"
+"""A row phase, divided by its round's fraction of the input."""
 MERGE_PHASE = "merge phase"
 
 

@@ -8,15 +8,16 @@ from functools import partial
 from typing import Any
 
 from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
-from scatterfit.core.schedule import is_pilot_round
+from scatterfit.core.schedule import get_round_fraction, is_pilot_round
 from scatterfit.protocol.outputs import RoundOutputs
+from scatterfit.protocol.stages import StageKind
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.budget import WORKING_SET_ROUND_COUNT
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT, RowKey
 from scatterfit.worker.rounds.step_order import StepOrder
-from scatterfit.worker.timing import ROW_PHASE
+from scatterfit.worker.timing import ROW_PHASE, WHOLE_INPUT
 
 TaskFunction = Callable[[Task], Awaitable[None]]
 TaskRunner = Callable[[Step, TaskFunction], Awaitable[None]]
@@ -161,7 +162,17 @@ class ShardScheduler:
             worker.run.spec.job.training, schedule_index
         ):
             worker.durations.add_sample(ROW_PHASE, seconds)
-            worker.progress.typical_row_phase_seconds = worker.durations.get_typical(ROW_PHASE, 0.0)
+            worker.progress.typical_row_phase_seconds = self._predict_next_row_phase(seconds)
+
+    def _predict_next_row_phase(self, seconds: float) -> float:
+        """Record this round's `seconds`, and return the typical ones for the next round's size."""
+        training = self._worker.run.spec.job.training
+        index = self._stage.get_schedule_index(self._round_index)
+        if self._stage.kind is not StageKind.TRAINING or index >= training.round_count:
+            return 0.0
+        durations = self._worker.durations
+        durations.add_sample(WHOLE_INPUT, seconds / get_round_fraction(training, index))
+        return durations.get_typical(WHOLE_INPUT, 0.0) * get_round_fraction(training, index + 1)
 
     def _add_unread_shards(self, worker_indices: Iterable[int]) -> None:
         for index in worker_indices:
