@@ -20,7 +20,8 @@ MAX_ADVANCING_ATTEMPT_COUNT = 3
 MIN_RECORDED_ATTEMPT_SECONDS = 5.0
 """A shorter first attempt is not worth a write: its retries delay a stall by little."""
 TYPICAL_TASK_FACTOR = 1.25
-"""Observers wait for 1.5 times their own row phase, and at most for `MAX_ROW_SILENCE_SECONDS`."""
+MAX_FIRST_HEARTBEAT_SECONDS = 3.5
+"""Observers wait for 1.5 times their own row phase, and at most for `MAX_SILENCE_SECONDS`."""
 PEAK_DECAY_FACTOR = 0.8
 """A slowdown that leads to no eviction, as of the whole fleet, costs only a few heartbeats."""
 
@@ -110,7 +111,7 @@ class HeartbeatWriter:
     def _get_first_heartbeat_seconds(self) -> float:
         """Nobody suspects a task of the typical duration, so it needs no heartbeat."""
         seconds = TYPICAL_TASK_FACTOR * self._progress.typical_row_phase_seconds
-        return min(max(seconds, FIRST_HEARTBEAT_SECONDS), self._max_interval_seconds)
+        return min(max(seconds, FIRST_HEARTBEAT_SECONDS), MAX_FIRST_HEARTBEAT_SECONDS)
 
     async def _write_heartbeat(self, interval_seconds: float) -> None:
         # A worker that was replaced during a pause exits, and postpones no stall of its successors.

@@ -16,8 +16,6 @@ from scatterfit.worker.liveness.utilization import is_slow
 FIRST_HEARTBEAT_SECONDS = 2.0
 MAX_SILENCE_SECONDS = 2.5 * FIRST_HEARTBEAT_SECONDS
 """A worker that has been busy for this long has written a heartbeat, or is dead."""
-MAX_ROW_SILENCE_SECONDS = 9.0
-"""The same if its rows usually take that long. It exceeds `Control.get_heartbeat_interval`."""
 LAUNCH_TIMEOUT_SECONDS = 5.0
 SECONDS_PER_TAKEOVER = 0.5
 """For each index that a worker has taken over, it leaves the next one to others for this long."""
@@ -99,13 +97,11 @@ def compute_takeover_time(task: MissingTask, observer: Observer, holder: Holder 
     if holder is not None and holder.has_ended:
         return -math.inf
     row_seconds = observer.row_phase_seconds
-    max_seconds = MAX_SILENCE_SECONDS
     task_seconds = 0.1 + 0.15 * observer.merge_phase_seconds
     if task.reads_rows:
         task_seconds = 0.3 + 1.5 * row_seconds
-        max_seconds = MAX_ROW_SILENCE_SECONDS if row_seconds < math.inf else max_seconds
     timeouts = [
-        (task.ready_time, min(task_seconds, max_seconds)),
+        (task.ready_time, min(task_seconds, MAX_SILENCE_SECONDS)),
         (observer.last_outage_time, MAX_SILENCE_SECONDS),
     ]
     grace_seconds = 0.0
