@@ -168,7 +168,9 @@ class RoundOutputs:
         """Return the deltas in a bundle or a slice."""
         if task.step is not Step.BUNDLE:
             section = await self.read_section(task, DELTA_SECTION)
-            return section and convert_delta_section(section)
+            return section and Deltas(
+                section.header, [section.header.object_digest], [section.payload]
+            )
         if (sections := await self.read_object(task)) is None:
             return None
         digests, *payloads = (section.payload for section in sections)
@@ -216,10 +218,6 @@ class RoundOutputs:
         with suppress(CorruptObjectError):
             return await read_ranges(must_confirm=False)
         return await read_ranges(must_confirm=True)
-
-
-def convert_delta_section(section: Section) -> Deltas:
-    return Deltas(section.header, [section.header.object_digest], [section.payload])
 
 
 def join_digests(digests: list[str]) -> bytes:

@@ -26,7 +26,7 @@ from scatterfit.protocol.sections import (
     Section,
     encode_object,
 )
-from scatterfit.protocol.topology import DELTA_SECTION, Step, Task
+from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.working_set_graphs import PULL_PATH
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundCorrupted
@@ -58,8 +58,8 @@ class TaskOperations:
         self._worker = worker
         self._outputs = outputs
         self._waiter = waiter
-        self._own_sections: dict[tuple[Task, int], Section] = {}
-        """What the worker has stored for its own next step, by task and section index."""
+        self._own_sections: dict[Task, Section] = {}
+        """What the only shard of a job has stored for its next task, which needs no download."""
         self._prefetched_inputs: dict[Task, tuple[list[Header], list[Buffer]]] = {}
 
     async def scan_rows(
@@ -121,7 +121,8 @@ class TaskOperations:
 
         async def read_section(source: Task) -> Section | None:
             nonlocal size
-            if section := await self.read_section(source, section_index):
+            section = self._own_sections.pop(source, None)
+            if section := section or await self._outputs.read_section(source, section_index):
                 size += section.header.payload_size
                 check_size(size)
             return section
@@ -131,11 +132,6 @@ class TaskOperations:
             inputs = graph.list_inputs(task)
             sections = await self._waiter.read_all(activity, inputs, read_section)
         return [section.header for section in sections], [section.payload for section in sections]
-
-    async def read_section(self, task: Task, section_index: int) -> Section | None:
-        """Like `RoundOutputs.read_section`, without a download of what this worker has stored."""
-        section = self._own_sections.pop((task, section_index), None)
-        return section or await self._outputs.read_section(task, section_index)
 
     async def prefetch_inputs(self, task: Task) -> None:
         """Wait for the inputs of `task`, and keep them for its next `read_inputs`."""
@@ -168,12 +164,18 @@ class TaskOperations:
         payloads = Payloads(sections)
         coverage = create_coverage(task.shard_index, payloads.digest, statistics)
         sizes = PayloadSizes(get_max_size(sections), response=response_size)
-        await self.write_output(task, payloads, coverage, sizes)
+        is_stored = await self.write_output(task, payloads, coverage, sizes)
+        if is_stored and len(self._outputs.graph.shards) == 1:
+            (view,) = payloads.views
+            identity = self._outputs.get_identity(task)
+            position = (0, len(view), payloads.checksums[0], 0)
+            header = Header(identity, coverage, sizes, payloads.digest, *position)
+            self._own_sections[task] = Section(header, view)
 
     async def write_output(
         self, task: Task, payloads: Payloads, coverage: Coverage, sizes: PayloadSizes
-    ) -> None:
-        """Create the output. Afterwards, the key may hold the result of another attempt."""
+    ) -> bool:
+        """Create the output. After False, the key may hold the result of another attempt."""
         outputs = self._outputs
         await self._worker.wait_for_confirmation()
         with self.record_work(f"write {task.step}"), self._worker.progress.mark_uploading():
@@ -184,26 +186,7 @@ class TaskOperations:
         self._worker.progress.was_last_output_first = is_stored
         self._waiter.present.add(task)
         self._record_storage(task, is_stored * sum(map(len, data)))
-        if is_stored and (index := self._find_own_section_index(task)) is not None:
-            view = payloads.views[index]
-            position = (index, len(view), payloads.checksums[index], 0)
-            header = Header(identity, coverage, sizes, payloads.digest, *position)
-            # A delta may be a view of the state, which the next merge overwrites.
-            payload = bytearray(view) if task.step is Step.SLICE else view
-            self._own_sections[task, index] = Section(header, payload)
-
-    def _find_own_section_index(self, task: Task) -> int | None:
-        """Return the section of the output that a worker with one shard on one level reads."""
-        worker = self._worker
-        graph = self._outputs.graph
-        shards = worker.get_shards(worker.claim_manager.own_index)
-        if len(graph.shards) == 1:
-            return 0 if task.step in graph.row_steps else None
-        if graph.grid.is_two_level or list(shards) != [task.shard_index]:
-            return None
-        if task.step is Step.SLICE and not self._outputs.stage.spec.has_working_sets:
-            return DELTA_SECTION
-        return task.shard_index if task.step in (Step.CONTRIBUTION, Step.NEXT_ROWS) else None
+        return is_stored
 
     def _record_storage(self, task: Task, size: int) -> None:
         ledger = self._worker.storage_ledger

@@ -23,13 +23,12 @@ from scatterfit.protocol.manifest import Commit, Manifest, add_digest, create_co
 from scatterfit.protocol.outputs import (
     Deltas,
     compute_slot_reductions,
-    convert_delta_section,
     join_digests,
     predict_payload_sizes,
     predict_response_sizes,
 )
 from scatterfit.protocol.sections import Payloads
-from scatterfit.protocol.topology import DELTA_SECTION, Step, Task
+from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.merging import merge_slice
@@ -132,12 +131,7 @@ class TrainingRound(Round):
         return graph.list_update_inputs(self._index, self._worker.claim_manager.own_index)
 
     async def _read_update(self, task: Task) -> Deltas | None:
-        if task.step is Step.SLICE:
-            section = await self._operations.read_section(task, DELTA_SECTION)
-            group = section and convert_delta_section(section)
-        else:
-            group = await self.outputs.read_deltas(task)
-        if group:
+        if group := await self.outputs.read_deltas(task):
             self._worker.replica.prefetched_deltas[task] = group
         return group
 

@@ -140,8 +140,7 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
     async def _read_update(self, task: Task) -> Deltas | None:
         index = self._first_shard_index
         node = self._exchange.graph.get_response_node(UPDATE_PATH, index)
-        section = await self._operations.read_section(task, node.input_section_index)
-        if section is None:
+        if (section := await self.outputs.read_section(task, node.input_section_index)) is None:
             return None
         self._worker.prefetched_responses[task, index] = section.payload
         return Deltas(section.header, list(list_slice_digests([section.payload])), [])
