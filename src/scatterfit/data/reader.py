@@ -22,13 +22,7 @@ from scatterfit.data.labels.cursors import OpenCursor, open_label_cursor
 from scatterfit.data.labels.labelling_source import find_labelling_source
 from scatterfit.data.order.alignment import list_file_ends, locate_task
 from scatterfit.data.order.plan import ReadPlan, Window, split_window
-from scatterfit.data.sources.content import (
-    SINGLE_STREAM_READ_SIZE,
-    WHOLE_FILE_SIZE,
-    open_content,
-    read_head,
-    stream_content,
-)
+from scatterfit.data.sources.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
 from scatterfit.data.sources.reading import FileReader, ReadAhead
 from scatterfit.errors import InvalidInputError
 
@@ -72,7 +66,7 @@ class RangeReader:
         file = self._files[file_index]
         layout = self._layout
         if layout.is_streamed and end > WHOLE_FILE_SIZE and start <= layout.unit_size:
-            content = stream_content(file, self._source, end, self._request.read_size)
+            content = stream_content(file, self._source, end)
         elif self._needs_whole_file(file, file_range):
             content = open_content(
                 FileReader(file, self._source, self._source.read_file(file, 0, file.size))
@@ -204,8 +198,6 @@ class RowReader:
         """Other features may find other rows malformed."""
         if dataset.order.sorts_by_time:
             request = request._replace(columns=request.columns._replace(has_times=True))
-        if not dataset.order.is_mixed:
-            request = request._replace(read_size=SINGLE_STREAM_READ_SIZE)
         self._columns = request.columns
         self.dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)

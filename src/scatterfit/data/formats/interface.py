@@ -89,8 +89,6 @@ class RowRequest(NamedTuple):
     """Whether only the first rows of a unit will be read. It affects only the downloads."""
     unit_time: str | None = None
     """`data.time`, if it selects and orders this file's row groups. `open_cursor` sets it."""
-    read_size: int | None = None
-    """The most bytes of one request for text, instead of `READ_SIZE`."""
 
 
 class Cursor(Protocol):

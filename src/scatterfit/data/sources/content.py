@@ -28,10 +28,8 @@ WHOLE_FILE_SIZE = 2 << 20
 """Up to this size, the first request is the only one."""
 READ_SIZE = 16 << 20
 """The most bytes of one request in a sequential read."""
-SINGLE_STREAM_READ_SIZE = 2 * READ_SIZE - 4096
-"""For a task that reads one file at a time. With the overlap, its memory can still be reused."""
 READ_AHEAD_SIZE = 2 * READ_SIZE + 1
-"""At least two requests, which fill a worker's link."""
+"""Three requests: the first of the next file, and two that fill a worker's link."""
 OVERLAP_SIZE = 4096
 """Consecutive blocks share this many bytes, so that a row seldom has to be joined from two."""
 DECOMPRESSED_BLOCK_SIZE = 4 << 20
@@ -56,9 +54,8 @@ class StoredBlocks:
     _instances: ClassVar["WeakKeyDictionary[StoredBlocks, None]"] = WeakKeyDictionary()
     _lock = threading.Lock()
 
-    def __init__(self, reader: FileReader, start: int, read_size: int | None = None) -> None:
+    def __init__(self, reader: FileReader, start: int) -> None:
         self._reader = reader
-        self._read_size = read_size or READ_SIZE
         self._scheduled_end = start
         self._executor = ThreadPoolExecutor(CONCURRENCY)
         self._waiting: deque[range] = deque()
@@ -71,7 +68,7 @@ class StoredBlocks:
         start = self._scheduled_end
         size = min(end, self._reader.file.size) - start
         if size > 0:
-            count = math.ceil(size / self._read_size)
+            count = math.ceil(size / READ_SIZE)
             bounds = (start + size * index // count for index in range(count + 1))
             self._scheduled_end += size
             with self._lock:
@@ -246,9 +243,9 @@ def open_content(reader: FileReader) -> Content:
     return SequentialContent(file, blocks, stored, get_large_window_size(head))
 
 
-def stream_content(file: InputFile, source: FileSource, end: int, read_size: int | None) -> Content:
+def stream_content(file: InputFile, source: FileSource, end: int) -> Content:
     """Return the content of a file that is read from 0 to `end`, with no request for its head."""
-    stored = StoredBlocks(FileReader(file, source), 0, read_size)
+    stored = StoredBlocks(FileReader(file, source), 0)
     stored.prefetch_until(end)
     data = stored.peek_data()
     if detect_compression(data) is None:

@@ -131,7 +131,7 @@ class TextCursor:
                     reader, self._schema, start, block_end, limit
                 )
                 blocks.append(Block(self._offset, text))
-        self._stored = stored or StoredBlocks(reader, block_end, self._request.read_size)
+        self._stored = stored or StoredBlocks(reader, block_end)
         self._blocks = chain(blocks, self._stored.iterate_blocks())
 
     def _skip_lines(self, offset: int) -> Iterator[None]:
