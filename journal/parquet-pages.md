@@ -87,8 +87,30 @@ is not built: 5 ms cost a third of the file's GET (at list prices).
 
 Pages above 2 MiB are [decoded in parts](bugs/single-page-parquet-exhausts-worker-memory.md).
 
+## Cache misses and page faults
+
+With kernels for `x86-64-v3`, a worker's reading thread took 377 ns per row, of which 40 were in Linux: both arrays of a batch of 52,000
+rows were above the size that the heap retains. The machine's load changed each timing by 30%, so the old and the new code ran as two
+processes that shared one core. Their ratio then repeats within about 2%, except for the page faults.
+
+| Step, ns per row | Before | After |
+| --- | --- | --- |
+| Page faults, with **batches of 38,000 rows**. Before, they depended on the heap's free chunks | 2 to 81 | 3, and 9 more in Python |
+| Hashing strings, with **the vector loop of the text parser** | 29 | 10 |
+| Transposing, with **prefetches of both matrices** | 31 | 17 |
+| Indices and lookup, with **a sequential prefetch of the dictionary**, measured together with the expansion below | 94 | 82 |
+| All | 324 to 415 | 293 to 372 |
+
+Whole workers side by side (`benchmarks.worker_cpu`) took 0.90 and 0.99 µs per row instead of 1.01 and 1.10 with 4M parameters, and 1.42
+instead of 1.46 with 50M, where two shards spend much of it on merging. The digests are equal. The billed time fell by only 0% to 5%, since
+the link and the barriers decide it at 1,769 MB. The peak memory rose by 23 to 73 MB, probably through holes in the heap.
+
 ## What failed
 
+- Inserting the nulls with a vector permutation, and looking up hashes and codes in separate loops, was 2% to 5% slower. A first
+  comparison of separate runs had shown a gain of 20%, which was the machine's load. Prefetching the output gained nothing either.
+- A second Snappy decoder of our own, with copies of 32 bytes, took 0.73 to 0.82 times cramjam's time on identifiers and URLs, 1.0 to 1.1
+  times on integers, and 3.4 times on sparse floats.
 - Dropping Arrow's output from the page decoder would have saved 50 lines. But inspection, filters and crosses would
   then wait for pyarrow, which cannot skip pages.
 - Decoding tiles of 4,096 or 8,192 rows, so that the transposition stays in the L2 cache, gained nothing.

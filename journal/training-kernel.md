@@ -173,3 +173,9 @@ series with five tables, probably through their huge pages.
 
 With a table in the cache, it takes 278 ns. The profile is flat: prefetching 18%, the update 15%, step
 sizes 11%, the parents 9%, the undo log 9%, and 4% to 6% each for four more parts.
+
+## Losses in a loop of their own
+
+With `x86-64-v3`, 6% of the samples were on a row's logarithm and its two sums. Storing the predictions and summing them after the batch was
+1% to 4% slower, with old and new sharing one core. So those instructions already overlap with the next row. The rest of that profile is
+flat: 24% for prefetching and the undo log, 13% for the updates, 12% for the step sizes, 12% for the sums and 7% for the sigmoid.

@@ -126,3 +126,8 @@ link's limit. A text worker now peaks at 513 to 615 MB instead of 479 to 504, an
 A shuffle of 800,000 rows took 20 to 32 s of CPU time, against under 8 s in file order. The cost is per block and not per row. A modest
 input has `MIN_BLOCK_COUNT` = 4,096 blocks, and each opens a cursor with its own parser and thread: 6.3 s for 4,276 cursors, besides the
 threads themselves. Parsing took 4.6 instead of 4.1 s. Fewer blocks would change the bits of released jobs, so nothing was changed.
+
+## Gzip, again
+
+A profile had inflating at 27% of the samples, training at 19%, parsing at 13%, the spelling keys at 0.9%, and the joining of small batches
+at 1.8%. Blocks of 5 instead of 4 MiB, which should need no joining, took 1.63 and 1.59 µs per row beside 1.64 and 1.60, and 50 MB more. They were dropped.

@@ -32,8 +32,7 @@ READ_AHEAD_SIZE = 2 * READ_SIZE + 1
 """Three requests: the first of the next file, and two that fill a worker's link."""
 OVERLAP_SIZE = 4096
 """Consecutive blocks share this many bytes, so that a row seldom has to be joined from two."""
-DECOMPRESSED_BLOCK_SIZE = 5 << 20
-"""A block stays below `MIN_MAPPED_SIZE`, and its rows are usually too many for a worker to join."""
+DECOMPRESSED_BLOCK_SIZE = 4 << 20
 
 
 class Block(NamedTuple):
