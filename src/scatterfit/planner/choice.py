@@ -20,8 +20,8 @@ from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, Environment
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
 
-SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 40, 48, 64, 81, 100)
-SHARD_COUNTS += (121, 144, 196, 300, 484, 729)
+SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 36, 40, 48, 64, 81)
+SHARD_COUNTS += (100, 121, 144, 196, 300, 484, 729)
 WAITING_USD_PER_SECOND = 6e-5
 """The user's wait is priced like two more vCPUs."""
 MAX_COMMON_MEMORY_MB = 3008

@@ -25,7 +25,7 @@ CSV_SECONDS_PER_BYTE = 1.0e-9
 JSON_SECONDS_PER_BYTE = 2.2e-9
 ARROW_TEXT_SECONDS_PER_FIELD = 38e-9
 """In addition, for each value of delimited text that does not bypass Arrow."""
-PARQUET_SECONDS_PER_FIELD = 7e-9
+PARQUET_SECONDS_PER_FIELD = 4.5e-9
 ARROW_PARQUET_SECONDS_PER_FIELD = 15e-9
 """In addition, for each value that does not bypass Arrow."""
 DECOMPRESSION_SECONDS_PER_BYTE = 7e-9
@@ -44,7 +44,7 @@ BLOCK_SECONDS = 4e-3
 """To open a cursor, with its parser and its threads, for a further block of a file."""
 FILE_SECONDS = 4e-6
 """For a worker to decode a file's entry in the spec, and to plan its ranges."""
-PARQUET_IMPORT_SECONDS = 0.6
+PARQUET_IMPORT_SECONDS = 0.4
 """To import pyarrow, read the first footers and fault in the decoder's memory."""
 
 

@@ -19,10 +19,10 @@ from scatterfit.protocol.stages import StageKind, StageSpec
 from scatterfit.protocol.topology import MAX_DIRECT_KEY_SHARD_COUNT
 from scatterfit.protocol.topology import Step as TaskStep
 
-RESERVED_MEMORY_MB = 560
+RESERVED_MEMORY_MB = 440
 MIN_TASK_MEMORY_MB = 150
-TASK_BYTES_PER_MEMORY_MB = 218_000
-"""A worker of 1,769 MB gets tasks of up to 251 MiB, which leaves `JOIN_MEMORY_MARGIN`."""
+TASK_BYTES_PER_MEMORY_MB = 193_000
+"""A worker of 1,769 MB gets tasks of up to 245 MiB, which leaves `JOIN_MEMORY_MARGIN`."""
 MIN_TASK_SIZE = 4 << 20
 """Further workers get no shard, because their requests would cost more than they save."""
 SLOT_MARGIN = 1.05

@@ -25,7 +25,7 @@ UNBUFFERED_BATCH_BYTES = 2 * READ_SIZE
 """The batch that is being parsed, and the one that is being trained on."""
 ROW_OVERHEAD_FACTOR = 1.1
 """Batches have spare capacity, and pin the heap pages that they share with free chunks."""
-PARQUET_RUNTIME_BYTES = 100 * 2**20
+PARQUET_RUNTIME_BYTES = 85 * 2**20
 """pyarrow's libraries and the pages that it is decoding."""
 KEY_LIST_SIZE = 12
 """A key of a working set is also in the undo log and in the next request."""

@@ -67,7 +67,7 @@ class ModelProfile(ModelSizes):
     train_seconds_per_row: float
     evaluation_seconds_per_row: float
     import_seconds: float = 0.45
-    runtime_bytes: int = 175 * MB
+    runtime_bytes: int = 190 * MB
     dense_bytes: int = 0
     task_overhead_seconds: float = 0.0
     """To copy the version into a module, before every task."""
