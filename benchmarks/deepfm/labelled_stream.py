@@ -27,13 +27,13 @@ MAX_NUMERIC_VALUE = 50_000
 class LabelledStream:
     field_count = row_kernels.FEATURE_COUNT
 
-    def __init__(self, row_count: int, cache_directory: Path) -> None:
+    def __init__(self, row_count: int, cache_directory: Path, seed: int) -> None:
         self.row_count = row_count
-        self._workload = StreamWorkload(row_count=row_count)
+        self._workload = StreamWorkload(row_count=row_count, seed=seed)
         columns = self._sample_features(np.arange(CHUNK_ROW_COUNT))[1][:, NUMERIC_FIELDS]
         boundaries = np.quantile(columns, np.arange(1, BIN_COUNT) / BIN_COUNT, axis=0).T
         self._bins = np.uint8([row.searchsorted(range(MAX_NUMERIC_VALUE)) for row in boundaries])
-        path = cache_directory / f"streams-{row_count}.npy"
+        path = cache_directory / f"streams{seed}-{row_count}.npy"
         if not path.exists():
             with ThreadPoolExecutor(get_core_count()) as executor:
                 chunks = executor.map(self._draw_labels, range(0, row_count, CHUNK_ROW_COUNT))

@@ -7,7 +7,8 @@ An experiment overrides fields of `Experiment` or keys of `[training]`, and `+` 
 of a grid. `DIRECTORY` keeps the labels and all results, so later calls can add seeds or baselines.
 A loss is the expected holdout log loss above that of the true probabilities, in millinats, with
 the best intercept. Each baseline is the sequential setting with the lowest mean loss over its
-seeds. The truth `streams` is the click label of `StreamWorkload`, and `ClickStream` has the others.
+seeds. The truth `streams` is the click label of `StreamWorkload`, and `streams7` that of its seed 7.
+`ClickStream` has the others.
 """
 
 import argparse
@@ -57,8 +58,8 @@ class Experiment(NamedTuple):
 
 
 def open_stream(truth: str, row_count: int, directory: Path) -> ClickStream | LabelledStream:
-    if truth == "streams":
-        return LabelledStream(row_count, directory)
+    if truth.startswith("streams"):
+        return LabelledStream(row_count, directory, int(truth.removeprefix("streams") or 0))
     return ClickStream(truth, row_count, directory)
 
 
