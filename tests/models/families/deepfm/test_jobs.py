@@ -68,6 +68,22 @@ def test_other_rank_learns_on_working_sets_and_its_export_predicts(tmp_path, ran
     assert actual == pytest.approx(result.metrics.log_loss, abs=1e-5)
 
 
+@pytest.mark.parametrize(("rank", "shard_count"), [(7, 1), (7, 4), (3, 1)])
+def test_many_boolean_fields_do_not_diverge(rank, shard_count):
+    """Most rows of a minibatch share most of their hash buckets."""
+    random = np.random.default_rng(0)
+    flags = random.random((60, 10_000)) < 0.1
+    columns = {f"flag_{index}": values for index, values in enumerate(flags)}
+    labels = random.logistic(3 * flags[:5].sum(0) - 1.5) > 0
+    data = {"train": pa.table({"label": labels, **columns}), "categorical": list(columns)}
+    job = {"data": data | {"holdout_fraction": 0.2}, "training": {"shard_count": shard_count}}
+    loss, fm_loss = (
+        scatterfit.train_reference(job | {"model": {"type": name, "rank": rank}}).metrics.log_loss
+        for name in ("deepfm", "fm")
+    )
+    assert loss < 1.02 * fm_loss
+
+
 def test_workers_match_the_reference_under_chaos_and_the_export_predicts(tmp_path):
     job = write_job(
         tmp_path,

@@ -1,6 +1,7 @@
 """One step of the kernel against PyTorch's autograd."""
 
 from dataclasses import replace
+from itertools import cycle
 
 import numpy as np
 import pytest
@@ -16,19 +17,23 @@ from scatterfit.models.network.rounds import list_round_plans
 from tests.models.families.deepfm.helpers import SUMMARY, generate_list_batch, resolve_configs
 
 torch = pytest.importorskip("torch")
-UNIT_STEP = StepSize(*np.float32([0, 1, 0]))
+STEP_SIZE = 0.125
+CONSTANT_STEP = StepSize(*np.float32([0, STEP_SIZE**-2, 0]))
 
 
-def compute_torch_logits(table, layers, bias, batch):
+def compute_torch_logits(tables, layers, bias, batch):
+    """`tables` has one copy of the table per field."""
+
     def compute_indices(hashes):
-        return hashes.astype(np.int64) * len(table) >> 32
+        return hashes.astype(np.int64) * tables.shape[1] >> 32
 
-    fields = table[compute_indices(batch.hashes)]
+    fields = tables[np.arange(SUMMARY.field_count), compute_indices(batch.hashes)]
     if batch.list_hashes is not None:
         lists = np.split(compute_indices(batch.list_hashes), batch.list_lengths.cumsum()[:-1])
-        pooled = [table[rows].sum(0) / max(len(rows), 1) ** 0.5 for rows in map(np.unique, lists)]
+        pairs = zip(cycle(tables[SUMMARY.field_count :]), map(np.unique, lists))
+        pooled = [table[rows].sum(0) / max(len(rows), 1) ** 0.5 for table, rows in pairs]
         fields = torch.cat(
-            [fields, torch.stack(pooled).view(batch.row_count, -1, table.shape[1])], 1
+            [fields, torch.stack(pooled).view(batch.row_count, -1, tables.shape[2])], 1
         )
     pairs = (fields[..., 1:] @ fields[..., 1:].transpose(1, 2)).triu(1).sum((1, 2))
     values = fields.flatten(1)
@@ -36,6 +41,18 @@ def compute_torch_logits(table, layers, bias, batch):
         inputs = values.relu() if index else values
         values = inputs @ layers[f"layers.{index}.weight"] + layers[f"layers.{index}.bias"]
     return bias + fields[..., 0].sum(1) + pairs + values[:, 0]
+
+
+def compute_table_change(embeddings, logits, batch):
+    """Return the sum of implicit steps, row by row, on the linearized errors."""
+    change = torch.zeros_like(embeddings[0], dtype=torch.float64)
+    for logit, label, weight in zip(logits, batch.labels, batch.weights, strict=True):
+        slopes = torch.autograd.grad(logit, embeddings, retain_graph=True)[0].double()
+        probability = logit.sigmoid().item()
+        curvature = weight * probability * (1 - probability)
+        error = weight * (probability - label) + curvature * (slopes * change).sum()
+        change -= slopes.sum(0) * error / (1 / STEP_SIZE + curvature * slopes.square().sum())
+    return change
 
 
 @pytest.mark.parametrize("has_lists", [False, True])
@@ -59,14 +76,16 @@ def test_logits_and_gradients_match_autograd(hidden_widths, rank, has_lists):
         values += random.normal(0, 0.05, values.shape)
         layers[name] = torch.tensor(values, requires_grad=True)
     _, training = resolve_configs()
-    settings = derive_step_settings(training, SUMMARY)._replace(linear=UNIT_STEP, factor=UNIT_STEP)
+    settings = derive_step_settings(training, SUMMARY)
+    settings = settings._replace(linear=CONSTANT_STEP, factor=CONSTANT_STEP)
     plan = list_round_plans(training, SUMMARY)[0]._replace(warmup_step_count=1.0, batch_size=64)
 
-    embeddings = torch.tensor(table[:, :width], requires_grad=True)
+    embeddings = torch.tensor(table[:, :width]).repeat(widths[0] // width, 1, 1).requires_grad_()
     logits = compute_torch_logits(embeddings, layers, float(settings.bias), batch)
     loss = torch.nn.functional.binary_cross_entropy_with_logits(
         logits, torch.tensor(batch.labels), torch.tensor(batch.weights), reduction="sum"
     )
+    expected_change = compute_table_change(embeddings, logits, batch)
     loss.backward()
 
     predictor = DeepFmPredictor(table, network, float(settings.bias), width)
@@ -76,7 +95,7 @@ def test_logits_and_gradients_match_autograd(hidden_widths, rank, has_lists):
     statistics = train_batch(dense, settings, plan, table, batch, 0, log, width)
     assert statistics.loss_sum == pytest.approx(loss.item(), rel=1e-5)
     np.testing.assert_allclose(
-        embeddings.data.numpy() - table[:, :width], embeddings.grad, atol=3e-5
+        table[:, :width] - embeddings.data[0].numpy(), expected_change, atol=3e-5 * STEP_SIZE
     )
     gradients = export_layers(network._replace(parameters=dense.gradients), widths)
     for name, values in gradients.items():

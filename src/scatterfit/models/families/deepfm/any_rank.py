@@ -5,6 +5,11 @@ import numpy as np
 from scatterfit.kernels.arithmetic import ONE, ZERO
 from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts
+from scatterfit.models.families.deepfm.row_step import (
+    RowTerms,
+    StepScratch,
+    compute_implicit_error,
+)
 from scatterfit.models.families.fm.any_rank import FIRST_FACTOR
 from scatterfit.models.families.fm.flat_rows import Lists
 from scatterfit.models.families.fm.logits import compute_element_value
@@ -44,31 +49,58 @@ def update_row(
     row: Row,
     lists: Lists | None,
     arrays: tuple[Floats, Floats, Floats],
-    error: np.float32,
-    curvature: np.float32,
+    terms: RowTerms,
+    scratch: StepScratch,
 ) -> None:
-    """`arrays` are the results of `embed_row`, and the network's derivatives by its inputs."""
+    """Like `fill_slopes` and then `update_embeddings`.
+
+    `arrays` are the results of `embed_row`, and the network's derivatives by its inputs.
+    """
+    width = np.uint32(scratch.slopes.shape[1])
+    logit_change = -_fill_slopes(row, lists, arrays, scratch.slopes)
+    response = ZERO
+    for index, hash_bucket in enumerate(row.hash_buckets):
+        target, slopes = table[hash_bucket], scratch.slopes[index]
+        logit_change += slopes[0] * target[0]
+        square_sum = ZERO
+        for column in range(FIRST_FACTOR, width):
+            logit_change += slopes[column] * target[column]
+            square_sum += slopes[column] * slopes[column]
+        target[width + 2] += terms.curvature * slopes[0] * slopes[0]
+        target[width + 3] += terms.curvature * square_sum / np.float32(width - 1)
+        linear_size = terms.step_scale / _compute_divisor(target, width, settings.linear)
+        factor_size = terms.step_scale / _compute_divisor(target, width + 1, settings.factor)
+        scratch.step_sizes[0, index] = linear_size
+        scratch.step_sizes[1, index] = factor_size
+        response += linear_size * slopes[0] * slopes[0] + factor_size * square_sum
+    error = compute_implicit_error(terms, logit_change, terms.curvature * response)
+    for index, hash_bucket in enumerate(row.hash_buckets):
+        target, slopes = table[hash_bucket], scratch.slopes[index]
+        target[0] -= error * scratch.step_sizes[0, index] * slopes[0]
+        step = error * scratch.step_sizes[1, index]
+        for column in range(FIRST_FACTOR, width):
+            target[column] -= step * slopes[column]
+
+
+@inline_kernel_without_refcounts
+def _fill_slopes(
+    row: Row, lists: Lists | None, arrays: tuple[Floats, Floats, Floats], slopes: Floats
+) -> np.float32:
     inputs, sums, derivatives = arrays
     width = np.uint32(len(sums))
+    product_sum = ZERO
     start = 0
     for field in range(_count_fields(row, lists)):
         length = _get_length(row, lists, field)
         scale = compute_element_value(length)
-        values, slopes = inputs[field * width :], derivatives[field * width :]
-        linear_slope = scale * (ONE + slopes[0])
-        square_sum = ZERO
-        for column in range(FIRST_FACTOR, width):
-            slope = scale * (sums[column] - values[column] + slopes[column])
-            square_sum += slope * slope
-        for hash_bucket in row.hash_buckets[start : start + length].flat:
-            target = table[hash_bucket]
-            target[width + 2] += curvature * linear_slope * linear_slope
-            target[width + 3] += curvature * square_sum / np.float32(width - 1)
-            target[0] -= error * linear_slope / _compute_divisor(target, width, settings.linear)
-            step = error * scale / _compute_divisor(target, width + 1, settings.factor)
-            for column in range(FIRST_FACTOR, width):
-                target[column] -= step * (sums[column] - values[column] + slopes[column])
+        values, network_slopes = inputs[field * width :], derivatives[field * width :]
+        for column in range(width):
+            slope = (sums[column] - values[column] if column else ONE) + network_slopes[column]
+            product_sum += slope * values[column]
+            for element in range(start, start + length):
+                slopes[element, column] = scale * slope
         start += length
+    return product_sum
 
 
 @inline_kernel_without_refcounts

@@ -1,7 +1,7 @@
 """Local training in minibatches: RMSProp for the dense layers, and AdaGrad for the table.
 
-All gradients of a minibatch are those at its start. A row's weight multiplies its error and its
-curvature, as in type `fm`.
+The derivatives of all logits are those at the start of the minibatch. A row's weight multiplies its
+error and its curvature, as in type `fm`.
 """
 
 from typing import NamedTuple
@@ -24,8 +24,6 @@ from scatterfit.models.families.deepfm.dense_step import (
     fill_gradients,
 )
 from scatterfit.models.families.deepfm.embedding_step import (
-    StepScratch,
-    allocate_step_scratch,
     fill_slopes,
     shrink_embeddings,
     update_embeddings,
@@ -36,6 +34,7 @@ from scatterfit.models.families.deepfm.logits import (
     get_kernel_width,
     run_forward_pass,
 )
+from scatterfit.models.families.deepfm.row_step import RowTerms, StepScratch, allocate_step_scratch
 from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
 from scatterfit.models.families.fm.row_step import Row
 from scatterfit.models.families.fm.shape import FM_WIDTH
@@ -103,7 +102,7 @@ def train_batch(
         np.empty_like(minibatch.logits),
         np.empty_like(minibatch.logits),
         np.empty_like(minibatch.hash_buckets),
-        allocate_step_scratch(rows.max_value_count),
+        allocate_step_scratch(rows.max_value_count, width),
     )
     sample = _Sample(labels, weights, rows, row_indices, first_row_index)
     loss, prediction = _train_rows(
@@ -154,13 +153,13 @@ def _update_table(
         start = get_offset(rows, lists, first_row + index) - first_offset
         end = get_offset(rows, lists, first_row + index + 1) - first_offset
         row = Row(minibatch.hash_buckets[start:end], rows.field_count, first_row + index)
-        error = step_scale * errors[index]
+        terms = RowTerms(errors[index], curvatures[index], step_scale)
         if width is not None:
             arrays = minibatch.activations[index], minibatch.field_sums[index], derivatives[index]
-            update_row(table, settings, row, lists, arrays, error, curvatures[index])
+            update_row(table, settings, row, lists, arrays, terms, scratch)
         else:
-            fill_slopes(minibatch, derivatives, index, row, lists, scratch.slopes)
-            update_embeddings(table, settings, row.hash_buckets, error, curvatures[index], scratch)
+            products = fill_slopes(minibatch, derivatives, index, row, lists, scratch.slopes)
+            update_embeddings(table, settings, row.hash_buckets, terms, products, scratch)
         if settings.l2_regularization:
             penalty = step_scale * weights[first_row + index] * settings.l2_regularization
             if width is not None:
@@ -184,7 +183,7 @@ def _train_rows(
     """Return the totals of `_fill_errors`."""
     # After these checks, the compiler treats the strides as constants.
     assert width is not None or table.shape[1] == log.entry_numbers.shape[1] == FM_COLUMN_COUNT
-    assert workspace.scratch.slopes.shape[1] == FM_WIDTH
+    assert width is not None or workspace.scratch.slopes.shape[1] == FM_WIDTH
     labels, weights, rows, row_indices, first_row_index = sample
     minibatch = workspace.minibatch
     saved_width = FM_WIDTH if width is None else width
