@@ -128,3 +128,22 @@ a gain on Frappe, but was better than `fm` in all four cases. Real data decided 
 | `fm` without tuning | 0.471; 0.501 | 0.280; 0.272 |
 | Dense layers train in every epoch | 0.521; 0.871 | 0.222; 0.186 |
 | In the first epoch only | 0.470; 0.499 | 0.246; 0.236 |
+
+## Implicit steps
+
+With the defaults, one of three seeds diverged on the first 3,000 rows of Criteo. So did all twelve runs on 40 to 200 boolean
+fields that are true in a tenth of 3,000 to 300,000 rows, where `fm` trains well. The 64 rows of a minibatch then share most of their
+hash buckets, and all correct the same error. The warm-up had only hidden that.
+
+The table's steps already ran row by row. Each row's error now includes the first-order change of its logit since the forward pass,
+and its step is implicit, as in `fm`. All those boolean jobs then beat `fm`.
+
+| Five folds of Criteo's training rows, without tuning | Defaults | A tenth of the warm-up or less | 1.7 times the factor rate |
+| --- | --- | --- | --- |
+| Errors of the forward pass | 0.4699 | One diverges | Two diverge |
+| With the earlier rows' steps | 0.4698 | 0.4701 | 0.4712 |
+| **And the row's own** | 0.4698 | | 0.4700 |
+
+The wrong guess was that this would also lower the loss of stable runs. Six seeds of `cubic` with 8M rows have 8.90 before and
+8.89 after, and trials that may exceed twice the default rates chose nothing else, so that limit stays. On an idle machine with AVX2
+code, three alternating runs took 2.42 to 2.43 µs per row before and 2.41 to 2.46 after. With 20 fields, they took 1.27 to 1.33 and 1.33 to 1.40.

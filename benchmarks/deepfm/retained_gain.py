@@ -7,8 +7,8 @@ An experiment overrides fields of `Experiment` or keys of `[training]`, and `+` 
 of a grid. `DIRECTORY` keeps the labels and all results, so later calls can add seeds or baselines.
 A loss is the expected holdout log loss above that of the true probabilities, in millinats, with
 the best intercept. Each baseline is the sequential setting with the lowest mean loss over its
-seeds. The truth `streams` is the click label of `StreamWorkload`, and `streams7` that of its seed 7.
-`ClickStream` has the others.
+seeds. The truth `streams` is the click label of `StreamWorkload`, and `streams7` that of its
+seed 7. `ClickStream` has the others.
 """
 
 import argparse
