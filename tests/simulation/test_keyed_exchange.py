@@ -151,7 +151,6 @@ def test_worker_that_polls_one_commit_beyond_a_replay_continues_from_the_latest(
     assert set(round_indices) == {5, 6}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/replay-ignores-intact-original.md")
 def test_damage_to_a_replayed_answer_needs_no_replay_while_its_original_is_intact():
     keys = ["0000/0/answer-0000", "0000/1/answer-0003"]
     simulate_and_check(SCENARIO, *(Fault("corrupt_object", key) for key in keys), seed=1)

@@ -5,6 +5,8 @@ replay record instead of a manifest, and only if the result has the committed di
 not see a replay: to them the latest version stays what it was.
 """
 
+from contextlib import suppress
+
 import msgspec
 from msgspec.structs import replace
 
@@ -63,6 +65,14 @@ class ReplayRun(Run):
         commit = Commit(replace(manifest, generation=self._replay.generation), digest)
         self._add_commit(round_index, commit)
         return commit
+
+    async def list_original_generations(self, round_index: int) -> list[int]:
+        if round_index not in self._replay.round_indices:
+            return []
+        with suppress(CorruptObjectError):
+            if commit := await self._original.read_commit(round_index):
+                return [commit.manifest.generation]
+        return []
 
     async def list_last_round_index(self) -> int:
         """The listed manifests say nothing about the progress of the replay."""

@@ -210,6 +210,10 @@ class Run:
     def get_open_stage(self) -> Stage:
         return self.topology.get_stage(self.get_open_round_index())
 
+    async def list_original_generations(self, round_index: int) -> list[int]:
+        """Return the generation of the round's manifest if this view commits by another record."""
+        return []
+
     def is_finished(self) -> bool:
         """Return whether the result is known to be committed. `has_succeeded` says if it counts."""
         return self.get_open_round_index() > self.topology.result_round_index

@@ -116,7 +116,7 @@ class Version:
     async def _read_any_copy(
         self, task: Task, read: SliceRead, waits_if_missing: bool = True
     ) -> list[Section]:
-        """Read the output of the committed generation, or else one that a replay has written."""
+        """Read the output of the committed generation, or else of a replay or of its original."""
         version = self.manifest.round_index
 
         async def read_any_generation() -> list[Section] | None:
@@ -131,7 +131,8 @@ class Version:
                     self._run.damaged_slice_indices.add(task.shard_index)
             if await self._run.is_pruned(version):
                 raise VersionPrunedError(f"version {version} of {self.manifest.run_id} was pruned")
-            for generation in await list_replayed_generations(self._run, version):
+            generations = await list_replayed_generations(self._run, version)
+            for generation in generations + await self._run.list_original_generations(version):
                 with suppress(CorruptObjectError):
                     outputs = RoundOutputs(self._run, self._parent, generation)
                     if sections := await read(outputs, task):
