@@ -1,7 +1,7 @@
 """Compares the bill of a job of 300 shards under a concurrency quota of 10 with its plan.
 
 python -m benchmarks.small_quota                      # The planner chooses the workers.
-python -m benchmarks.small_quota --worker-count 300   # Most invocations are queued.
+python -m benchmarks.small_quota --worker-count 300   # The planner limits it to the quota.
 """
 
 import argparse

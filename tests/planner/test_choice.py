@@ -1,3 +1,5 @@
+import datetime
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -47,6 +49,17 @@ def test_impossible_deadline_is_noted_and_not_refused():
     plan = plan_logs(CALDER, model=CALDER_MODEL, limits={"deadline_seconds": 1})
     assert any("deadline_seconds" in note for note in plan.notes)
     assert not plan.refusals
+
+
+def test_only_a_known_quota_limits_the_declared_worker_count():
+    tables = {"training": {"shard_count": 1200}, "workers": {"count": 1200}}
+    environments = [
+        Environment(EmulatorConfig(concurrency_quota=10)),
+        Environment(measurement_date=datetime.date(2026, 1, 1)),
+        Environment(),
+    ]
+    counts = [plan_logs(CALDER, environment, **tables).worker_count for environment in environments]
+    assert counts == [10, 1000, 1200]
 
 
 def test_computation_ignores_the_workers_the_platform_and_the_cost_limit():

@@ -80,8 +80,10 @@ def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environm
     shard_count = job.training.shard_count
     counts = {math.ceil(shard_count / share) for share in (*SHARD_COUNTS, shard_count)}
     counts = {count for count in counts if count <= environment.config.concurrency_quota}
+    if job.workers.count:
+        counts = {environment.limit_to_quota(min(job.workers.count, shard_count))}
     candidates: list[Candidate] = []
-    for count in [min(job.workers.count, shard_count)] if job.workers.count else sorted(counts):
+    for count in sorted(counts):
         candidates += predict_memory_sizes(job, count, inputs, environment)
     candidates = filter_by_limits(candidates, environment)
     max_price = min(map(_get_price, candidates)) + NEGLIGIBLE_USD

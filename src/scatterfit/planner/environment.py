@@ -43,6 +43,12 @@ class Environment:
     def bytes_per_second(self) -> float:
         return self.config.worker_bytes_per_second or math.inf
 
+    def limit_to_quota(self, worker_count: int) -> int:
+        """Return how many of the workers can run at once. An assumed quota limits nothing."""
+        quota = self.config.concurrency_quota
+        is_assumed = self.measurement_date is None and quota == EmulatorConfig().concurrency_quota
+        return worker_count if is_assumed else min(worker_count, quota)
+
     def estimate_read_seconds(self, request_count: float = 1) -> float:
         """Return the latency of the slowest of `request_count` concurrent reads."""
         return _estimate_latency(READ_QUANTILES_MS.get(self.config.latency), request_count)

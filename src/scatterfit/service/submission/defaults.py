@@ -61,4 +61,10 @@ def resolve_job(
         return client.store.needs_confirmation(file.bucket)
 
     profile = profile_inputs(inputs, needs_confirmation)
-    return choose_workers(job, profile, environment), profile
+    planned = choose_workers(job, profile, environment)
+    if planned.workers.count < min(job.workers.count or 0, job.training.shard_count):
+        _logger.warning(
+            f"note: workers.count is {job.workers.count}, but the concurrency quota admits only "
+            f"{planned.workers.count}. After the quota is raised, run `scatterfit doctor` again"
+        )
+    return planned, profile
