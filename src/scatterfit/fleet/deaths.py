@@ -4,11 +4,10 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from scatterfit.core.concurrency import gather
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
+from scatterfit.fleet.launch import create_successor
 from scatterfit.fleet.meter import is_budget_spent
 from scatterfit.fleet.stalls import read_round_age
 from scatterfit.fleet.watchdog import restart_or_stall
@@ -118,12 +117,7 @@ class DeathWatcher:
         claim = await ClaimLog(run, control.launch_epoch).find_latest(dead.worker_index)
         if claim is not None and claim.kind != "launch":
             return  # Another worker has started a replacement.
-        successor = replace(
-            dead,
-            descendant_count=0 if claim else dead.descendant_count,
-            predecessor_id=claim.invocation_id if claim else None,
-            elapsed_seconds=max(BATCH_SECONDS, self.get_wall_time() - control.launch_time),
-        )
+        successor = create_successor(run, dead, claim, self.get_wall_time() - control.launch_time)
         with suppress(FunctionError):  # The other workers take over its index.
             await self._launcher.invoke(successor)
 

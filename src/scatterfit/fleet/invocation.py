@@ -28,10 +28,12 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     predecessor_id: str | None = None
     """The invocation that holds the index, and hands over to this one or is replaced by it."""
     has_predecessor_progressed: bool = False
+    is_predecessor_dead: bool = False
+    """Whether the platform has reported its death to the client, which counts no deaths."""
     is_predecessor_starved: bool = False
     """Such a successor continues however little CPU time it gets, since a third would too."""
     is_predecessor_waiting: bool = False
-    """Whether that invocation has taken the index over, but leaves its tasks to this one."""
+    """Whether the index's holder, a taker or a dead worker, leaves its tasks to this one."""
     store_timeout_seconds: float | None = None
     """For how long a successor that starts during an outage retries its first requests."""
     blocked_environment_id: str | None = None

@@ -10,10 +10,13 @@ from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import split_evenly
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.meter import read_remaining_budget
+from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.control import Control, append_control, get_launched_count
 from scatterfit.protocol.run import Run
 
 MAX_DIRECT_INVOCATION_COUNT = 32
+MIN_SUCCESSOR_SECONDS = 0.5
+"""A wrong clock must not give a successor the `elapsed_seconds` of a launched worker."""
 
 Invoke = Callable[[Invocation], Coroutine[Any, Any, None]]
 
@@ -81,6 +84,20 @@ async def relaunch_fleet(
     if control.author == launcher.launcher_id:
         await launch_fleet(launcher, run, control, invoke)
     return control
+
+
+def create_successor(
+    run: Run, dead: Invocation, claim: Claim | None, elapsed_seconds: float
+) -> Invocation:
+    """Return the invocation that replaces `dead`, whose index has the last claim `claim`."""
+    return replace(
+        dead,
+        descendant_count=0 if claim else dead.descendant_count,
+        predecessor_id=claim.invocation_id if claim else None,
+        is_predecessor_dead=True,
+        is_predecessor_waiting=run.get_open_stage().spec.has_working_sets,
+        elapsed_seconds=max(MIN_SUCCESSOR_SECONDS, elapsed_seconds),
+    )
 
 
 def has_descendants(worker_index: int, worker_count: int) -> bool:

@@ -1,19 +1,20 @@
 """Restarts a run whose workers have all died. It runs on a schedule, and in an attached client."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import partial
 from typing import NamedTuple
 
-from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.concurrency import get_monotonic_time, map_concurrently
 from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
-from scatterfit.fleet.launch import Invoke, relaunch_fleet
+from scatterfit.fleet.launch import Invoke, create_successor, relaunch_fleet
 from scatterfit.fleet.meter import add_unrecorded_cost, describe_cost_limit, is_budget_spent
 from scatterfit.fleet.quota import is_alone_with_watchdog, is_waiting_for_quota, mark_watchdog
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
+from scatterfit.protocol.claims import ClaimLog
 from scatterfit.protocol.control import Control, append_control, find_latest_control, read_control
 from scatterfit.protocol.failures import Failure, write_failure
 from scatterfit.protocol.garbage import remove_active_markers, sweep_finished_run
@@ -31,6 +32,8 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
 MAX_RESTART_COUNT = 3
+MAX_REPLACEMENT_SECONDS = 150.0
+"""With three inactivity timeouts, this fits into `MAX_WATCHDOG_SECONDS`."""
 QUEUE_GRACE_SECONDS = 15.0
 MIN_OBSERVATION_SECONDS = 12.0
 """Workers that could not write during an outage show a sign of life within this time after it."""
@@ -118,8 +121,18 @@ async def check_run(
     ):
         await run.client.put(run.keys.queue_marker, b"")
         return
-    invoke = partial(_invoke_and_store_failure, launcher, run, control.get_inactivity_timeout())
-    await restart_or_stall(launcher, run, control, invoke)
+    dead: list[Invocation] = []
+
+    async def invoke_worker(invocation: Invocation) -> None:
+        if invocation.worker_index > 0:
+            with suppress(FunctionError):  # The other workers take over its index.
+                await launcher.invoke(invocation)
+        elif await _watch_for_death(launcher, run, control, invocation):
+            dead.append(invocation)
+
+    await restart_or_stall(launcher, run, control, invoke_worker)
+    if dead and uses_quota:
+        await _replace_until_survival(launcher, run, dead[0])
 
 
 async def _may_be_queued(run: Run, activity: Activity, now: float) -> bool:
@@ -192,22 +205,52 @@ async def _find_stall_cause(run: Run, control: Control, restart_count: int) -> s
     return None
 
 
-async def _invoke_and_store_failure(
-    launcher: WorkerLauncher, run: Run, timeout_seconds: float, invocation: Invocation
-) -> None:
-    """Invoke worker 0 synchronously, because only the caller learns why an invocation failed."""
-    if invocation.worker_index > 0:
-        with suppress(FunctionError):  # The other workers take over its index.
-            await launcher.invoke(invocation)
-        return
+async def _watch_for_death(
+    launcher: WorkerLauncher, run: Run, control: Control, invocation: Invocation
+) -> bool:
+    """Start `invocation`, and return whether it dies within the inactivity timeout.
+
+    Only a synchronous caller learns why an invocation failed, so this stores the failure.
+    """
     try:
-        failure = await asyncio.wait_for(launcher.invoke_and_watch(invocation), timeout_seconds)
+        async with asyncio.timeout(control.get_inactivity_timeout()):
+            failure = await launcher.invoke_and_watch(invocation)
     except TimeoutError:
-        return
+        return False
     except FunctionError as error:
-        failure = Failure("invocation", str(error))
+        await write_failure(run.client, run.keys, Failure("invocation", str(error)))
+        return False
     if failure is not None:
         await write_failure(run.client, run.keys, failure)
+    return failure is not None and failure.kind == "invocation"
+
+
+async def _replace_until_survival(launcher: WorkerLauncher, run: Run, dead: Invocation) -> None:
+    """Replace a restarted worker whenever it dies. It replaces the other workers.
+
+    A small fleet often dies as a whole, and one restart a minute would exceed the stall timeout.
+    """
+    end_time = get_monotonic_time() + MAX_REPLACEMENT_SECONDS
+    claims = ClaimLog(run, dead.launch_epoch)
+    death_counts: Counter[int] = Counter()
+    while get_monotonic_time() < end_time:
+        control = await find_latest_control(run)
+        await run.find_latest_commit()
+        round_index = run.get_open_round_index()
+        death_counts[round_index] += 1
+        now = await read_store_time(run)
+        if (
+            (control.state, control.launch_epoch) != ("running", dead.launch_epoch)
+            or run.is_finished()
+            or death_counts[round_index] >= control.limits.max_attempt_count
+            or await is_budget_spent(run, await add_unrecorded_cost(run, control))
+            or await read_stall_time(run, control, now, OBSERVER_MARGIN_SECONDS) <= now
+        ):
+            return
+        claim = await claims.find_latest(dead.worker_index)
+        successor = create_successor(run, dead, claim, now - control.launch_time)
+        if not await _watch_for_death(launcher, run, control, successor):
+            return
 
 
 async def list_active_runs(client: StoreClient, buckets: Sequence[str]) -> list[str]:

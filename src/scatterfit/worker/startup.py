@@ -3,6 +3,8 @@
 import asyncio
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.core.model import Model
 from scatterfit.core.versions import KERNEL_VERSION
@@ -124,7 +126,8 @@ class Startup:
     async def _invoke_descendants(self) -> None:
         first_index = self.invocation.worker_index + 1
         indices = range(first_index, first_index + self.invocation.descendant_count)
-        await invoke_workers(self.children.invoke, self.invocation, indices)
+        template = replace(self.invocation, is_predecessor_dead=False)
+        await invoke_workers(self.children.invoke, template, indices)
 
     async def _read_run(self) -> Run:
         client = self.client
@@ -174,6 +177,8 @@ class Startup:
         self.scope.start(supervisor.enforce_idle_timeouts())
         if control.restart_count and not invocation.elapsed_seconds:
             claim_manager.alarm.count_deaths(control.launched_count)
+        elif invocation.is_predecessor_dead:
+            claim_manager.alarm.count_deaths()
         leases = LeaseKeeper(run, runtime.launcher_id, supervisor, claim_manager, self.progress)
         self.scope.start(leases.start_tasks(self.scope))
         if not invocation.is_predecessor_starved:

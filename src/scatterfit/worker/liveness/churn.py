@@ -20,7 +20,8 @@ MIN_DEATH_FRACTION = 0.03
 
 
 class ChurnAlarm:
-    def __init__(self, log: LeaseLog, worker_count: int, is_late_joiner: bool) -> None:
+    def __init__(self, log: LeaseLog, worker_count: int, elapsed_seconds: float) -> None:
+        """`elapsed_seconds` is the time from the launch to this invocation."""
         self.is_large_fleet = worker_count >= MIN_LARGE_FLEET_SIZE
         """Whether every live worker learns of an alarm within `POLL_SECONDS`."""
         self.has_occurred = asyncio.Event()
@@ -29,9 +30,10 @@ class ChurnAlarm:
         self._death_time = -math.inf
         self._log = log
         self._min_death_count = max(MIN_DEATH_COUNT, MIN_DEATH_FRACTION * worker_count)
-        self._samples = deque([] if is_late_joiner else [(get_monotonic_time(), Churn())])
-        self._earlier_death_count = 0
+        self._samples = deque([] if elapsed_seconds else [(get_monotonic_time(), Churn())])
+        self._earlier_death_count = 0.0
         """The highest count before the window."""
+        self._earlier_fraction = 1 - WINDOW_SECONDS / max(elapsed_seconds, WINDOW_SECONDS)
         self._unrecorded_count = 0
         self._has_death = asyncio.Event()
         self._alarm_time = -math.inf
@@ -92,8 +94,8 @@ class ChurnAlarm:
         samples = self._samples
         if churn != (samples[-1][1] if samples else Churn()):
             self._death_time = now
-        if not samples:
-            self._earlier_death_count = max(0, churn.death_count)
+        if not samples:  # A late joiner assumes a constant rate since the launch.
+            self._earlier_death_count = self._earlier_fraction * max(0, churn.death_count)
         samples.append((now, churn))
         if len(samples) == 1 or samples[-2][0] < now - 2 * POLL_SECONDS:  # Its age is unknown.
             self.extend_renewal()

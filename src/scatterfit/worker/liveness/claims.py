@@ -60,7 +60,7 @@ class ClaimManager:
         self.claims = ClaimLog(run, invocation.launch_epoch)
         self.leases = LeaseLog(run, invocation.launch_epoch)
         worker_count = invocation.fleet.worker_count
-        self.alarm = ChurnAlarm(self.leases, worker_count, invocation.elapsed_seconds > 0)
+        self.alarm = ChurnAlarm(self.leases, worker_count, invocation.elapsed_seconds)
         self.own_index = invocation.worker_index
         self.overlaps_predecessor = not invocation.is_predecessor_starved
         """Whether a handover to this invocation leaves the predecessor's attempt running."""
@@ -147,7 +147,7 @@ class ClaimManager:
         self._replacement_death_counts[claim] += 1
         is_allowed = self._replacement_death_counts[claim] <= MAX_REPLACEMENT_DEATH_COUNT
         if is_allowed and self.held.get(index) == claim:
-            await self._children.invoke(replace(self._create_invocation(), worker_index=index))
+            await self._children.invoke(self._create_replacement(index))
 
     async def _count_confirmed_death(self, previous: Claim) -> None:
         row_seconds = self._durations.get_latest(ROW_PHASE, default=0.0)
@@ -304,13 +304,9 @@ class ClaimManager:
             return False
         if previous is not None and previous.kind != "takeover" and not (is_eviction or is_counted):
             self._scope.start(self._count_confirmed_death(previous))
-        # With working sets, a worker's memory is planned for its own slices only.
-        is_waiting = self._run.get_open_stage().spec.has_working_sets
-        invocation = replace(
-            self._create_invocation(), worker_index=worker_index, is_predecessor_waiting=is_waiting
-        )
+        invocation = self._create_replacement(worker_index)
         claim = self.held[worker_index]
-        if is_waiting:
+        if invocation.is_predecessor_waiting:
             self._replacement_waits[worker_index] = self._scope.start(self._poll_next_claim(claim))
         self._scope.start(self._invoke_until_superseded(self._children.invoke, invocation, claim))
         if self.on_takeover is not None:
@@ -389,6 +385,13 @@ class ClaimManager:
             predecessor_id=self._runtime.launcher_id,
             durations=self._durations.summarize(),
             elapsed_seconds=self._invocation.elapsed_seconds + self._timeline.get_elapsed_seconds(),
+        )
+
+    def _create_replacement(self, worker_index: int) -> Invocation:
+        # With working sets, a worker's memory is planned for its own slices only.
+        is_waiting = self._run.get_open_stage().spec.has_working_sets
+        return replace(
+            self._create_invocation(), worker_index=worker_index, is_predecessor_waiting=is_waiting
         )
 
     async def _invoke_until_superseded(
