@@ -1,8 +1,10 @@
 """The command line reference, from the Typer application."""
 
+from collections import Counter
+
 import typer.main
 
-from docs.generator.markdown import GENERATED_NOTE, format_table, join_blocks
+from docs.generator.markdown import GENERATED_NOTE, format_definitions, join_blocks
 from scatterfit.cli.commands import app
 
 INTRODUCTION = """
@@ -18,7 +20,12 @@ version. Results go to standard output. Progress, notes and errors go to standar
 | 4 | With `--check`, a night [needs attention](../guides/nightly.md#monitor-the-nights) |
 | 130 | You interrupted the command with Ctrl-C |
 """
-SHARED_OPTION_NAMES = ("--json", "--platform")
+SHARED_INTRODUCTION = """
+## Shared parameters
+
+A command's synopsis names its arguments and the shared options that it takes. Its own options
+follow below it.
+"""
 
 
 def list_commands(group, prefix=""):
@@ -40,40 +47,53 @@ def format_parameter(parameter):
     return f"{parameter.opts[0]} {parameter.metavar or 'VALUE'}"
 
 
-def format_row(parameter):
+def describe_parameter(parameter):
     meaning = parameter.help or ""
     if parameter.default is not None and parameter.default is not False:
         meaning += f" Default: `{parameter.default}`."
     return (f"`{format_parameter(parameter)}`", meaning.strip())
 
 
-def format_usage(name, command):
+def format_synopsis(name, command, shared_definitions):
     words = ["scatterfit", name]
     for parameter in command.params:
-        text = format_parameter(parameter).strip("[]")
-        words.append(text if parameter.required else f"[{text}]")
+        if parameter.required:
+            words.append(format_parameter(parameter))
+        elif parameter.param_type_name == "argument":
+            words.append(f"[{parameter.metavar.strip('[]')}]")
+        elif describe_parameter(parameter) in shared_definitions:
+            words.append(f"[{parameter.opts[0]}]")
     return f"`{' '.join(words)}`"
 
 
-def format_command(name, command, shared_rows):
-    rows = [row for row in map(format_row, command.params) if row not in shared_rows]
-    table = format_table(["Parameter", "Meaning"], rows) if rows else None
-    return join_blocks([f"## {name}", format_usage(name, command), command.help, table])
+def format_command(name, command, shared_definitions):
+    synopsis = format_synopsis(name, command, shared_definitions)
+    definitions = [
+        definition
+        for definition in map(describe_parameter, command.params)
+        if definition not in shared_definitions
+    ]
+    return join_blocks([f"## {name}", synopsis, command.help, format_definitions(definitions)])
+
+
+def list_shared_definitions(commands):
+    """Return the parameters that have the same meaning in several commands."""
+    counts = Counter(
+        describe_parameter(parameter) for _, command in commands for parameter in command.params
+    )
+    return sorted(definition for definition, count in counts.items() if count > 1)
 
 
 def format_page():
-    commands = dict(list_commands(typer.main.get_command(app)))
-    shared_rows = [
-        format_row(parameter)
-        for parameter in commands["train"].params
-        if parameter.opts[0] in SHARED_OPTION_NAMES
-    ]
+    commands = list_commands(typer.main.get_command(app))
+    shared_definitions = list_shared_definitions(commands)
     return join_blocks(
         [
             "# The command line",
             GENERATED_NOTE,
             INTRODUCTION,
-            format_table(["Option of most commands", "Meaning"], shared_rows),
-            *(format_command(name, command, shared_rows) for name, command in commands.items()),
+            SHARED_INTRODUCTION,
+            format_definitions(shared_definitions),
+            *(format_command(name, command, shared_definitions) for name, command in commands),
         ]
     )

@@ -7,7 +7,7 @@ import msgspec.inspect as types
 
 from docs.generator.markdown import (
     GENERATED_NOTE,
-    format_table,
+    format_definitions,
     join_blocks,
     read_field_docstrings,
 )
@@ -19,20 +19,6 @@ required, unless your files have column names: then also set `label`, `numeric` 
 An unknown key is an error. Where no default is shown, the key is optional or scatterfit chooses a
 value; the guides on [models](../guides/models.md), [PyTorch](../guides/pytorch.md) and
 [planning](../guides/plan.md) say how.
-
-```toml
-name = "clicks"
-
-[data]
-train = "logs/day_*.gz"
-holdout = "logs/holdout"
-
-[model]
-parameter_count = 50_000_000
-
-[limits]
-max_cost_usd = 2.0
-```
 """
 TYPE_NAMES = {
     types.StrType: "string",
@@ -64,16 +50,18 @@ def describe_type(option):
     )
 
 
-def describe_default(field):
+def describe_value(field):
+    value = " or ".join(map(describe_type, list_alternatives(field.type)))
     if field.required:
-        return "required"
-    is_literal = field.default not in (None, (), types.NODEFAULT)
-    return f"`{json.dumps(field.default, default=str)}`" if is_literal else ""
+        return f"{value}; required"
+    if field.default in (None, (), types.NODEFAULT):
+        return value
+    return f"{value}; default `{json.dumps(field.default, default=str)}`"
 
 
 def format_section(title, section):
     docstrings = read_field_docstrings(section.cls)
-    rows = []
+    definitions = []
     subsections = []
     for field in section.fields:
         if field.name in (
@@ -94,11 +82,10 @@ def format_section(title, section):
         elif isinstance(item, types.StructType):
             subsections.append(format_section(f"`[[{title.strip('`[]')}.{field.name}]]`", item))
         else:
-            value = " or ".join(map(describe_type, options))
             meaning = docstrings.get(field.name, "")
-            rows.append([f"`{field.name}`", value, describe_default(field), meaning])
-    table = format_table(["Key", "Value", "Default", "Meaning"], rows)
-    return join_blocks([f"## {title}", inspect.getdoc(section.cls), table, *subsections])
+            definitions.append((f"`{field.name}` ({describe_value(field)})", meaning))
+    keys = format_definitions(definitions)
+    return join_blocks([f"## {title}", inspect.getdoc(section.cls), keys, *subsections])
 
 
 def format_page():

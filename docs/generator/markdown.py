@@ -7,10 +7,11 @@ from itertools import pairwise
 GENERATED_NOTE = "<!-- Do not edit: `python -m docs.generator` writes this page. -->"
 
 
-def format_table(header, rows):
-    lines = [header, ["---"] * len(header), *rows]
+def format_definitions(definitions):
+    """Return a list with one item for each (term, meaning). The meaning may be empty."""
     return "\n".join(
-        "| " + " | ".join(cell.replace("|", "\\|") for cell in cells) + " |" for cells in lines
+        f"- {term}: {' '.join(meaning.split())}" if meaning else f"- {term}"
+        for term, meaning in definitions
     )
 
 

@@ -3,11 +3,12 @@
 import ast
 import inspect
 import textwrap
+from itertools import starmap
 
 import scatterfit
 from docs.generator.markdown import (
     GENERATED_NOTE,
-    format_table,
+    format_definitions,
     join_blocks,
     read_field_docstrings,
 )
@@ -23,16 +24,16 @@ ends, so a call that outlives it raises `RuntimeError`.
 # The methods of the other classes are internal.
 CLASSES_WITH_METHODS = (scatterfit.Platform, TrainedModel)
 SHARED_ARGUMENTS = [
-    ("`job`", "The path of a [job file](job-file.md), a `dict` of the same tables, or a `Job`"),
-    ("`run_id`", "The `run_id` of a `RunResult`"),
-    ("`output_directory`", "The directory that the model is exported to"),
+    ("`job`", "The path of a [job file](job-file.md), a `dict` of the same tables, or a `Job`."),
+    ("`run_id`", "The `run_id` of a `RunResult`."),
+    ("`output_directory`", "The directory that the model is exported to."),
     (
         "`platform`",
         "The path of a [platform file](../guides/operations.md#select-a-platform), its "
         "settings, or a `Platform`. The default is the job's `[store]`, else "
-        "`$SCATTERFIT_PLATFORM`, else the emulator",
+        "`$SCATTERFIT_PLATFORM`, else the emulator.",
     ),
-    ("`on_progress`", "A function that is called with the current `RunResult` during the run"),
+    ("`on_progress`", "A function that is called with the current `RunResult` during the run."),
 ]
 
 
@@ -40,25 +41,26 @@ def parse_definition(value):
     return ast.parse(textwrap.dedent(inspect.getsource(value))).body[0]
 
 
-def format_function(name, function):
+def describe_function(name, function):
     definition = parse_definition(function)
     for argument in definition.args.args + definition.args.kwonlyargs:
         argument.annotation = None
     arguments = ast.unparse(definition.args).removeprefix("self").removeprefix(", ")
     prefix = "async " if inspect.iscoroutinefunction(function) else ""
     signature = f"`{prefix}{name}({arguments}) -> {ast.unparse(definition.returns)}`"
-    return join_blocks([f"### {name}", signature, inspect.getdoc(function)])
+    return signature, inspect.getdoc(function)
 
 
-def format_fields(class_type):
+def describe_fields(class_type):
     docstrings = read_field_docstrings(class_type)
-    rows = []
-    for field in parse_definition(class_type).body:
-        if isinstance(field, ast.AnnAssign):
-            annotation = field.annotation
-            name = field.target.id
-            rows.append([f"`{name}`", f"`{format_type(annotation)}`", docstrings.get(name, "")])
-    return format_table(["Field", "Type", "Meaning"], rows) if rows else None
+    return [
+        (
+            f"`{field.target.id}` (`{format_type(field.annotation)}`)",
+            docstrings.get(field.target.id, ""),
+        )
+        for field in parse_definition(class_type).body
+        if isinstance(field, ast.AnnAssign)
+    ]
 
 
 def format_type(annotation):
@@ -73,17 +75,18 @@ def format_type(annotation):
 
 
 def format_class(name, class_type):
-    fields = format_fields(class_type)
-    if class_type is scatterfit.Job:
-        fields = "Its fields are the keys and tables of the [job file](job-file.md)."
     methods = [
-        format_function(f"{name}.{method_name}", method)
+        describe_function(method_name, method)
         for method_name, method in vars(class_type).items()
         if class_type in CLASSES_WITH_METHODS
         and inspect.isfunction(method)
         and not method_name.startswith("_")
+        and method_name not in class_type.__annotations__  # A field's default is no method.
     ]
-    return join_blocks([f"### {name}", inspect.getdoc(class_type), fields, *methods])
+    members = format_definitions(describe_fields(class_type) + methods)
+    if class_type is scatterfit.Job:
+        members = "Its fields are the keys and tables of the [job file](job-file.md)."
+    return join_blocks([f"## {name}", inspect.getdoc(class_type), members])
 
 
 def format_page():
@@ -95,10 +98,10 @@ def format_page():
             "# The Python API",
             GENERATED_NOTE,
             INTRODUCTION,
-            format_table(["Argument of many functions", "Meaning"], SHARED_ARGUMENTS),
+            "## Shared arguments",
+            format_definitions(SHARED_ARGUMENTS),
             "## Functions",
-            *(format_function(name, function) for name, function in functions.items()),
-            "## Classes",
+            format_definitions(starmap(describe_function, functions.items())),
             *(format_class(name, class_type) for name, class_type in classes.items()),
             format_class("TrainedModel", TrainedModel),
         ]

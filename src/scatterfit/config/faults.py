@@ -47,7 +47,7 @@ class FaultRule(ConfigSection, frozen=True, kw_only=True, omit_defaults=True):
     """
 
     fault: str
-    """The kind, such as `kill` or `pause`. docs/reference/faults.md lists them."""
+    """The kind, such as `kill` or `pause`. docs/guides/emulator.md lists them."""
     method: Method | None = None
     """GET excludes HEAD, and ANY is every store request."""
     key: str = ""
