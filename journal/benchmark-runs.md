@@ -466,7 +466,7 @@ link. At 300 shards, its 90,300 PUTs and 180,000 GETs cost $0.52 a round before 
 
 ### Emulator fidelity
 
-`python benchmarks/emulator_fidelity.py` compares the [store emulator](../docs/reference/store-emulator.md)
+`python benchmarks/emulator_fidelity.py` compares the [store emulator](../docs/guides/emulator.md)
 with its settings. It was measured once, with 4 server processes on a shared machine. The times
 include the client.
 

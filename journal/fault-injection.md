@@ -40,7 +40,7 @@ late and redoes a committed round is checked only in simulation.
 
 ## Results
 
-docs/reference/faults.md has the measured sweeps. The 20 seeds injected 9,879 faults, with all 18 kinds in
+[Benchmark runs](benchmark-runs.md) has the measured sweeps. The 20 seeds injected 9,879 faults, with all 18 kinds in
 every seed, among them 162 kills, 74 pauses, 61 corrupt objects and 52 store restarts. Each 8-shard
 job got at least 14 kinds. Four more seeds with 8 shards on one worker passed in 43 to 62 s. No
 history violated a promise.

@@ -1,1 +1,1 @@
-"""Both emulators across several machines. See docs/guides/several-machines.md."""
+"""Both emulators across several machines. See docs/guides/emulator.md."""
