@@ -1,15 +1,21 @@
 """Runs the code blocks of the tutorial as printed, in one shell."""
 
+import json
 import os
 import re
 import shlex
+import shutil
+import socket
 import subprocess
 import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 TUTORIAL = Path(__file__).parents[2] / "docs" / "tutorial.md"
+# A failed command must not leave the server running.
+STOP_JOBS_AT_EXIT = "trap 'kill $(jobs -p) 2> /dev/null || true' EXIT\n"
 
 
 def convert_to_script(page):
@@ -26,11 +32,18 @@ def convert_to_script(page):
     return "\n".join(commands)
 
 
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
+
+
+@pytest.mark.skipif(shutil.which("curl") is None, reason="the tutorial needs curl")
 def test_tutorial_leads_to_a_served_model(tmp_path):
     # The first section installs the package, which the environment of the tests already has.
     page = TUTORIAL.read_text()
     script = convert_to_script(page[page.index("## 2.") :])
-    environment = dict(os.environ)
+    script = STOP_JOBS_AT_EXIT + re.sub(r"\b8000\b", str(find_free_port()), script)
+    environment = dict(os.environ, no_proxy="127.0.0.1")
     environment["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     environment.pop("SCATTERFIT_PLATFORM", None)
     process = subprocess.run(
@@ -48,5 +61,11 @@ def test_tutorial_leads_to_a_served_model(tmp_path):
     assert digests == [digests[0]] * 3
     assert "<svg" in (tmp_path / "report.html").read_text()
     predictions = np.loadtxt(tmp_path / "predictions.txt")
-    assert predictions.shape == (20_000,)
+    assert predictions.shape == (20_000, 2)
     assert np.all((predictions > 0) & (predictions < 1))
+
+    # The server answers with the trained model, and with the probabilities that Python printed.
+    response = json.loads((tmp_path / "response.json").read_text())
+    outputs = {output["name"]: output["data"] for output in response["outputs"]}
+    assert response["model_version"] == digests[0]
+    assert str(outputs["prediction_clicked"]) in process.stdout.splitlines()
