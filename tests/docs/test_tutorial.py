@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 TUTORIAL = Path(__file__).parents[2] / "docs" / "tutorial.md"
@@ -61,7 +62,8 @@ def test_tutorial_leads_to_a_served_model(tmp_path):
     assert digests == [digests[0]] * 3
     assert "<svg" in (tmp_path / "report.html").read_text()
     predictions = np.loadtxt(tmp_path / "predictions.txt")
-    assert predictions.shape == (20_000, 2)
+    holdout_row_count = pq.read_table(tmp_path / "logs" / "holdout").num_rows
+    assert predictions.shape == (holdout_row_count, 2)
     assert np.all((predictions > 0) & (predictions < 1))
 
     # The server answers with the trained model, and with the probabilities that Python printed.
