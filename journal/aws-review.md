@@ -56,7 +56,7 @@ Its request path was compared line by line with the API reference of its 12 oper
 
 Correct as they were: one winner and 412 for `If-None-Match: *`, also on completion of an upload; `If-Match` before `If-None-Match` before `Range`; suffix, open, clipped, unsatisfiable and multiple ranges; byte order, page size and URL encoding of listings; part numbers, order and minimum size; deletion of a missing key; 503 `SlowDown`, which is free.
 
-S3's ETag is a digest of the content, so rewriting the same bytes keeps it, while the emulator's changes. The watchdog detects life by changed ETags. That holds on S3, because each heartbeat contains its time. docs/reference/store-emulator.md lists the differences that remain. One more is cautious: LIST shares the limit of GET.
+S3's ETag is a digest of the content, so rewriting the same bytes keeps it, while the emulator's changes. The watchdog detects life by changed ETags. That holds on S3, because each heartbeat contains its time. docs/guides/emulator.md lists the differences that remain. One more is cautious: LIST shares the limit of GET.
 
 ## Alarms and account rules
 

@@ -45,6 +45,22 @@ worker's children. Instead each worker inherits the read end of a pipe, set up w
 the write end and kills the group, suspended processes included. After SIGKILL of the emulator,
 300 workers were gone in 0.24 to 0.27 s.
 
+## The emulated behavior at commit 6e5fc39a
+
+| Aspect | Behavior |
+| --- | --- |
+| Invocation types | `Event` (up to 1 MB), `RequestResponse` (up to 6 MB) and `DryRun`. Nothing is retried |
+| Concurrency | Above the quota, `RequestResponse` gets 429, and `Event` waits in a queue |
+| Cold start | A log-normal delay (minimum 0.1 s, median 0.25 s, p99 1 s) precedes the real imports |
+| Warm start | An idle environment is suspended with SIGSTOP, and can be reused for 120 s |
+| Runtime API | A second request for the next event gets the unanswered one again, with the same deadline |
+| CPU | One vCPU per 1,769 MB, enforced every 20 ms, with credit for at most 100 ms of idle time |
+| Memory | The process is killed if its peak RSS exceeds the limit. This is checked about every 100 ms and at the end |
+| Lifetime | The process is killed at the limit, counted from the delivery of the event. Initialization may take the lifetime plus 10 s |
+| Open files | Up to 1,024 |
+| Environment variables | Its own access key, `AWS_LAMBDA_*`, single-threaded BLAS, and the emulator's `PYTHON*`, `NUMBA_*` and `LD_LIBRARY_PATH`, and for a private certificate authority `SSL_CERT_*` and `AWS_CA_BUNDLE` |
+| Bill | The configured memory times the duration in whole milliseconds, with the cold start. It is charged to the payload's `run_id` |
+
 ## Sharing one emulator between commands
 
 The first plan was a shared `flock` per client, with the emulator polling for an exclusive one. But

@@ -16,6 +16,30 @@ Heartbeats from every worker were rejected on paper: one PUT and one GET per wor
 11% of the fleet. A worker writes them only after 2 s in one task, which also bounds the deadline of
 a task of unknown length, such as staging, at 5 s.
 
+## All responses and their timing at commit 6e5fc39a
+
+| Event | Response |
+| --- | --- |
+| A worker dies | The worker that invoked it gets the platform's error response. It *takes over*: it claims the index, runs its tasks and invokes a replacement. If an attached `train` or `resume` invoked it, that client starts a successor |
+| A worker is silent | A worker whose input is overdue follows the missing objects back to the first task that could have run, and takes over that task's index. A long task writes heartbeats to show that it is alive: after 2 s, or up to 3.5 s if its rows usually take that long, and then at doubling intervals up to a limit |
+| Deaths are frequent | Once 3% of the fleet, and at least three workers, have died within 10 s, every worker renews a *lease* three times a second. Three others poll it, and take over within a second of its last renewal. Leases end 14 s after the deaths. A fleet of under 16 workers uses them after as many deaths as it has workers, and every fleet after a restart |
+| A worker is slow | Its heartbeat states its recent use of CPU and bandwidth. If its task is overdue and both are below 40% of a waiting worker's, that worker *evicts* it: a takeover after which it exits, unless it still finishes first. It is spared if its oldest download hangs for the waiting worker too |
+| A worker keeps being last | On one level with at least 8 shards and a worker for each, it compares the store's time of its contribution with those of four others. Once it has delayed three rounds by 4 s in all, and enough rounds remain, it hands over. That bound doubles with each such handover |
+| A worker lags in the join | Workers that have finished their own tasks of a step run its queued ones, from the last one on. It skips those that are stored |
+| A worker cannot reach a bucket | Its heartbeat says so once a failing request has blocked its task for 35 s, or for a third of `stall_timeout_seconds` if that is less, and a waiting worker evicts it. The only worker of a run invokes a successor and exits, and so does one that nobody evicts within two more heartbeats |
+| A blocked worker fills the quota | After a further three heartbeats, it sends an invocation that exits at once. If the platform has to queue that, it invokes a successor and exits. In an outage, the successor waits for the rest of the stall timeout. If the platform gave it the same execution environment, it passes that wait on after 15 s |
+| A bucket hangs for all workers | Before a takeover, the waiting worker sends a HEAD to every bucket. If one takes over 1 s, the silent worker gets 5 s from its response |
+| A worker gets under 5% of its CPU share for 10 s | It invokes a successor and exits, which needs no other worker |
+| A suspected worker was alive | It claims its index back, and the replacement exits |
+| A replacement starts | It applies the bundles or loads a checkpoint, whichever is faster, restores its slices, and then claims the index. If it dies first, it is invoked again at once, up to three times |
+| A lifetime is about to end | The worker invokes its successor a few rounds early, and exits once the successor has claimed the index |
+| An invocation is duplicated | The second one finds the claim of the first and exits |
+| The quota is too low | The running workers take over the indices that do not start, and postpone their replacements. Nobody waits for a holder whose lifetime is over |
+| An uncommitted object is corrupt | The round restarts in the next generation, under new keys |
+| A committed slice is corrupt or missing | A new fleet replays its round |
+| All workers die | An attached `train` or `resume` starts a new fleet within a second, which skips the stored tasks. For workers that it did not invoke itself, that takes 2 s on the emulator, and is not possible on AWS. Otherwise the watchdog does that after 30 s of silence, and gives up after three fleets in a row that store nothing |
+| Nothing helps | The run stalls at `stall_timeout_seconds`, `max_attempt_count` or `max_cost_usd`. A takeover exceeds that count only if the round has stored an output since the last attempt, or during attempts that the lifetime cut short. All but 8 workers exit earlier, to save money |
+
 ## What each change gained
 
 Simulated, with tasks of the Calder job's size on 64 workers. 20% of the invocations were killed,

@@ -15,6 +15,25 @@ need thousands of histories, and a checker that reuses the protocol's code repea
   stands for 256, and three constants that are compared with buffer lengths are scaled with it.
 - **A random subset of fault kinds per history,** so that frequent faults do not mask rare ones.
 
+## Histories and timing at commit 6e5fc39a
+
+| Faults | Share of the histories | Requirement |
+| --- | --- | --- |
+| Mild: kills, pauses, errors, corrupt transfers, 404s of up to 3 s, orphaned writes, and a damaged or deleted record | Three in four | The run must not stall, unless the invocations of a resume are rejected, or one task takes a whole lifetime after the faults have ended |
+| Also severe: long outages, repeated kills, 404s of up to a minute, and damaged or deleted slices and logs | One in four | The run may stall, but must succeed when it is resumed |
+| In addition, one kind of write fails or hangs until long after the stall timeout, mostly with lifetimes below that timeout | One in eight | The same, and the stall is reported on time |
+| In addition, orphaned writes of outputs and replay records, with damaged slices and logs | One in ten, except with the `trace` model | The same |
+| In addition, a worker cannot reach the bucket of the records | Three in a hundred | The same |
+
+| Part | Model |
+| --- | --- |
+| Request latency | The emulator's quantiles of S3. A request is executed halfway through its latency |
+| Rate limits | 5,500 reads and 3,500 writes per second and bucket, with a burst of one second |
+| Bandwidth | 78 MB/s per worker and direction, shared equally among the worker's requests |
+| CPU | One vCPU per 1,769 MB, shared equally among steps. Each step's time is an assumed option, and requests take no CPU time |
+| Functions | A cold start of 0.3 to 0.9 s, a quota with a queue, the lifetime, and the watchdog every 60 s |
+| Payloads | One real byte stands for `byte_scale` bytes. Records and headers are not scaled |
+
 ## What it found
 
 The first 10,000 histories (simulated; 509 s on 5 cores, measured) had no violation in a commit,

@@ -45,6 +45,21 @@ The simulation was wrong for 300 workers, because it has equal rounds and no tai
 
 So jobs with two levels, whose barriers are longer, get 4 s of the link. Smaller fleets keep 2 s: 8 workers took 853 MB with 11 GB of logs and 906 MB with 110 GB.
 
+## The parts of the peak at commit 6e5fc39a
+
+| Part | Size | Grows with the input |
+| --- | --- | --- |
+| Python, Numba and the store client | About 150 MB | No |
+| The replica, without working sets | 8 bytes per parameter for `fm`. For `linear` it is 12, or 16 with several shards and `encoding = "float32"` | No |
+| A working set | 2 bits per hash bucket of the table, and about 200 bytes per hash bucket that a task touches, with its payloads | With the rows of a round |
+| The next round's parsed rows, with working sets | What the slices leave, up to 22% of the memory beyond 400 MB. Rows that do not fit are read twice | Until that limit |
+| The slices that the worker owns | 7 (`fm`) or 10 (`linear`) bytes per parameter of a slice, or 5 and 8 with one shard. A merge overwrites its slice in place | No |
+| Downloads | About three requests of up to 16 MB, and one more for each stream of a mixed order. They continue into the next round | No |
+| Parquet footers and dictionaries | Ten times the stored footer and twice the large dictionaries of each open file. A stream has two open files, and other shards keep about 256 MB of them | No |
+| Parsed rows | 30% of the memory beyond the replica and 400 MB, from 20 to 298 MB | Until the buffer is full |
+| Contributions and deltas | A few bytes per updated hash bucket, or 41 (`fm`) and 9 (`linear`) with one shard | Until every hash bucket is updated |
+| The undo log, only with one shard or `encoding = "float32"` | 40 (`fm`) or 8 (`linear`) bytes per hash bucket that a round touches | Until every hash bucket is touched |
+
 ## Large slices
 
 With 4M rows in 3 rounds, peak MB and seconds, one run each:

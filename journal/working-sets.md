@@ -20,6 +20,23 @@ A round pulls if it is the first of its stage, or if its generation differs from
 damaged response then needs no repair, only a new generation. From scratch, round 1 could generate its rows
 locally. That would save 0.5% of the fortnight job, so it pulls too.
 
+## Steps and faults at commit 6e5fc39a
+
+| Step of round `r` | Reads | Writes |
+| --- | --- | --- |
+| `contribution` | Its responses from round `r − 1`, and the shard's rows of rounds `r` and `r + 1` | The update, and the request for round `r + 1` |
+| `partial-sum` | Those of a shard group | The sum of the updates, and the union of the requests |
+| `next-rows` | Those for one slice, which it merges | A response to each input, with the slice's digest |
+| `relayed-next-rows` | A slice group's responses to a shard group, and that group's requests | A response for each shard |
+
+| Event | Response |
+| --- | --- |
+| A worker takes over a shard | It leaves the tasks to the replacement, which claims the index at once. It runs them itself only if none starts within 3 s |
+| A worker replaces or succeeds another | It reads the shard's stored responses, and restores its slice |
+| A relay is missing or corrupt after the commit | Each of its shards selects its rows from the owners' responses |
+| An owner's response is missing or corrupt after the commit | The next round restarts in a new generation, and so pulls |
+| A response names other slices than the manifest | The same |
+
 ## Against the broadcast
 
 Measured with `benchmarks.working_sets.runs` on 32 idle cores: 48M rows with the fortnight job's ids, 16 shards
