@@ -1,3 +1,5 @@
+import datetime
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -47,6 +49,17 @@ def test_impossible_deadline_is_noted_and_not_refused():
     plan = plan_logs(CALDER, model=CALDER_MODEL, limits={"deadline_seconds": 1})
     assert any("deadline_seconds" in note for note in plan.notes)
     assert not plan.refusals
+
+
+def test_only_a_known_quota_limits_the_declared_worker_count():
+    tables = {"training": {"shard_count": 1200}, "workers": {"count": 1200}}
+    environments = [
+        Environment(EmulatorConfig(concurrency_quota=10)),
+        Environment(measurement_date=datetime.date(2026, 1, 1)),
+        Environment(),
+    ]
+    counts = [plan_logs(CALDER, environment, **tables).worker_count for environment in environments]
+    assert counts == [10, 1000, 1200]
 
 
 def test_computation_ignores_the_workers_the_platform_and_the_cost_limit():
@@ -148,7 +161,7 @@ def test_large_compressed_files_add_the_time_of_four_files():
 
 def test_text_gets_the_smallest_memory_that_keeps_the_margin():
     plan = plan_logs(describe_logs(CALDER_ROW_COUNT, 4200), model=CALDER_MODEL)
-    assert plan.peak_memory_mb + 200 < plan.memory_mb < plan.peak_memory_mb + 280
+    assert plan.peak_memory_mb + 60 < plan.memory_mb < plan.peak_memory_mb + 140
 
 
 def test_job_of_negligible_cost_gets_a_whole_vcpu():

@@ -18,10 +18,10 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, Environment
 from scatterfit.planner.inputs import InputProfile
-from scatterfit.planner.prediction import MEMORY_MARGIN, Prediction, predict_run
+from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
 
-SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 40, 48, 64, 81, 100)
-SHARD_COUNTS += (121, 144, 196, 300, 484, 729)
+SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 36, 40, 48, 64, 81)
+SHARD_COUNTS += (100, 121, 144, 196, 300, 484, 729)
 WAITING_USD_PER_SECOND = 6e-5
 """The user's wait is priced like two more vCPUs."""
 MAX_COMMON_MEMORY_MB = 3008
@@ -64,7 +64,7 @@ class Candidate(NamedTuple):
         return [
             prediction.required_memory_mb / job.workers.memory_mb,
             prediction.compute_min_lifetime() / job.workers.lifetime_seconds,
-            MEMORY_MARGIN * prediction.fleet_memory_mb / environment.machine_memory_mb,
+            MACHINE_MEMORY_MARGIN * prediction.fleet_memory_mb / environment.machine_memory_mb,
             prediction.cost.total / job.limits.max_cost_usd,
             deadline_fraction,
             environment.deadline_margin * deadline_fraction,
@@ -80,8 +80,10 @@ def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environm
     shard_count = job.training.shard_count
     counts = {math.ceil(shard_count / share) for share in (*SHARD_COUNTS, shard_count)}
     counts = {count for count in counts if count <= environment.config.concurrency_quota}
+    if job.workers.count:
+        counts = {environment.limit_to_quota(min(job.workers.count, shard_count))}
     candidates: list[Candidate] = []
-    for count in [min(job.workers.count, shard_count)] if job.workers.count else sorted(counts):
+    for count in sorted(counts):
         candidates += predict_memory_sizes(job, count, inputs, environment)
     candidates = filter_by_limits(candidates, environment)
     max_price = min(map(_get_price, candidates)) + NEGLIGIBLE_USD

@@ -53,7 +53,8 @@ class Run:
         self.spec = spec
         """The stored spec, with the restart and the revision of the commits that were read."""
         self.spec_digest = spec_digest
-        self.keys = KeyLayout(spec.run_id, spec.buckets, spec.shard_count, root)
+        buckets = spec.buckets if root == MODEL_ROOT else spec.buckets[: spec.striped_bucket_count]
+        self.keys = KeyLayout(spec.run_id, buckets, spec.shard_count, root)
         self.is_copy = root == MODEL_ROOT
         """Whether this is the registry's copy of the final model: see model_copies.py."""
         self.other_copy: Run | None = None
@@ -209,6 +210,10 @@ class Run:
 
     def get_open_stage(self) -> Stage:
         return self.topology.get_stage(self.get_open_round_index())
+
+    async def list_original_generations(self, round_index: int) -> list[int]:
+        """Return the generation of the round's manifest if this view commits by another record."""
+        return []
 
     def is_finished(self) -> bool:
         """Return whether the result is known to be committed. `has_succeeded` says if it counts."""
