@@ -96,3 +96,22 @@ Not built:
   several parts, and a failure would repeat the whole file.
 - Probing the buckets while the spec is written would leave a spec on a store that fails the probe, and
   a schedule could start it.
+
+## Where a registry's seconds go
+
+This is one traced `train` of 60,000 rows with an empty registry, which took 13.6 s instead of about 6.3 s. None of the remedies is built.
+
+| Step | Seconds | Remedy |
+| --- | --- | --- |
+| The submission looks for missing entries | 0.5 | Send the listings of `find_last_number` concurrently |
+| Worker 0 requests the gate, whose function starts cold | 1.6 | For a small model, an attached client claims the first attempt and runs the gate itself |
+| The gate calls `find_last_number` four times | 1.2 | As in the first row |
+| It copies the model | 1.9 | Look for the chain record, 0.4 s, beside the slices |
+| Its other requests: control records, the verdict, the entry, the outcome and the sweep | 2.0 | Pass on the control record that is known, for 0.4 s |
+| The client reads the outcome, and sweeps again | 0.6 | As in the second row |
+
+With all remedies a registry would add about 2.8 s (projected), still above the target of 2 s. A client that is killed after its claim
+would delay the promotion until the watchdog's retry.
+
+`plan` on 100,000 files in one directory spends two thirds of its time in the listing. Its 100 pages are sequential, and over plain HTTP
+two listings must agree.
