@@ -14,7 +14,7 @@ from codec_round import create_parser, create_workload_model, generate_batches
 from scatterfit.config.job import ResolvedJob, load_job
 from scatterfit.config.model import resolve_training
 from scatterfit.config.section import extend_section
-from scatterfit.worker.allocator import retain_freed_memory
+from scatterfit.core.memory import retain_freed_memory
 from scatterfit.worker.budget import plan_memory_budget
 
 MEMORY_MB = 3008

@@ -17,6 +17,7 @@ from statistics import median
 
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import Grid, create_grid
+from scatterfit.core.memory import retain_freed_memory
 from scatterfit.core.model import Model
 from scatterfit.core.rows import Columns, InputSummary, RowBatch
 from scatterfit.core.statistics import sum_statistics
@@ -26,7 +27,6 @@ from scatterfit.models.factory import compile_kernels, create_model
 from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.synthetic.rows import generate_text
 from scatterfit.synthetic.workload import Workload
-from scatterfit.worker.allocator import retain_freed_memory
 
 BATCH_ROW_COUNT = 20_000
 DEVIATION = math.sqrt(Workload().click_rate * (1 - Workload().click_rate))

@@ -19,11 +19,11 @@ from scatterfit.data.inspection.detection import detect_schema
 
 from benchmarks.text_parsers import print_row_times
 from scatterfit.config.data import DataConfig
+from scatterfit.core.memory import retain_freed_memory
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.text.factory import create_parser
 from scatterfit.synthetic.logs import generate_text
 from scatterfit.synthetic.workload import Workload
-from scatterfit.worker.allocator import retain_freed_memory
 
 NAMES = ["label", *DataConfig(train=()).list_field_names()]
 USER_AGENT = "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/126.0"

@@ -17,6 +17,7 @@ import duckdb
 import numpy as np
 
 from scatterfit.config.job import load_job
+from scatterfit.core.memory import retain_freed_memory
 from scatterfit.data.join.creation import create_join
 from scatterfit.data.join.entries import FLAG_BIT_COUNT
 from scatterfit.data.join.local import run_join
@@ -24,7 +25,6 @@ from scatterfit.data.join.warmup import compile_join_kernels
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.service.submission.inputs import select_inputs
 from scatterfit.synthetic.streams.workload import WINDOW_SECONDS
-from scatterfit.worker.allocator import retain_freed_memory
 
 STREAM_NAMES = {"clicked": "clicks", "converted": "conversions"}
 QUERY = """

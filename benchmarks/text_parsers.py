@@ -14,6 +14,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
+from scatterfit.core.memory import retain_freed_memory
 from scatterfit.data.formats.text.detection import detect_schema
 from scatterfit.data.formats.text.factory import create_parser
 from scatterfit.data.inspection.files import inspect_files
@@ -21,7 +22,6 @@ from scatterfit.data.sources.listing import list_local_files
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.synthetic.logs import generate_text
 from scatterfit.synthetic.workload import Workload
-from scatterfit.worker.allocator import retain_freed_memory
 
 PLAIN = DataConfig(train=())
 EXTENDED = DataConfig(train=(), weight="label", crosses=(("C1", "C2"),))

@@ -14,13 +14,13 @@ from unittest.mock import patch
 from benchmarks.large_tables.rows import FIELD_COUNT, iterate_batches
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
+from scatterfit.core.memory import retain_freed_memory
 from scatterfit.core.rows import InputSummary
 from scatterfit.core.statistics import Statistics
 from scatterfit.exchange.table import TableExchange
 from scatterfit.models.factory import compile_kernels, create_model
 from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.synthetic.streams.workload import StreamWorkload
-from scatterfit.worker.allocator import retain_freed_memory
 
 WORKLOAD = StreamWorkload(row_count=5_000_000_000)
 SUMMARY = InputSummary(FIELD_COUNT, 0, WORKLOAD.row_count, 0.04)

@@ -2,7 +2,7 @@
 
 import os
 
-from scatterfit.worker.allocator import retain_freed_memory
+from scatterfit.core.memory import retain_freed_memory
 
 
 def share_one_heap() -> None:

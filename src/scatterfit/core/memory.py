@@ -1,4 +1,4 @@
-"""Checks that a large allocation fits into the function's memory. Imports no kernel.
+"""The heap's settings, and checks that an allocation fits into a function. Imports no kernel.
 
 The platform kills a process that exceeds its memory, and every successor would repeat the task.
 """
@@ -15,6 +15,22 @@ MIN_CHECKED_SIZE = 8 << 20
 """The planned memory covers smaller allocations."""
 MIN_MAPPED_SIZE = 6 * 2**20
 """A worker's heap retains smaller buffers. Larger ones, such as slices, would fragment it."""
+M_TRIM_THRESHOLD = -1
+M_MMAP_THRESHOLD = -3
+M_ARENA_MAX = -8
+"""Parameters of glibc's `mallopt`."""
+MAX_RETAINED_SIZE = 512 * 2**20
+
+
+def retain_freed_memory() -> None:
+    """Make `malloc` reuse one heap, instead of faulting in new pages for every batch.
+
+    Call this before starting threads. It has no effect without glibc.
+    """
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        set_option(M_ARENA_MAX, 1)
+        set_option(M_MMAP_THRESHOLD, MIN_MAPPED_SIZE)
+        set_option(M_TRIM_THRESHOLD, MAX_RETAINED_SIZE)
 
 
 def trim_heap() -> None:

@@ -1,6 +1,5 @@
 """Process-wide memory settings of a worker. `journal/worker-memory.md` has the measurements."""
 
-import ctypes
 import gc
 import threading
 import time
@@ -8,30 +7,14 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
-from scatterfit.core.memory import MIN_MAPPED_SIZE, read_resident_size, trim_heap
+from scatterfit.core.memory import read_resident_size, trim_heap
 
 Result = TypeVar("Result")
 
-M_TRIM_THRESHOLD = -1
-M_MMAP_THRESHOLD = -3
-M_ARENA_MAX = -8
-"""Parameters of glibc's `mallopt`."""
-MAX_RETAINED_SIZE = 512 * 2**20
 MAX_UNTRIMMED_GROWTH = 64 * 2**20
 """Each trim also releases about 30 MB that the next batches fault in again."""
 THREAD_NAME_PREFIX = "invocation"
 THREAD_TIMEOUT_SECONDS = 5.0
-
-
-def retain_freed_memory() -> None:
-    """Make `malloc` reuse one heap, instead of faulting in new pages for every batch.
-
-    Call this before starting threads. It has no effect without glibc.
-    """
-    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
-        set_option(M_ARENA_MAX, 1)
-        set_option(M_MMAP_THRESHOLD, MIN_MAPPED_SIZE)
-        set_option(M_TRIM_THRESHOLD, MAX_RETAINED_SIZE)
 
 
 class HeapTrimmer:

@@ -18,7 +18,7 @@ import msgspec
 import uvloop
 
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.core.memory import trim_heap
+from scatterfit.core.memory import retain_freed_memory, trim_heap
 from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary
 from scatterfit.fleet.invoker import Event, LambdaLauncher
@@ -32,7 +32,6 @@ from scatterfit.worker.allocator import (
     HeapTrimmer,
     TrimmingExecutor,
     release_previous_invocation,
-    retain_freed_memory,
 )
 from scatterfit.worker.rounds.stragglers import HostHistory
 from scatterfit.worker.row_source import StoreRowSource
