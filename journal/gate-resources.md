@@ -45,3 +45,11 @@ The second night of an `fm` with 50 million parameters and 32 shards, three time
 
 The ninth night of a tiny model, once each, took 10.7 and 14.2 s, and cost $0.0012 and $0.0021. Most of that difference is
 the check that the last seven models have both copies.
+
+## The lifetime
+
+The gate reads both models' parameters through one link, and cannot hand over. At 10 billion trained parameters that takes a projected
+960 s, so such a chain would train every night and never get a verdict. `plan` and `train` now refuse a registry whose gate is predicted at
+over 810 s, and name the largest table that fits. A young chain would pass, since checkpoints omit initial rows, but it would fail later.
+
+Not built: functions that each select the sample's rows from some slices. That would remove the limit, with a further exchange for the gate.

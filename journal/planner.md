@@ -195,3 +195,23 @@ has validated these constants.
 | The deadline's margin at any price | Calder in 55 s costs $0.54 instead of $0.23. The margin may now cost 15% |
 
 To recalibrate, compare `python -m benchmarks.plan_targets NAME --steps --set ...` with the step table of a run.
+
+## The cheapest fleets
+
+For 300 workers, the model had predicted a run of 41 s and $0.78, and [the run](calder-runs.md) took 41 s and $0.76. So the exchange's
+constants stay. Parquet's time per field fell from 7 to 4.5 ns, after a worker with 64M rows used 60 instead of 68 s of CPU (measured, one
+run each). The planner's own search finds the cheapest of these, given the price of the wait. All are projected.
+
+| Calder on Parquet | 1,536 MB | 1,769 MB | 2,048 MB |
+| --- | --- | --- | --- |
+| 8 shards | 308 s, $0.074 | 264 s, $0.072 | 238 s, $0.074 |
+| 12 | 221 s, $0.080 | **188 s, $0.077** | 168 s, $0.079 |
+| 16 | 177 s, $0.086 | 148 s, $0.083 | 133 s, $0.084 |
+
+Six rounds would save $0.006, but [lose quality under drift](pilot-round.md). On one machine, long Parquet jobs run about 15% faster than
+predicted. The model keeps the stragglers of several machines.
+
+The fortnight job had no candidate between 32 shards, which miss the deadline's margin, and 40. With 36 it costs $1.21 instead of $1.27.
+
+The faster decoding also moved a job with a deadline of 100 s across the bound on the price of slack, so that it took 116 s on Lambda's
+assumed CPU. The lower bound now applies only to a delay of at most 15%.

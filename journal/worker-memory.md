@@ -199,3 +199,35 @@ prediction (measured, one run each).
 for $0.174 instead of a predicted 249 s and $0.123. The margin is now 1.5, and sizes are multiples of 64 MB, so this job
 gets 1,024 MB and costs $0.139. The cause of the excess is not known. Holes in the heap are the first suspect, since
 a task keeps a few small arrays for each batch until it ends.
+
+## The missing memory was holes in the heap
+
+Sampling `mallinfo2` every 50 ms confirmed that suspicion. A gzip worker had a resident heap of 625 MB, of which at most 390 were in
+use. The worker that fits the intercept then allocated on top of such holes, which probably explains the 615 MB of a text worker.
+
+A worker now calls `malloc_trim` before a computation or a batch, but only if its resident size exceeds the largest trimmed size by a
+step. The figures are measured, one run each. The gzip job has 64M rows, 50M parameters and four workers of 2,560 MB.
+
+| Step | Busiest worker | Trims per worker | Their CPU time | Released, and mostly faulted in again |
+| --- | --- | --- | --- | --- |
+| No trim | 1,328 MB | | | |
+| 16 MB | 1,103 and 1,116 MB | 65 to 87 | 0.28 to 0.34 s | 1.9 to 2.3 GB |
+| **64 MB** | 1,142 MB | 15 to 23 | 0.11 to 0.17 s | 0.8 to 1.0 GB |
+
+The model had predicted 1,111 MB. It now counts the step, a tenth more for buffered rows, and a hedge of a whole download. Text then
+needs no margin of its own, so the Calder job on text gets 896 MB or a step more, instead of 1,024 (projected).
+
+### The fortnight job
+
+I expected training to set that job's peak of 1,564 MB. But eight workers with its slices and about its rows per task reached only
+1,194 MB without trimming, and 1,134 MB with the step of 16 MB. The model had counted a residue of the join that trimming
+releases, and an undo log that is in fact inside the rows. Both are removed.
+
+So the peak is probably the join's. That is an inference: one machine cannot hold 320 tasks of 240 MB, and one worker with five tasks of
+115 MB reached only 645 MB. The prediction now counts five copies of a task, which was fitted to the full-size peaks and needs a
+new full-size run as its check.
+
+### A larger prefetch buffer
+
+Parquet on 1,769 MB is bound by the link, and 600 MB stay unused. With 560 instead of 300 MB of buffer, 192M rows on three workers took
+78.3 instead of 81.3 s and 1,390 instead of 1,225 MB (measured, one run each). The gain is near the noise, and was not pursued.

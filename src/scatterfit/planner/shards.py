@@ -26,7 +26,7 @@ QUALITY_EXPONENT = 5
 SLOW_ENVIRONMENT = dataclasses.replace(LAMBDA_ENVIRONMENT, deadline_margin=1.15)
 MAX_SLACK_PRICE_RATIO = 1.5
 """What a job on a fast CPU pays at most for shards that meet the deadline on a slow one.
-It also pays no more than the factor by which it would otherwise exceed the deadline's margin."""
+To avoid a small delay, it pays no more than the factor by which that exceeds the margin."""
 
 
 def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputProfile) -> int:
@@ -45,7 +45,9 @@ def choose_shard_count(resolve_job: Callable[[int], ResolvedJob], inputs: InputP
     is_within_limits = max(slow.list_utilizations(SLOW_ENVIRONMENT)) <= 1
     best_count = best.job.training.shard_count
     delayed = slow_search.select_best(slow_search.list_candidates(best_count))
-    max_ratio = min(delayed.list_utilizations(SLOW_ENVIRONMENT)[-1], MAX_SLACK_PRICE_RATIO)
+    *_, deadline_fraction, margin_fraction = delayed.list_utilizations(SLOW_ENVIRONMENT)
+    is_small_delay = deadline_fraction <= SLOW_ENVIRONMENT.deadline_margin
+    max_ratio = margin_fraction if is_small_delay else MAX_SLACK_PRICE_RATIO
     if is_within_limits and price <= max_ratio * _get_adjusted_price(best):
         return slow_count
     return best_count
