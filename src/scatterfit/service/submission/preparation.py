@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import Job
 from scatterfit.config.platform import check_function_exists
-from scatterfit.core.concurrency import TaskScope
 from scatterfit.errors import InvalidJobError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.nightly.missing_entries import restore_missing_entries
@@ -47,13 +46,11 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
             connection.client, connection.buckets, job.name
         )
     listing_time = time.time()
+    job, inputs, base_chain = await freeze_job(job, connection)
     environment = connection.platform.describe_environment(job.emulator)
-    async with TaskScope() as scope:
-        measured_environment = scope.start(
-            apply_stored_measurements(connection.client, connection.buckets[0], environment)
-        )
-        job, inputs, base_chain = await freeze_job(job, connection)
-        environment = await measured_environment
+    environment = await apply_stored_measurements(
+        connection.client, connection.buckets[0], environment
+    )
     is_memory_planned = job.workers.memory_mb is None
     job, profile = resolve_job(job, inputs, connection.client, environment)
     if refusals := list_refusals(job, profile, environment):
