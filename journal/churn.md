@@ -18,7 +18,7 @@ invoked again only after 15 s.
 | Shorter timeouts for missing outputs | Not built. They must cover the spread of real task times, which is a factor of 2 on noisy hosts, and they start only once the round is late |
 | Leases all the time | Rejected: they add about 45% to the price of a worker of 3,008 MB (computed) |
 | Leases only while deaths are frequent | Chosen |
-| Every task on two workers while deaths are frequent | Not built. It is the only option that hides the repetition too, but it doubles the downloads and the memory |
+| Every task on two workers while deaths are frequent | Built later, and not adopted: see [Standbys](#standbys). It is the only option that hides the repetition too, but it doubles the downloads |
 
 Takers add deaths to one counter record, and raise its alarm count when the rate is high. Workers react to a change of that count, so
 no clock is trusted. Polling the record every 2 s is the only cost without faults: 0.4% of the bill at 1,000 workers. A fleet of under 16
@@ -64,6 +64,65 @@ deaths, and each restart counted from 0. A restart now counts as the death of ev
 | Leases | 595, two stalls | 601, 766, one stall | 622 to 739 |
 | Leases, also after a restart | 269, 388, one stall | 220 to 507 | 353 to 487 |
 
-One or two workers still often die before anyone can replace them. The watchdog then needs up to 90 s for each attempt, so the run can
-reach its stall timeout. Before this change, so did every tested fleet with tasks of 14 s, which three of four attempts do not survive. That case
-was not run again.
+One or two workers still often died before anyone could replace them. The watchdog then needed up to 90 s for each attempt, so two
+failed attempts reached the stall timeout. It already invoked worker 0 of a restart synchronously. It now also replaces that worker
+after each reported death, for up to 150 s and within the run's limits on attempts, cost and time without progress.
+
+| Runs that finish, of ten seeds (median seconds) | Tasks of 2 s | 8 s | 14 s |
+| --- | --- | --- | --- |
+| 1 worker, before | 9 (69) | 4 (399) | 0 |
+| 1 worker, after | 10 (56) | 10 (134) | 9 (360) |
+| 2 workers, before | 10 (57) | 9 (334) | 2 (755) |
+| 2 workers, after | 10 (57) | 10 (218) | 6 (577) |
+
+Three of four attempts do not survive a task of 14 s, so some tasks reach `max_attempt_count` or the stall timeout, as documented.
+
+## Standbys
+
+**None of this section's changes is in the product.** On real workers they raised the bill, which counts more than time, and the random fault
+histories have too few workers to activate them. `benchmarks/standbys/standbys.patch` has the code, written against commit d8dbdf71.
+
+The traces of each step's last output showed three further causes.
+
+| Cause | Change |
+| --- | --- |
+| Every barrier waited for a detection and a repetition | While the alarm is active, each worker is the *standby* of a second index, and runs its training tasks without a claim |
+| The attached client replaces the workers of a fleet of up to 32, and nobody counted those deaths. With working sets, the first alarm came after 66 s | The successor counts the death. It may raise the alarm, for which it assumes a constant rate since the launch |
+| With working sets, that successor restored its slice before it trained, and any replacement prefetched rows while the round waited for its slice | It claims at once, and prefetches nothing if its contribution exists |
+
+A standby starts the second contribution after its own, and abandons it once the holder's appears. It needs a fleet of 16 and the memory
+for the second index's slices. Under the alarm, set-aside rows are uploaded at once, so that a death does not make the evaluation read input again.
+
+| Job | No faults | Half die within 35 s: before | After | All die within 60 s: before | After |
+| --- | --- | --- | --- | --- | --- |
+| `parquet-64` | 19.3 s | 27, 39, 35 s | 27, 32, 28 s | 35 s | 31 s (prototype) |
+| `text-64` | 28 s | 56, 49 s | 51, 46 s (prototype) | | |
+| `parquet-300` | 22.6 s | 51 s, $1.29 | 39, 39 s, $1.11 | 68 s, $1.75 | 47 s, $1.33 |
+| `working-sets` | 128 s | 194 s, $0.39 | 177, 174 s, $0.42 | 548 s, $1.43 | 424, 418 s, $1.19 |
+
+Each figure is one seed. The factor of 1.5 is still missed on 300 workers and on text, at about 1.7, and that of 3 with working sets, at 3.3.
+On 300 workers, the slow rounds end with a taker's contribution, probably because the standby was dead or new too. Text is limited by the link. With working sets,
+a replacement needs 8 s to download its rows and its slice, and a worker dies every second.
+
+| Variant, one seed | Result |
+| --- | --- |
+| `parquet-300`, half die: the standby prefetches its rows, or does not | 36 s and 40 s (prototypes) |
+| Six rounds with working sets, all die: the successor counts the death and claims at once | 208 s |
+| It also raises the alarm, and does not prefetch during its restoration | 190 s |
+| Also a standby for merges only | 177 s |
+| Also for contributions, once the worker's own rows and slices are loaded: chosen | 173 s |
+| Only a standby that loads its rows and slices from the start | 228 s. It takes the link from new workers |
+| A standby that trains also prefetches its next keys | Its task is 2 s shorter, and the whole run 0.2 s. Removed |
+
+The early upload of set-aside rows was not measured by itself.
+
+Standbys double a round's requests, which costs more than it saves if most rounds have no death. Measured on 16 real workers that shared four
+cores, with rounds of 0.6 s and 10 kills (`benchmarks.fault_cost kills --worker-count 16 --killed-percent 60 --round-count 30`, two seeds, equal digests):
+
+| | Seconds | Slowest round | Bill | Invocations beyond the 26 needed |
+| --- | --- | --- | --- | --- |
+| Before | 36, 40 | 5.3, 4.9 s | $0.050, $0.060 | 3, 4 |
+| After | 34, 37 | 2.0, 3.3 s | $0.065, $0.064 | 5, 5 |
+
+With other processes on those cores, one further run of the new code had 16 needless invocations. Requiring about one death per round
+for standbys may avoid the higher bill, and was not tried.

@@ -54,4 +54,6 @@ Two smaller changes gained too little in a simulation of three rounds with 72,00
 65,000, and only lengthening the intervals left 61,000.
 
 With 300 worker indices behind the quota, ten workers take over the other 290, and the queued invocations still start
-afterwards. The plan includes neither.
+afterwards. The plan includes neither. The planner therefore now limits a declared `workers.count` to a quota that `doctor` has measured
+or the job states. That run then took 59 s and 59,752 GETs, at 0.92 times its plan (measured once on four busy cores). The assumed
+quota of 1,000 limits nothing, because an account may have more. `resume --worker-count` is not limited.
