@@ -215,3 +215,7 @@ The fortnight job had no candidate between 32 shards, which miss the deadline's 
 
 The faster decoding also moved a job with a deadline of 100 s across the bound on the price of slack, so that it took 116 s on Lambda's
 assumed CPU. The lower bound now applies only to a delay of at most 15%.
+
+The ten validation jobs, which decided none of these changes, then ran once each on four cores of a busy machine. The errors were −16% to +16% of
+the time, except for **+38%** on `v1`, and −10% to +22% of the bill. The memory was never too little, but 16% to **94%** too much, and within 25% for
+only two jobs. The model assumes that every buffer fills, which short jobs probably do not reach.
