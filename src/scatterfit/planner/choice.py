@@ -20,8 +20,8 @@ from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, Environment
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
 
-SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 40, 48, 64, 81, 100)
-SHARD_COUNTS += (121, 144, 196, 300, 484, 729)
+SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 36, 40, 48, 64, 81)
+SHARD_COUNTS += (100, 121, 144, 196, 300, 484, 729)
 WAITING_USD_PER_SECOND = 6e-5
 """The user's wait is priced like two more vCPUs."""
 MAX_COMMON_MEMORY_MB = 3008
@@ -80,8 +80,10 @@ def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environm
     shard_count = job.training.shard_count
     counts = {math.ceil(shard_count / share) for share in (*SHARD_COUNTS, shard_count)}
     counts = {count for count in counts if count <= environment.config.concurrency_quota}
+    if job.workers.count:
+        counts = {environment.limit_to_quota(min(job.workers.count, shard_count))}
     candidates: list[Candidate] = []
-    for count in [min(job.workers.count, shard_count)] if job.workers.count else sorted(counts):
+    for count in sorted(counts):
         candidates += predict_memory_sizes(job, count, inputs, environment)
     candidates = filter_by_limits(candidates, environment)
     max_price = min(map(_get_price, candidates)) + NEGLIGIBLE_USD
