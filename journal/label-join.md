@@ -82,6 +82,36 @@ takes 0.20 to 0.24 µs per impression, of which Snappy has 0.05.
 In training, applying the answers added about 100 ns per row, of which 43 were the fancy index that dropped the duplicates.
 `select_rows` now uses `take`, which was not timed again.
 
+## On an idle machine
+
+Both commands ran at the same time on separate cores of an otherwise idle AMD EPYC (family 25), three times, on new streams of 14 days.
+The two workers had 1,769 MB, and DuckDB had one thread and a limit of 60 GB. Every flag was equal. All cells are measured.
+
+| | 100M impressions | 10M impressions |
+| --- | --- | --- |
+| Workers after the launch, ns per impression | 623, 457, 475 | 1,858, 1,384, 1,227 |
+| One process | 291, 263, 253 | |
+| DuckDB | 686, 500, 471 | |
+| Peak memory, MB | 590, 586, 588 | 455, 449, 447 |
+| The predicted bill, relative to the measured one | 0.85, 0.86, 0.86 | 0.88, 0.96, 0.97 |
+
+So two of three runs meet 0.5 µs, and the target of a third of DuckDB's time is missed: one process takes 0.42 to 0.54 times as long,
+and the workers, which also transfer every byte, 0.91 to 1.01 times. The earlier ratio of a third came from a loaded machine and a limit of
+9 GB, at which DuckDB probably spilled. Ten times the rows take 3.3 to 3.9 times the CPU. They also take 135 to 141 MB more, probably because the
+tasks of the small input have only about 35 MB of records. A task's size is bounded by the worker's memory, and not by that of smaller inputs.
+
+Most of the bill's error is storage, since the benchmark cancels its run before the records are deleted. For the full size,
+`python -m benchmarks.plan_targets fortnight --steps` projects $0.25 on 36 workers.
+
+These were tried on 50M impressions of 7 days, one run each on a loaded machine:
+
+| Change | Effect | Verdict |
+| --- | --- | --- |
+| **Cached kernels load without the globals of their callees,** for which Numba imported its NumPy functions and SciPy | 0.16 to 0.26 s less CPU per process, in three pairs | Kept |
+| A body in 4 instead of 32 chunks | About 10 ns less in the event loop | Dropped, since a slow link would report its progress less often |
+| Parsing the events while the first rows are downloaded | The scan took 17.5 s as before | Dropped |
+| Also opening twice as many bytes ahead | 16.5 s, of which the link needs 13.6 | Dropped, since files of the full size exceed both limits |
+
 ## Faults
 
 The first run on real workers had further invocations without any fault. An owner that reads many short sections wrote no heartbeat,
