@@ -24,3 +24,9 @@ store machines also had two processes each and huge pages, so it does not isolat
 
 The last run spent 6.1 s on the cold start and the pilot, and 3.7 s on each of nine rounds. The simulator's workers all have one speed. Here the median contribution took 0.8 s and
 the slowest 1.8 s, and the four hops after it another 1.7 s. The smaller sample of uniform Parquet cost no quality: the losses of both commits agree to six digits.
+
+## The recorded runs
+
+[The results](../docs/results.md#the-calder-job) of commit 4166192b use a new seed, and three fortnight jobs ran on other machines of the same cluster meanwhile.
+All three fleets miss their times, and only two `fast` runs meet their bill. Inspection took 6 to 10 s, against 46 to 55 s at a154f47. The runs on 300 workers
+were no faster than the first attempt's last one. `deepfm` on a tenth of the files took 170 s and $0.037, for a predicted 168 s and $0.042. The planner projects 379 s and $0.64 at full size.

@@ -96,3 +96,15 @@ weekday had 4% fewer conversions than its true probabilities predict, and one of
 
 The benchmark also found that the gate refused these chains. It compared the rows of the largest head with the new time of all
 heads together, which is two days a night.
+
+## More conversions
+
+With `--row-count 30000000`, a day has about 4,000 conversions, and its own labels have 1.6% of noise. The seeds 12 and 13, which
+decided nothing, then have all 14 nights within 5% (measured):
+
+| Conversion head | From scratch | The 12 following nights |
+| --- | --- | --- |
+| On the complete labels | 1.001, 0.974 | 0.963 to 1.038 |
+| On the true probabilities | 1.004, 0.998 | 0.971 to 1.007, with a mean of 0.994 |
+
+So the earlier misses fit sampling noise, and no rule changed.

@@ -147,3 +147,15 @@ and its step is implicit, as in `fm`. All those boolean jobs then beat `fm`.
 The wrong guess was that this would also lower the loss of stable runs. Six seeds of `cubic` with 8M rows have 8.90 before and
 8.89 after, and trials that may exceed twice the default rates chose nothing else, so that limit stays. On an idle machine with AVX2
 code, three alternating runs took 2.42 to 2.43 µs per row before and 2.41 to 2.46 after. With 20 fields, they took 1.27 to 1.33 and 1.33 to 1.40.
+On large shards, the change [may cost four points](network-schedule.md#tuned-baselines) of the retained gain.
+
+Holdout log loss with these steps and all defaults, as the mean of five seeds (three on MovieLens-1M) and for the default seed:
+
+| | Criteo | iPinYou | Frappe | MovieLens-1M |
+| --- | --- | --- | --- | --- |
+| `fm` | 0.4682; 0.4674 | 0.005594; 0.005593 | 0.134; 0.141 | 0.5154; 0.5148 |
+| `deepfm` | 0.4671; 0.4678 | 0.005585; 0.005590 | 0.118; 0.116 | 0.5177; 0.5174 |
+
+iPinYou's difference is noise. Criteo ranges from 0.4653 to 0.4681, and misses the aim of 0.4661. On ten folds of its training rows,
+three times the dense rate gained 0.0004, and a tenth of the linear weights' prior another 0.0004. Neither was adopted: the first
+lost 1.4% on folds of iPinYou, and the second 0.0002 on `cubic`. A longer decay lost, and other linear rates gained nothing.

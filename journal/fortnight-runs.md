@@ -83,3 +83,9 @@ were lost. Each worker machine also serves logs, so its failure delays the reade
 At commit 31017e55, on the same machines and streams, the defaults chose that fleet: **723 s and $1.26**, with 25 s of inspection.
 I had changed the planner after seeing its choice for these streams, so another seed has yet to confirm it. The click loss is 0.091050 with
 [the rule for large shards](network-schedule.md), and was 0.091017 before. The busiest worker reached 1,564 MB, where about 1,490 are predicted. `fm` was not run on these rows.
+
+## Three new seeds
+
+At commit 4166192b, the defaults chose 36 workers and 96 rounds, and took **883, 888 and 915 s, for $1.35, $1.36 and $1.44.** The third run missed the deadline. All counts of rows,
+duplicates, clicks and conversions equal the generator's. The runs took place at once, beside the Calder runs. The rise from 723 s may come from shared hosts, from the
+smaller fleet or from the code, and no run separated these. The result of `fm` on the first streams was lost with its machine.

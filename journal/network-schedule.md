@@ -75,3 +75,23 @@ On the truth `fm` with 32M rows and 32 shards, the new rule has 4.60 and sequent
 So the pilot now has 10,000 rows per shard, up to 40%, which trades parallelism for quality. It retains 67% on `cubic`,
 87% on `trees` and only 54% on `mlp`, against baselines without the intercept. `dcn` lost because its batch size
 followed the small shards, also in the pilot. It now follows the larger of the two, and has 11.56.
+
+## Tuned baselines
+
+These runs have the [implicit steps](deepfm.md#implicit-steps), unless marked.
+
+**A tenth of the fortnight job** (`truth=streams7`, a seed that decided nothing). The best of seven settings of `fm` has 3.881, and the
+best of six of one shard 2.837, which predates those steps. Three seeds on 40 shards have 2.975, 2.970 and 2.984, and so retain 86% to 87%.
+Before those steps, the first seed had 2.932, or 91%. The cause of that difference was not found.
+
+**300 shards with 8M rows** and 4M parameters. The figures marked * are simulated: the product's learner and merge, with two slices.
+
+| Truth | `fm` | One shard | The defaults | `ramped` in 53 rounds |
+| --- | --- | --- | --- | --- |
+| `cubic` | 12.298 | 8.577 | 57%, 60%, 64%* | 69% |
+| `mlp` | 8.261 | 7.090 | 61%, 66%, 67% | 72%, 79%, 79% |
+| `trees`, with untuned baselines | 19.450 | 10.966 | 89%* | 94%* |
+
+On the truth `fm`, 1, 32 and 300 shards keep 99.6%, 99.2%* and 98.6%* of the improvement of `fm`. On `cubic`, `ramped` alone gained
+0.13*, a momentum of 0.8 another 0.12*, and twice the rounds 0.25*. The last column was rejected: it doubles the rounds, and it turns
+[an oscillation](bugs/deepfm-oscillates-on-nearly-constant-fields.md) into a divergence.
