@@ -15,6 +15,8 @@ from scatterfit.service.connection import Connection
 from scatterfit.service.scheduling.history import describe_dates
 from scatterfit.service.scheduling.submission import submit_scheduled_job
 from scatterfit.service.submission.preparation import submit_job
+from scatterfit.storage.interface import Location
+from scatterfit.storage.memory import MemoryStore
 from tests.nightly.idle_nights import IdlePlatform, create_job, finish_run, get_date, write_rows
 
 HIVE = "logs/dt=%Y-%m-%d/hour=%H/part"
@@ -135,6 +137,26 @@ def test_every_selected_partition_needs_its_marker(keys):
         scheduled.submit_date(get_date(2))
     (last / "_SUCCESS").touch()
     scheduled.run_date(get_date(2))
+
+
+def test_marker_is_found_in_a_store(monkeypatch):
+    list_objects = MemoryStore.list_objects
+
+    async def list_directory(store, prefix):
+        """Like obstore, match whole segments of a key."""
+        key = prefix.key and f"{prefix.key.removesuffix('/')}/"
+        return await list_objects(store, Location(prefix.bucket, key))
+
+    monkeypatch.setattr(MemoryStore, "list_objects", list_directory)
+    scheduled = ScheduledJob({"wait_for": "_SUCCESS"}, train="s3://toy/logs/dt={date-1}")
+    client = scheduled.connection.client
+    write_hours(range(24))
+    for path in Path("logs").rglob("part"):
+        asyncio.run(client.put(Location("toy", str(path)), path.read_bytes()))
+    with pytest.raises(InvalidInputError, match="waiting for 24 missing files"):
+        scheduled.submit_date(get_date(1))
+    asyncio.run(client.put(Location("toy", f"logs/dt={get_date(0)}/_SUCCESS"), b""))
+    assert scheduled.submit_date(get_date(1)).spec.job.date == get_date(1)
 
 
 @pytest.mark.parametrize(

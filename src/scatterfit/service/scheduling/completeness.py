@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from contextlib import suppress
-from itertools import chain
+from itertools import chain, compress
 from pathlib import Path
 
 import msgspec
@@ -166,15 +166,19 @@ async def _check_markers(client: StoreClient, marker: str, files: Sequence[Input
     async def has_marker(directory: str) -> bool:
         if not directory.startswith(URL_PREFIX):
             return Path(directory, marker).exists()
-        bucket, _, key = f"{directory}/{marker}".removeprefix(URL_PREFIX).partition("/")
+        bucket, _, prefix = f"{directory}/".removeprefix(URL_PREFIX).partition("/")
         # Unlike HEAD, a listing is allowed for a parent that is outside `deploy --logs`.
-        return any(info.key == key for info in await client.list_objects(Location(bucket, key)))
+        listing = await client.list_objects(Location(bucket, prefix))
+        return any(info.key == prefix + marker for info in listing)
 
     names = {file.name.rpartition("/")[0]: file.name for file in files}
     choices = [list(list_marker_directories(name)) for name in names.values()]
-    directories = sorted(set(chain(*choices)))
-    is_marked = dict(zip(directories, await map_concurrently(has_marker, directories), strict=True))
-    if missing := sorted(f"{c[0]}/{marker}" for c in choices if not any(map(is_marked.get, c))):
+    # A parent has a far longer listing, so it is requested only for a directory without a marker.
+    for depth in range(max(map(len, choices), default=0)):
+        directories = sorted({choice[depth] for choice in choices if depth < len(choice)})
+        marked = set(compress(directories, await map_concurrently(has_marker, directories)))
+        choices = [choice for choice in choices if marked.isdisjoint(choice)]
+    if missing := sorted(f"{choice[0]}/{marker}" for choice in choices):
         raise InvalidInputError(
             f"waiting for {len(missing)} missing files of schedule.wait_for: {_join_names(missing)}"
         )
