@@ -10,21 +10,29 @@ the row count separates the two.
 | A stricter `min_row_ratio` | Refuses holidays, and a refusal is final although the logs may arrive minutes later |
 | Require 24 hours | Blocks logs that never have a night hour, and misses a lost region |
 | Compare file names | The number of `part-N` files follows the traffic |
-| **Compare dated directories with those of the last 7 runs, relative to each run's date** | Needs no new record, so runs of `train --date` and of earlier releases count. It costs 7 specs and one more listing for each attempt |
+| **Compare dated directories with those of the last 7 runs, relative to each run's date** | Runs of `train --date` and of earlier releases count. It costs 7 entries or specs and one more listing for each attempt |
 
-Only the chosen option was built. Its plain form waits for ever in five cases, so these are left out:
+Only the chosen option was built. Its plain form waits for ever in six cases, so these are left out:
 
 - A fixed dated path, such as a holdout, does not move with the date.
 - A permanent gap moves through a range as the date advances. It is awaited only until one run has accepted it.
-- A backfill has read late records in partitions after its own date.
+- A backfill, or a run in the daytime, has read partitions after its due time.
+- A feed that has stopped advancing has ended.
 - A rare event, such as a conversion, has hours without a file. If the earlier runs had such gaps, the join's counts decide.
 - A run with other paths or ranges says nothing about this job.
 
 A marker counts in a parent only if that has the same date. Spark writes `_SUCCESS` at a table's root, where yesterday's
 marker would vouch for today's files.
 
-Logs without dated paths have no partitions, and a first run has nothing to compare with. With `data.train_range`, the next run
-trains the files that such a run has missed.
+Directories such as `2026/12/`, `2026/Dec/` and `export_id=ID/` made it wait for ever too. A pattern for each notation would never
+be complete, and awaiting only series that were seen twice would never wait in a layout with ids. So the listings decide: siblings
+that never share a time are periods, and those that each last for one run are ids. Both become `*`.
+
+A bare number after a date, as in `2026/03/01/07/`, tells partitions apart, but gives the rows no hour. It may be a shard's number,
+and an hour would change the order and the record of existing chains.
+
+A first run compares with what the last dates would have selected. Logs without dated paths have no partitions. With
+`data.train_range`, the next run trains the files that such a run has missed.
 
 ## Hourly dates
 
@@ -44,6 +52,6 @@ of earlier days instead, which the chain's record already counts.
 `python -m benchmarks.scripted_month` starts a chain and its schedule with a154f47. It continues them on the emulator for 28 nights
 and 49 hours, with `keep_count = 7`. Both parts have late logs, missing hours, a leaked label, a rollback and an outage. The nights also
 have a late file and a compaction. All 11 incidents gave an alert line, the served model was good after every date, and the served
-chain had trained each of its 691,550 rows once (measured once, in 664 s). An outage of two dates logs only the second one.
+chain had trained each of its 691,550 rows once (measured once, in 664 s).
 
 The short version in the tests found that the first hourly run after nightly ones did not wait. Those nights now count for it.

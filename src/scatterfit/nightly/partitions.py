@@ -1,42 +1,17 @@
 """Compares the dated partitions of runs. See journal/complete-input.md."""
 
-import re
+import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from itertools import chain, islice, pairwise
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import chain, pairwise
+from pathlib import PurePosixPath
 from typing import NamedTuple
 
-from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, format_time
+from scatterfit.config.times import MICROSECONDS_PER_DAY
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.date_notations import DATE_DIGITS, find_time_unit
-from scatterfit.data.order.path_times import assign_path_times, get_directory
+from scatterfit.data.order.path_times import Partition, assign_partitions
 
 DENSE_PARTITION_COUNT = 168
-
-_DATE_AND_HOUR = re.compile(
-    rf"{DATE_DIGITS}(?:[-T_/ ]?(?:(?:h|hr|hour)[-_]?)?(?P<hour>[01][0-9]|2[0-3])(?=[/.]|:00|\Z))?"
-)
-_DATE_BEFORE_HOUR = re.compile(rf"{DATE_DIGITS}(?=[0-2][0-9][/.])")
-_NUMBER_PARTITION = re.compile(r"(?<=/)([^/=]+)=[0-9][^/]*")
-
-
-class Partition(NamedTuple):
-    """The files of one directory pattern whose paths state one day or one hour."""
-
-    start_time: int
-    duration: int
-    series: str
-    """The directory, with `*` for its date and its hour."""
-
-    @property
-    def end_time(self) -> int:
-        return self.start_time + self.duration
-
-    def shift_time(self, microseconds: int) -> "Partition":
-        return self._replace(start_time=self.start_time + microseconds)
-
-    def describe(self) -> str:
-        return f"{self.series} for {format_time(self.start_time)}"
 
 
 class RunPartitions(NamedTuple):
@@ -45,32 +20,41 @@ class RunPartitions(NamedTuple):
     partitions: set[Partition]
 
 
-def assign_partitions(groups: Sequence[Sequence[InputFile]]) -> list[list[Partition | None]]:
-    """Return the partition of each file. All groups together decide which date of a path counts."""
-    files = [
-        InputFile(_DATE_BEFORE_HOUR.sub(r"\g<0>T", file.name), file.size, table_key=file.table_key)
-        for file in chain(*groups)
-    ]
-    partitions = map(_get_partition, assign_path_times(files))
-    return [list(islice(partitions, len(group))) for group in groups]
+def index_general_series(partitions: Iterable[Partition], interval: int) -> dict[str, str]:
+    """Map each series to one with `*` for the directories that no later run can expect.
+
+    `partitions` are those of several runs, which are `interval` microseconds apart.
+    """
+    times = defaultdict(set)
+    for part in partitions:
+        times[part.series].add(part.start_time)
+    paths = {series: series.split("/") for series in times}
+    for depth in range(max(map(len, paths.values()), default=0)):
+        parents = {s: tuple(path[:depth]) for s, path in paths.items() if depth < len(path) - 1}
+        siblings: dict[tuple[str, ...], dict[str, set[int]]] = defaultdict(dict)
+        for series, parent in parents.items():
+            siblings[parent].setdefault(paths[series][depth], set()).update(times[series])
+        transient = {key: _list_transient_names(names, interval) for key, names in siblings.items()}
+        for series, parent in parents.items():
+            if paths[series][depth] in transient[parent]:
+                key, separator, _ = paths[series][depth].rpartition("=")
+                paths[series][depth] = f"{key}{separator}*"
+    return {series: "/".join(path) for series, path in paths.items()}
 
 
-def _get_partition(file: InputFile) -> Partition | None:
-    if file.time_kind != "instant" or file.time_range is None:
-        return None
-    start_time = int(file.time_range[0])
-    duration = int(file.time_range[1]) + 1 - start_time
-    hours = [match["hour"] for match in _DATE_AND_HOUR.finditer(file.name)]
-    if duration == MICROSECONDS_PER_DAY and hours and hours[0] and not file.table_key:
-        start_time += int(hours[0]) * MICROSECONDS_PER_HOUR
-        duration = MICROSECONDS_PER_HOUR
-    directory = _NUMBER_PARTITION.sub(_mask_time_value, get_directory(file))
-    series = _DATE_AND_HOUR.sub("*", directory)[1:]
-    return Partition(start_time, duration, series) if duration <= MICROSECONDS_PER_DAY else None
+def _list_transient_names(times: Mapping[str, set[int]], interval: int) -> set[str]:
+    """Return the sibling directories that name a period or a write, and no source of rows.
 
-
-def _mask_time_value(match: re.Match[str]) -> str:
-    return f"{match[1]}=*" if find_time_unit(match[1]) else match[0]
+    Those of periods, such as months, replace each other. That of a write, such as an export's id,
+    lasts for one run, and a later run has a new one.
+    """
+    all_times = set(chain(*times.values()))
+    if len(times) > 1 and len(all_times) == sum(map(len, times.values())):
+        return set(times)
+    brief_names = {name for name, values in times.items() if max(values) - min(values) < interval}
+    second_time = min(all_times) + interval
+    has_new_name = any(max(times[name]) >= second_time for name in brief_names)
+    return brief_names if has_new_name else set()
 
 
 def list_missing_partitions(
@@ -78,7 +62,7 @@ def list_missing_partitions(
 ) -> list[Partition]:
     """Return what all `earlier` runs had relative to their dates, and `run` lacks, oldest first.
 
-    A gap that the last of them had too is not awaited again.
+    `earlier` has distinct dates, in order. A gap that the last of them had too is not awaited.
     """
     if not earlier:
         return []
@@ -86,15 +70,39 @@ def list_missing_partitions(
         *({part.shift_time(run.time - time) for part in parts} for time, parts in earlier)
     )
     last = earlier[-1].partitions
-    end_times = {part.series: part.end_time for part in sorted(last)}
+    start_times = _index_awaited_start_times(earlier)
     return sorted(
         part
         for part in expected - run.partitions
-        if part in last or part.start_time >= end_times[part.series]
+        if part in last or part.start_time >= start_times.get(part.series, math.inf)
     )
 
 
-def list_sparse_series(partitions: Iterable[Partition]) -> set[str]:
+def _index_awaited_start_times(earlier: Sequence[RunPartitions]) -> dict[str, int]:
+    """Return the time that each series should have reached in the last run, unless it has ended.
+
+    With one run, a series has ended if it stops before one of its siblings.
+    """
+    run_ends = [{p.series: p.end_time for p in sorted(run.partitions)} for run in earlier]
+    last_ends = run_ends[-1]
+    if len(earlier) == 1:
+        parents = {series: PurePosixPath(series).parent for series in last_ends}
+        parent_ends = {
+            parents[s]: last_ends[s] for s in sorted(last_ends, key=last_ends.__getitem__)
+        }
+        return {s: end for s, end in last_ends.items() if end == parent_ends[parents[s]]}
+    return {
+        series: max(
+            ends[series] + earlier[-1].time - run.time
+            for run, ends in zip(earlier, run_ends, strict=True)
+            if series in ends
+        )
+        for series, end in last_ends.items()
+        if end > run_ends[-2].get(series, end)
+    }
+
+
+def list_sparse_series(partitions: Collection[Partition]) -> set[str]:
     """Return the series that have a gap among their last `DENSE_PARTITION_COUNT` partitions."""
     series = defaultdict(list)
     for part in sorted(partitions):
@@ -121,9 +129,5 @@ def list_marker_directories(file_name: str) -> Iterable[str]:
 
 
 def _get_day(directory: str) -> int | None:
-    partition = assign_partitions([[InputFile(f"{directory}/", 0)], [_OTHER_DAY]])[0][0]
+    (partition,) = assign_partitions([InputFile(f"{directory}/", 0)])
     return partition.start_time // MICROSECONDS_PER_DAY if partition else None
-
-
-_OTHER_DAY = InputFile("1970-01-01/", 0)
-"""Makes the date of an ancestor directory count, as it does if it differs between files."""

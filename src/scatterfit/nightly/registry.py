@@ -8,7 +8,7 @@ The first bucket decides a race for a number. A second bucket then gets a *mirro
 objects, and readers consult both, so either bucket may be emptied or restored to an older state.
 
 The last entry is the served model. Its *lineage* is the entries from the last to the first, without
-those that a rollback has undone.
+those of the runs that a rollback has undone.
 """
 
 import datetime
@@ -46,10 +46,21 @@ from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 
+RECENT_MODEL_COUNT = 7
+"""The promoted models that define the usual input."""
 CHECKED_ENTRY_COUNT = 14
 """A new entry repairs corrupt copies of this many last entries, and deleted copies of all."""
 
 _logger = logging.getLogger(__name__)
+
+
+class StoredPartitions(msgspec.Struct, frozen=True):
+    """The dated partitions that a run has read."""
+
+    selection_digest: str
+    """Of the job's paths and ranges."""
+    hours: dict[str, list[tuple[int, int, int]]]
+    """By series, the start, end and step of each range of partitions, in hours from the date."""
 
 
 class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
@@ -71,6 +82,15 @@ class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
     """In a rollback, the number under which the model was promoted."""
     hour: int | None = None
     """The hour of `date`, for an hourly run."""
+    row_count: int | None = None
+    """The training rows that the gate compares. This field and the next three keep what later runs
+    need once the model is deleted. They are None in the entries of earlier releases."""
+    duration_seconds: float | None = None
+    """The length of the new time that the job has selected."""
+    partitions: StoredPartitions | None = None
+    """The dated partitions that the run has read, which a schedule then waits for."""
+    level_change: float | None = None
+    """That of the run's verdict."""
 
     @property
     def run_date(self) -> RunDate:
@@ -218,16 +238,18 @@ class Registry:
 
     async def list_run_numbers(self, run_id: str) -> list[int]:
         """Return the numbers of the entries that name `run_id`, also damaged ones, in order."""
-
-        async def read_marker(number: int) -> Marker | None:
-            return self._markers.get(number) or self._find_marker(await self.read_entry(number))
-
-        markers = await map_concurrently(read_marker, range(1, await self.find_last_number() + 1))
+        markers = await self._read_markers(range(1, await self.find_last_number() + 1))
         return [
             number
             for number, marker in enumerate(markers, start=1)
             if marker is not None and marker.run_id == run_id
         ]
+
+    async def _read_markers(self, numbers: range) -> list[Marker | None]:
+        async def read_marker(number: int) -> Marker | None:
+            return self._markers.get(number) or self._find_marker(await self.read_entry(number))
+
+        return await map_concurrently(read_marker, numbers)
 
     def get_run_id(self, entry: RegistryEntry | DamagedEntry) -> str | None:
         """Return the run of an entry, or None for a damaged one without a marker."""
@@ -258,10 +280,16 @@ class Registry:
     ) -> AsyncIterator[RegistryEntry | DamagedEntry]:
         """Yield the lineage of `last_number`."""
         number = last_number
+        undone_run_ids: set[str] = set()
         while number:
             entry = await self.read_entry(number)
-            yield entry
-            if (marker := self._find_marker(entry)) and marker.restored_number:
+            marker = self._find_marker(entry)
+            if marker is None or marker.run_id not in undone_run_ids:
+                yield entry
+            if marker and marker.restored_number:
+                # A manual promotion can have served a run again, whose first entry is older.
+                skipped = await self._read_markers(range(marker.restored_number + 1, number))
+                undone_run_ids |= {m.run_id for m in skipped if m and not m.restored_number}
                 number = marker.restored_number
             number -= 1
 

@@ -90,7 +90,10 @@ def test_next_hour_catches_up_after_missed_and_rolled_back_ones(time, monkeypatc
     assert outcomes == ["promoted", "missing", "rolled_back", "promoted"]
     asyncio.run(log_outcomes(scheduled.connection, "job", now))
     lines = map(json.loads, capsys.readouterr().out.splitlines())
-    assert [(line["date"], line["outcome"]) for line in lines] == [
+    outcomes = [(line["date"], line["outcome"]) for line in lines]
+    assert [outcome for _, outcome in outcomes[:-3]] == ["missing"] * 23 + ["promoted"]
+    assert outcomes[-3:] == [
+        ("2025-01-02T00:00:00Z", "rolled_back"),
         ("2025-01-02T01:00:00Z", "missing"),
         ("2025-01-02T02:00:00Z", "promoted"),
     ]

@@ -158,6 +158,16 @@ def test_log_has_the_rollback_of_a_promoted_date(nights, capsys):
     assert nights.read_logged_outcomes(capsys) == []
 
 
+def test_log_has_each_date_of_an_outage_once(nights, capsys):
+    nights.train_day(2)
+    assert nights.read_logged_outcomes(capsys) == ["promoted"]
+    for _ in range(2):
+        asyncio.run(log_outcomes(nights.connection, "job", NOW + 4 * 86_400))
+    lines = list(map(json.loads, capsys.readouterr().out.splitlines()))
+    assert [line["date"] for line in lines] == [f"2024-01-0{day}" for day in range(3, 7)]
+    assert all(line["outcome"] == "missing" and line["needs_attention"] for line in lines)
+
+
 def test_refused_repetition_replaces_a_model_that_awaits_approval(nights):
     nights.train_day(2, require_approval=True)
     nights.train_day(2, 0.5)

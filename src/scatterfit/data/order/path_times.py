@@ -1,4 +1,7 @@
-"""The default of `data.time`: the time that a file's path or its `{date}` template states."""
+"""The time that a file's path or its `{date}` template states.
+
+It is the default of `data.time`, and names the partitions that a schedule waits for.
+"""
 
 import datetime
 import re
@@ -6,16 +9,19 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cache, lru_cache
 from itertools import groupby
+from typing import NamedTuple
 from urllib.parse import unquote_plus
 
 from msgspec.structs import replace
 
+from scatterfit.config.times import format_time
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.date_notations import (
     DATE_DIGITS,
     DATE_VALUE,
     DateFields,
     convert_fields,
+    find_time_unit,
     get_fields,
     parse_unit_numbers,
 )
@@ -34,6 +40,31 @@ _DAY_NUMBER = re.compile(r"(?<![a-z])day[-_]?([0-9]+)", re.IGNORECASE)
 _SERIES_END = re.compile(r"(?<![a-z])(?:month=|mm?=|day[-_=]?)[0-9]|/[0-9]+/day", re.IGNORECASE)
 _OWN_DATE = re.compile(rf"/{DATE_DIGITS}/(?:[0-9]+/)*\Z")
 """A date that names the directory of a file, and not only an ancestor."""
+_HOUR = r"(?:[-T_/ ]?(?:(?:h|hr|hour)[-_]?)?([01][0-9]|2[0-3])(?=[/.]|:00|\Z))"
+_DATE_AND_HOUR = re.compile(rf"(?={DATE_DIGITS}{_HOUR})")
+"""Matches may overlap, since a month's directory and the next digits also look like a date."""
+_DATE_BEFORE_HOUR = re.compile(rf"{DATE_DIGITS}(?=[0-2][0-9][/.])")
+_NUMBER_PARTITION = re.compile(rf"(?<=/)([^/=]+)=[0-9][^/]*(?=(/{_HOUR})?)")
+_PATH_TIME = re.compile(rf"{DATE_DIGITS}(?![0-9]){_HOUR}?")
+
+
+class Partition(NamedTuple):
+    """The files of one directory pattern whose paths state one day or one hour."""
+
+    start_time: int
+    duration: int
+    series: str
+    """The directory, with `*` for its date and its hour."""
+
+    @property
+    def end_time(self) -> int:
+        return self.start_time + self.duration
+
+    def shift_time(self, microseconds: int) -> "Partition":
+        return self._replace(start_time=self.start_time + microseconds)
+
+    def describe(self) -> str:
+        return f"{self.series} for {format_time(self.start_time)}"
 
 
 def assign_path_times(
@@ -45,22 +76,7 @@ def assign_path_times(
     """
     days = template_days or [None] * len(files)
     paths = list(map(_split_path, files))
-    index_directory = cache(_index_directory_dates)
-    indices = [
-        _add_file_dates(index_directory(directory), name, day)
-        for (directory, name), day in zip(paths, days, strict=True)
-    ]
-    values: dict[_Origin, set[DateFields]] = defaultdict(set)
-    for index in indices:
-        for origin, fields in index.items():
-            values[origin].add(fields)
-    varying = {origin for origin in values if len(values[origin]) > 1}
-    # A timestamp partition whose values are all at midnight has whole days.
-    hourly = {origin for origin in values if any(sum(fields[3:]) for fields in values[origin])}
-    dates = [
-        _choose_date(index, directory, varying, hourly)
-        for index, (directory, _) in zip(indices, paths, strict=True)
-    ]
+    dates = _choose_dates(paths, days)
     has_days = len({date[:3] for date in dates if len(date) >= 3}) > 1 or any(days)
     if not has_days and (ranks := _rank_day_numbers(paths)):
         return [
@@ -72,6 +88,49 @@ def assign_path_times(
         replace(file, time_kind="instant", time_range=interval) if interval else file
         for file, interval in zip(files, intervals, strict=True)
     ]
+
+
+def assign_partitions(files: Sequence[InputFile]) -> list[Partition | None]:
+    """Return the partition of each file whose path states a day.
+
+    Unlike a row's time, it may have the date of an ancestor that all files share, and the hour of
+    a bare number after the date, as in `2026/03/01/07/`. Those only tell partitions apart.
+    """
+    files = [replace(file, name=_DATE_BEFORE_HOUR.sub(r"\g<0>T", file.name)) for file in files]
+    paths = list(map(_split_path, files))
+    dates = _choose_dates(paths, [None] * len(files))
+    return [_create_partition(*path, date) for path, date in zip(paths, dates, strict=True)]
+
+
+def _create_partition(directory: str, name: str, date: DateFields) -> Partition | None:
+    if len(date) < 3:
+        date = [(), *_iterate_dates(_PARTITION_DIRECTORY.sub("", directory))][-1]
+    if len(date) == 3 and (hour := _find_hour(directory, name, date)) is not None:
+        date = (*date, hour)
+    if (interval := convert_fields(date)) is None:
+        return None
+    start_time, last_time = map(int, interval)
+    return Partition(start_time, last_time + 1 - start_time, _mask_times(directory))
+
+
+def _find_hour(directory: str, name: str, day: DateFields) -> int | None:
+    """Return the hour of a partition key, or the number that follows `day` in the path."""
+    if (hour := _parse_hour(directory)) is not None:
+        return hour
+    path = directory + name
+    dates = map(get_fields, _DATE_AND_HOUR.finditer(path))
+    hours = [date[3] for date in dates if date[:3] == day]
+    matches = _NUMBER_PARTITION.finditer(path)
+    hours += (int(match[3]) for match in matches if match[3] and find_time_unit(match[1]) == "day")
+    return next(iter(hours), None)
+
+
+@lru_cache(maxsize=1)
+def _mask_times(directory: str) -> str:
+    def mask_value(match: re.Match[str]) -> str:
+        return f"{match[1]}=*" if find_time_unit(match[1]) else match[0]
+
+    return _NUMBER_PARTITION.sub(mask_value, _PATH_TIME.sub("*", directory))[1:]
 
 
 def get_directory(file: InputFile) -> str:
@@ -87,6 +146,27 @@ def _split_path(file: InputFile) -> tuple[str, str]:
     if "=" in name:  # The last partition may be a file, as in `hour=07.gz`.
         directory += f"/{name.partition('.')[0]}"
     return f"/{directory}/", _GENERATED_NAME.sub("", name)
+
+
+def _choose_dates(
+    paths: Sequence[tuple[str, str]], days: Sequence[datetime.date | None]
+) -> list[DateFields]:
+    index_directory = cache(_index_directory_dates)
+    indices = [
+        _add_file_dates(index_directory(directory), name, day)
+        for (directory, name), day in zip(paths, days, strict=True)
+    ]
+    values: dict[_Origin, set[DateFields]] = defaultdict(set)
+    for index in indices:
+        for origin, fields in index.items():
+            values[origin].add(fields)
+    varying = {origin for origin in values if len(values[origin]) > 1}
+    # A timestamp partition whose values are all at midnight has whole days.
+    hourly = {origin for origin in values if any(sum(fields[3:]) for fields in values[origin])}
+    return [
+        _choose_date(index, directory, varying, hourly)
+        for index, (directory, _) in zip(indices, paths, strict=True)
+    ]
 
 
 def _index_directory_dates(directory: str) -> _DateIndex:

@@ -1,32 +1,34 @@
 """Postpones a scheduled run while partitions or their markers are missing."""
 
+import datetime
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from itertools import chain, compress
 from pathlib import Path
 
-import msgspec
-
 from scatterfit.config.job import Job, list_input_patterns, list_patterns, load_job
-from scatterfit.config.nightly import RunDate, get_instant
-from scatterfit.config.times import MICROSECONDS_PER_HOUR, count_microseconds, parse_time_range
+from scatterfit.config.nightly import RunDate
+from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.input_files import InputFile
+from scatterfit.data.order.path_times import Partition, assign_partitions
 from scatterfit.errors import CorruptObjectError, InvalidInputError, InvalidJobError
-from scatterfit.nightly.gate_evaluation import RECENT_MODEL_COUNT
 from scatterfit.nightly.partitions import (
-    Partition,
     RunPartitions,
-    assign_partitions,
+    index_general_series,
     list_marker_directories,
     list_missing_partitions,
     list_sparse_series,
 )
-from scatterfit.nightly.registry import Registry
-from scatterfit.protocol.inputs import Inputs
+from scatterfit.nightly.registry import RECENT_MODEL_COUNT, Registry, StoredPartitions
+from scatterfit.nightly.stored_partitions import (
+    compute_selection_digest,
+    decode_partitions,
+    encode_partitions,
+    get_date_time,
+)
 from scatterfit.protocol.model_copies import open_model
-from scatterfit.protocol.spec import RunSpec
 from scatterfit.service.connection import Connection
 from scatterfit.service.operations import list_run_ids
 from scatterfit.service.submission.listing import URL_PREFIX, list_pattern_files
@@ -41,93 +43,118 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
     """Raise `InvalidInputError` if the run of `date` must wait. The watchdog then retries."""
     config = template.schedule
     assert config is not None
-    job = load_job(template, date)
-    specs = (
-        await _read_earlier_specs(connection, template, job) if config.wait_for_partitions else []
-    )
-    if not (specs or config.wait_for):
+    if not (config.wait_for_partitions or config.wait_for):
         return
-    patterns = list_input_patterns(job.data)
-    groups = await list_pattern_files(patterns, connection.client, {}, {})
-    earlier_files = [msgspec.json.decode(spec.inputs, type=Inputs).list_files() for spec in specs]
-    partitions = assign_partitions([*earlier_files, *groups])
-    earlier = [
-        RunPartitions(_get_time(spec.job), set(filter(None, parts)))
-        for spec, parts in zip(specs, partitions, strict=False)
-    ]
-    listing = {
-        pattern: list(zip(files, parts, strict=True))
-        for pattern, files, parts in zip(patterns, groups, partitions[len(specs) :], strict=True)
-    }
-    _check_partitions(template, job, listing, earlier)
+    job = load_job(template, date)
+    listing = await _list_partitions(connection.client, list_input_patterns(job.data))
+    if config.wait_for_partitions:
+        earlier = await _read_earlier_runs(connection, template, job)
+        earlier = earlier or await _list_earlier_dates(connection.client, template, date, listing)
+        _check_partitions(template, job, listing, earlier)
     if config.wait_for:
-        await _check_markers(connection.client, config.wait_for, _select_files(job, listing))
+        files = [file for pattern in listing for file, _ in _select_files(job, pattern, listing)]
+        await _check_markers(connection.client, config.wait_for, files)
 
 
-async def _read_earlier_specs(connection: Connection, template: Job, job: Job) -> list[RunSpec]:
+async def _list_partitions(client: StoreClient, patterns: Sequence[str]) -> Listing:
+    groups = await list_pattern_files(patterns, client, {}, {})
+    partitions = iter(assign_partitions(list(chain(*groups))))
+    return {
+        pattern: [(file, next(partitions)) for file in files]
+        for pattern, files in zip(patterns, groups, strict=True)
+    }
+
+
+async def _read_earlier_runs(
+    connection: Connection, template: Job, job: Job
+) -> list[RunPartitions]:
     """Return the last served or submitted runs that have selected their input like `template`."""
     client = connection.client
+
+    async def read_run(run_id: str) -> tuple[RunDate, StoredPartitions] | None:
+        with suppress(CorruptObjectError, InvalidJobError):
+            spec = (await open_model(client, connection.buckets, run_id)).spec
+            if date := spec.job.run_date:
+                return date, encode_partitions(spec)
+        return None
+
     if job.registry is None:
         run_ids = [i for i in await list_run_ids(connection) if i.rsplit("-", 3)[0] == job.name]
+        runs = await map_concurrently(read_run, run_ids[-RECENT_MODEL_COUNT:])
     else:
         registry = Registry(client, connection.buckets, job.name)
         last_number = await registry.find_last_number()
-        run_ids = [
-            e.run_id for e in await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
+        runs = [
+            (entry.run_date, entry.partitions) if entry.partitions else await read_run(entry.run_id)
+            for entry in await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
         ]
-
-    async def read_spec(run_id: str) -> RunSpec | None:
-        with suppress(CorruptObjectError, InvalidJobError):
-            spec = (await open_model(client, connection.buckets, run_id)).spec
-            if (date := spec.job.run_date) and _get_time(spec.job) < _get_time(job):
-                is_equal = _describe_input(spec.job) == _describe_input(load_job(template, date))
-                return spec if is_equal and (job.hour is not None or not spec.job.hour) else None
-        return None
-
-    specs = await map_concurrently(read_spec, run_ids[-RECENT_MODEL_COUNT:])
-    return sorted(filter(None, specs), key=lambda spec: _get_time(spec.job))
+    runs_by_time = {
+        get_date_time(date): decode_partitions(stored, date)
+        for date, stored in filter(None, runs)
+        if get_date_time(date) < get_date_time(job.run_date)
+        and (job.hour is not None or not getattr(date, "hour", 0))
+        and stored.selection_digest == compute_selection_digest(load_job(template, date))
+    }
+    return sorted(runs_by_time.values())
 
 
-def _describe_input(job: Job) -> tuple[object, ...]:
-    ranges = map(parse_time_range, (job.data.train_range, job.data.holdout_range))
-    return list_input_patterns(job.data), *ranges
+async def _list_earlier_dates(
+    client: StoreClient, template: Job, date: RunDate, listing: Listing
+) -> list[RunPartitions]:
+    """Without earlier runs, return what the paths and ranges of the last dates would select."""
+    assert template.schedule is not None
+    fixed_patterns = set(list_input_patterns(template.data))
+    data = template.data
+    ranged_patterns = list_patterns(data.train) if data.train_range or data.holdout_range else ()
+    listing = dict(listing)
+    runs = []
+    for count in range(1, RECENT_MODEL_COUNT + 1):
+        job = load_job(template, date - count * template.schedule.interval)
+        patterns = list_input_patterns(job.data)
+        patterns = tuple(p for p in patterns if p in ranged_patterns or p not in fixed_patterns)
+        try:
+            listing |= await _list_partitions(client, [p for p in patterns if p not in listing])
+        except InvalidInputError:  # The logs start later.
+            break
+        parts = _get_partitions(chain(*(_select_files(job, p, listing) for p in patterns)))
+        if not parts:
+            break
+        runs.append(RunPartitions(get_date_time(job.run_date), parts))
+    return runs[::-1]
 
 
-def _get_time(job: Job) -> int:
-    assert job.run_date is not None
-    return count_microseconds(get_instant(job.run_date))
+def _get_partitions(files: Iterable[tuple[InputFile, Partition | None]]) -> set[Partition]:
+    return {part for _, part in files if part}
 
 
 def _check_partitions(
     template: Job, job: Job, listing: Listing, earlier: Sequence[RunPartitions]
 ) -> None:
-    time = _get_time(job)
-    data = job.data
-    selects_by_date = (data.train_range, data.filter, data.derived) != (
-        template.data.train_range,
-        template.data.filter,
-        template.data.derived,
-    )
-    present = {part for _, part in chain(*listing.values()) if part}
-    fixed: set[Partition] = set()
-    growing_series = set()
-    for pattern in listing.keys() & set(list_input_patterns(template.data)):
-        parts = {part for _, part in listing[pattern] if part}
-        if selects_by_date and pattern not in data.holdout:
-            growing_series |= {part.series for part in parts}
-        else:
-            fixed |= parts
+    assert job.schedule is not None
+    time = get_date_time(job.run_date)
+    present = _get_partitions(chain(*listing.values()))
+    fixed = _list_fixed_partitions(template, job, listing, len(earlier))
     earlier = [run._replace(partitions=run.partitions - fixed) for run in earlier]
-    rare_series = _list_rare_events(job, listing, earlier)
-    missing = [
-        part
-        for part in list_missing_partitions(RunPartitions(time, present), earlier)
-        # A backfill has also read the late records in partitions after its date.
-        if (part.end_time <= time or part.series not in growing_series)
-        and (job.hour is None or part.duration == MICROSECONDS_PER_HOUR)
-        and part.series not in rare_series
+    interval = job.schedule.interval // datetime.timedelta(microseconds=1)
+    names = index_general_series(chain(present, *(run.partitions for run in earlier)), interval)
+
+    def generalize_series(parts: Iterable[Partition]) -> set[Partition]:
+        return {part._replace(series=names[part.series]) for part in parts}
+
+    def list_series(patterns: Iterable[str]) -> set[str]:
+        return {names[part.series] for p in patterns for _, part in listing[p] if part}
+
+    earlier = [run._replace(partitions=generalize_series(run.partitions)) for run in earlier]
+    # An hour of a rare event may have no file. The join refuses an unlikely gap by its counts.
+    rare_series = list_series(chain(*(events.input for events in job.data.events.values())))
+    rare_series &= list_sparse_series(set(chain(*(run.partitions for run in earlier))))
+    is_due = _create_due_filter(template, job, list_series)
+    earlier = [
+        RunPartitions(run_time, {part for part in parts if is_due(part.shift_time(-run_time))})
+        for run_time, parts in earlier
     ]
-    if missing:
+    missing = list_missing_partitions(RunPartitions(time, generalize_series(present)), earlier)
+    if missing := [part for part in missing if part.series not in rare_series]:
         raise InvalidInputError(
             f"waiting for {len(missing)} missing partitions that the last runs had for their "
             f"dates: {_join_names([part.describe() for part in missing])}. If they will not "
@@ -135,31 +162,67 @@ def _check_partitions(
         )
 
 
-def _list_rare_events(job: Job, listing: Listing, earlier: Sequence[RunPartitions]) -> set[str]:
-    """An hour of a rare event may have no file. The join refuses an unlikely gap by its counts."""
-    patterns = (path for events in job.data.events.values() for path in events.input)
-    series = {part.series for pattern in patterns for _, part in listing[pattern] if part}
-    return series & list_sparse_series({part for run in earlier for part in run.partitions})
+def _list_fixed_partitions(
+    template: Job, job: Job, listing: Listing, run_count: int
+) -> set[Partition]:
+    """Return the partitions of the paths that are not known to move with the date.
+
+    Two runs show whether a path without a template grows. Otherwise the job must select by date.
+    """
+    keys = ("train_range", "holdout_range", "filter", "derived")
+    selects_by_date = any(getattr(job.data, key) != getattr(template.data, key) for key in keys)
+    fixed = set()
+    for pattern in listing.keys() & set(list_input_patterns(template.data)):
+        parts = _get_partitions(listing[pattern])
+        is_partitioned = len({part.start_time for part in parts}) > 1
+        may_grow = run_count > 1 or (selects_by_date and is_partitioned)
+        if pattern in job.data.holdout or not may_grow:
+            fixed |= parts
+    return fixed
 
 
-def _select_files(job: Job, listing: Listing) -> list[InputFile]:
+def _create_due_filter(
+    template: Job, job: Job, list_series: Callable[[Iterable[str]], set[str]]
+) -> Callable[[Partition], bool]:
+    """Return a test of whether a partition, whose time is relative to a date, is due with it.
+
+    A run that started late, such as a backfill, has also read partitions after its date.
+    """
+    assert job.schedule is not None and job.run_date is not None
+    due_offset = 1e6 * job.schedule.get_due_time(job.run_date) - get_date_time(job.run_date)
+    named_series = list_series(job.data.path_templates)
+    growing_series = list_series(
+        set(list_input_patterns(job.data)) & set(list_input_patterns(template.data))
+    )
+
+    def is_due(part: Partition) -> bool:
+        if job.hour is not None and part.duration > MICROSECONDS_PER_HOUR:
+            return False
+        is_whole_date = job.hour is not None or part.duration > MICROSECONDS_PER_HOUR
+        if is_whole_date and part.start_time == 0 and part.series in named_series:
+            return True  # The job names the partition of the date itself.
+        return part.end_time <= (0 if part.series in growing_series else due_offset)
+
+    return is_due
+
+
+def _select_files(
+    job: Job, pattern: str, listing: Listing
+) -> list[tuple[InputFile, Partition | None]]:
     """Return the files whose paths are in the job's ranges. Later partitions may still grow."""
     data = job.data
     ranges = [parse_time_range(bounds) for bounds in (data.train_range, data.holdout_range)]
-    files = []
-    for pattern, items in listing.items():
-        intervals: list[tuple[float, float]] = [(-math.inf, math.inf)]
-        if ranges[0] and pattern in list_patterns(data.train):
-            intervals = list(filter(None, ranges))
-        elif pattern not in data.path_templates:
-            intervals = [(ranges[0][0] if ranges[0] else -math.inf, _get_time(job))]
-        files += [
-            file
-            for file, part in items
-            if not part
-            or any(start < part.end_time and part.start_time < end for start, end in intervals)
-        ]
-    return files
+    intervals: list[tuple[float, float]] = [(-math.inf, math.inf)]
+    if ranges[0] and pattern in list_patterns(data.train):
+        intervals = list(filter(None, ranges))
+    elif pattern not in data.path_templates:
+        intervals = [(ranges[0][0] if ranges[0] else -math.inf, get_date_time(job.run_date))]
+    return [
+        (file, part)
+        for file, part in listing[pattern]
+        if not part
+        or any(start < part.end_time and part.start_time < end for start, end in intervals)
+    ]
 
 
 async def _check_markers(client: StoreClient, marker: str, files: Sequence[InputFile]) -> None:

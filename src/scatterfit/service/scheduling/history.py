@@ -25,6 +25,8 @@ from scatterfit.service.operations import list_run_ids, map_runs, read_listed_st
 from scatterfit.service.status import RunResult, State
 
 HISTORY_DATE_COUNT = 14
+MAX_UNDONE_ENTRY_COUNT = 8 * HISTORY_DATE_COUNT
+"""Only this many last entries are searched for rolled-back runs that were deleted."""
 
 GoodOutcome = Literal["promoted", "awaiting_approval", "succeeded"]
 BadOutcome = Literal[
@@ -270,15 +272,15 @@ async def _read_lineage(
 ) -> tuple[Lineage, list[RegistryEntry]]:
     """Return the served lineage, and the newest entries that its rollbacks skip.
 
-    It reaches down to `min_number`, and has at least `HISTORY_DATE_COUNT` runs.
+    It reaches down to `min_number`, and has more than `HISTORY_DATE_COUNT` dates.
     """
     registry = Registry(connection.client, connection.buckets, job.name)
     lineage: Lineage = {}
     last_number = await registry.find_last_number()
-    skipped_numbers = set(range(1, last_number + 1)[-2 * HISTORY_DATE_COUNT :])
+    skipped_numbers = set(range(1, last_number + 1)[-MAX_UNDONE_ENTRY_COUNT:])
     async for entry in registry.iterate_lineage(last_number):
         skipped_numbers.discard(entry.number)
-        if entry.number < min_number and len(lineage) >= HISTORY_DATE_COUNT:
+        if entry.number < min_number and len(set(lineage.values())) > HISTORY_DATE_COUNT:
             skipped_numbers.difference_update(range(entry.number))
             break
         if run_id := registry.get_run_id(entry):

@@ -4,12 +4,20 @@ import math
 
 import msgspec
 
+from scatterfit.config.nightly import RunDate
 from scatterfit.nightly.registry import Registry
-from scatterfit.nightly.schedules import SubmissionKeys, read_schedule
+from scatterfit.nightly.schedules import (
+    Schedule,
+    SubmissionKeys,
+    get_schedule_location,
+    read_schedule,
+)
 from scatterfit.protocol.control import find_last_control_record
 from scatterfit.service.connection import Connection
 from scatterfit.service.scheduling.history import DateStatus, describe_dates
 
+MAX_LOGGED_DATE_COUNT = 168
+"""The longest outage whose dates are all logged."""
 FINAL_OUTCOMES = ("promoted", "succeeded")
 """Only a new registry entry changes these. Other dates can be resumed, approved or repeated."""
 OPPOSITE_OUTCOMES = {"promoted": "rolled_back", "rolled_back": "promoted"}
@@ -23,11 +31,9 @@ async def log_outcomes(connection: Connection, name: str, now: float) -> None:
     schedule = await read_schedule(connection.client, connection.buckets[0], name)
     if schedule is None or (due_date := schedule.get_due_date(now)) is None:
         return
-    config = schedule.config
-    date_count = 1 + math.ceil(config.max_delay_seconds / config.interval.total_seconds())
     keys_by_date = {
         date: SubmissionKeys(connection.buckets[0], name, date)
-        for date in reversed(schedule.list_dates(due_date, date_count))
+        for date in reversed(await _list_open_dates(connection, schedule, due_date))
     }
     registry = Registry(connection.client, connection.buckets, name)
     last_number = await registry.find_last_number() if schedule.job.registry else 0
@@ -41,6 +47,25 @@ async def log_outcomes(connection: Connection, name: str, now: float) -> None:
         await _log_outcome(connection, name, keys, status)
         if status.outcome in FINAL_OUTCOMES:
             await connection.client.create(keys.get_closed_marker(last_number), b"")
+
+
+async def _list_open_dates(
+    connection: Connection, schedule: Schedule, due_date: RunDate
+) -> list[RunDate]:
+    """Return the last due dates, and the earlier ones that an outage has left without a line."""
+    client = connection.client
+    bucket = connection.buckets[0]
+    config = schedule.config
+    date_count = 1 + math.ceil(config.max_delay_seconds / config.interval.total_seconds())
+    dates = schedule.list_dates(due_date, MAX_LOGGED_DATE_COUNT)
+    for date in dates[date_count:]:
+        if await client.list_objects(SubmissionKeys(bucket, schedule.job.name, date).logged_prefix):
+            break
+        stored = await client.head(get_schedule_location(bucket, schedule.job.name))
+        if stored is None or config.get_due_time(date + config.interval) <= stored.modified_time:
+            break  # That date was over before this schedule existed.
+        date_count += 1
+    return dates[:date_count]
 
 
 async def _log_outcome(

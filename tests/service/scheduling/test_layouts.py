@@ -1,0 +1,187 @@
+"""A schedule waits exactly while a usual partition or its marker is missing, in any layout."""
+
+import asyncio
+import random
+import shutil
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from scatterfit.config.job import load_job_template
+from scatterfit.config.times import count_microseconds
+from scatterfit.errors import InvalidInputError
+from scatterfit.service.scheduling.completeness import check_input_complete
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.s3 import S3Store
+from tests.minio import create_s3_client, start_minio
+from tests.nightly.idle_nights import get_date, write_rows
+from tests.service.scheduling.test_complete_input import (
+    RANGES,
+    ScheduledJob,
+    get_hour,
+    write_hours,
+)
+
+DAY_LAYOUTS = [
+    ("dt=%Y-%m-%d", "/part"),
+    ("dt=%Y-%m-%d", "/export_id=ID/part"),
+    ("dt=%Y-%m-%d", "/ID/region=REGION/part"),
+    ("%Y-%m-%d", "/REGION/part"),
+    ("%Y/%m/clicks-%Y%m%d", ".parquet"),
+    ("%Y/%b/%Y%m%d", "/REGION/ID/part"),
+    ("ym=%Y%m/clicks-%Y-%m-%d", ".parquet"),
+]
+HOUR_LAYOUTS = [
+    ("dt=%Y-%m-%d", "/%H", "/part"),
+    ("dt=%Y-%m-%d", "/hour=%H", "/run=ID/part"),
+    ("%Y/%m/%d", "/%H", "/part"),
+    ("%Y-%m/%Y-%m-%d", "/%H", "/part"),
+    ("%Y/%m/%Y%m%d", "/%H", ".parquet"),
+    ("year=%Y/month=%m/day=%d", "/%H", "/REGION/part"),
+    ("%Y/%m/%Y%m%d", "%H", ".parquet"),
+]
+
+
+def write_partitions(layout, hours, rng):
+    """Return the path of each file that was written."""
+    paths = []
+    for hour in map(get_hour, hours):
+        name = hour.strftime(f"logs/{layout}").replace("ID", "".join(rng.choices("uvwxyz", k=9)))
+        for path in sorted({name.replace("REGION", region) for region in ("eu", "us")}):
+            start_time = count_microseconds(hour) + 1 + 100 * len(paths)
+            write_rows(path, range(start_time, start_time + 30))
+            paths.append(Path(path))
+    return paths
+
+
+def is_waiting(scheduled, date):
+    template = load_job_template(scheduled.job)
+    try:
+        asyncio.run(check_input_complete(scheduled.connection, template, date))
+    except InvalidInputError as error:
+        assert "waiting for" in str(error) or "no input file" in str(error)
+        return True
+    return False
+
+
+def assert_waits_only_without(scheduled, date, path):
+    assert not is_waiting(scheduled, date)
+    path.rename("removed")
+    assert is_waiting(scheduled, date)
+    Path("removed").rename(path)
+
+
+@pytest.mark.parametrize("selection", ["path", "range"])
+@pytest.mark.parametrize("layout", DAY_LAYOUTS + HOUR_LAYOUTS, ids="".join)
+def test_nightly_schedule_waits_exactly_for_a_missing_partition(layout, selection):
+    """Day 0 is the first of a year. The first date has no earlier run."""
+    rng = random.Random("".join(layout))
+    keys = {"train": f"logs/{{date-1:{layout[0]}}}*"} if selection == "path" else RANGES
+    scheduled = ScheduledJob(time="ts", **keys)
+    hours = (0, 7, 23) if layout in HOUR_LAYOUTS else (0,)
+    for day in range(-5, 2):
+        paths = write_partitions("".join(layout), [24 * day + hour for hour in hours], rng)
+        if day >= -1:
+            assert_waits_only_without(scheduled, get_date(day + 1), rng.choice(paths))
+        if day in (-1, 0):
+            scheduled.train_date(get_date(day + 1))
+
+
+@pytest.mark.parametrize("selection", ["path", "range"])
+@pytest.mark.parametrize("layout", HOUR_LAYOUTS, ids="".join)
+def test_hourly_schedule_waits_exactly_for_a_missing_partition(layout, selection):
+    rng = random.Random("".join(layout))
+    keys = {"train_range": ["{date-3h}", "{date-1h}"], "holdout_range": ["{date-1h}", "{date}"]}
+    if selection == "path":
+        keys = {"train": f"logs/{{date-1h:{layout[0]}{layout[1]}}}*"}
+    scheduled = ScheduledJob({"interval_hours": 1}, time="ts", **keys)
+    for hour in range(-5, 2):
+        paths = write_partitions("".join(layout), [hour], rng)
+        if hour >= -1:
+            assert_waits_only_without(scheduled, get_hour(hour + 1), rng.choice(paths))
+        if hour in (-1, 0):
+            scheduled.train_date(get_hour(hour + 1))
+
+
+@pytest.mark.parametrize("keys", [{"holdout_range": RANGES["holdout_range"]}, {}])
+def test_growing_directory_is_awaited_without_a_train_range(keys):
+    scheduled = ScheduledJob(**keys)
+    scheduled.job["registry"]["warm_start"] = False
+    for day in range(3):
+        write_hours(range(24 * day - 24, 24 * day + 24, 6))
+        if day < 2:
+            scheduled.train_date(get_date(day + 1))
+    assert_waits_only_without(scheduled, get_date(3), Path(f"logs/dt={get_date(2)}/hour=18/part"))
+
+
+@pytest.mark.parametrize("layout", ["logs/export-2024-12-31/part-%H", "logs/dt=%Y-%m-%d/h=%H/part"])
+def test_logs_that_never_grow_are_not_awaited(layout):
+    scheduled = ScheduledJob()
+    scheduled.job["registry"]["warm_start"] = False
+    scheduled.store_schedule()
+    write_hours(range(0, 48, 6), layout)
+    for day in (2, 3, 4):
+        scheduled.run_date(get_date(day))
+
+
+@pytest.mark.parametrize("last_day", [0, 2])
+def test_feed_that_has_ended_is_awaited_at_most_once(last_day):
+    scheduled = ScheduledJob(**RANGES | {"train_range": ["{date-9}", "{date-1}"]})
+    for day in range(-3, 6):
+        for source in ["web", "app"] if day <= last_day else ["web"]:
+            write_hours([24 * day], f"logs/dt=%Y-%m-%d/source={source}/part", 40 + len(source))
+        if day >= 1:
+            is_first_gap = day == last_day + 1 and day > 1
+            assert day == 1 or is_waiting(scheduled, get_date(day + 1)) == is_first_gap
+            scheduled.train_date(get_date(day + 1))
+
+
+def test_accepted_gap_at_the_end_of_a_day_is_not_awaited_again():
+    scheduled = ScheduledJob(**RANGES)
+    write_hours(set(range(0, 120, 4)) - {68})
+    scheduled.run_date(get_date(2))
+    assert is_waiting(scheduled, get_date(3))
+    scheduled.train_date(get_date(3))
+    scheduled.run_date(get_date(4))
+
+
+def test_hours_after_the_due_time_are_not_awaited():
+    scheduled = ScheduledJob(train="logs/dt={date-1..date}")
+    scheduled.job["registry"]["warm_start"] = False
+    write_hours(range(48))
+    scheduled.train_date(get_date(1))
+    write_hours(range(48, 50))
+    assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(2)}/hour=01/part"))
+
+
+@pytest.mark.xfail(strict=True, reason="a listing does not show that a partition will grow")
+def test_partition_that_is_still_written_is_awaited():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    write_hours(range(24 + 16), "logs/dt=%Y-%m-%d/part-%H")
+    scheduled.train_date(get_date(1))
+    assert is_waiting(scheduled, get_date(2))
+
+
+def test_schedule_waits_exactly_for_a_missing_partition_or_marker_in_minio(tmp_path):
+    with start_minio(tmp_path / "minio", ["logs"]) as (config, credentials):
+        s3 = create_s3_client(config.endpoint, credentials)
+        for index, layout in enumerate(DAY_LAYOUTS[:4] + HOUR_LAYOUTS[:4]):
+            rng = random.Random(index)
+            hours = range(-48, 24, 12 if layout in HOUR_LAYOUTS else 24)
+            paths = write_partitions("".join(layout), hours, rng)
+            keys = [f"{index}/{p}" for path in paths for p in (path, path.with_name("_SUCCESS"))]
+            shutil.rmtree("logs")
+            for key in keys:
+                s3.put_object(Bucket="logs", Key=key, Body=b"row" * key.endswith("part"))
+            data = {"train": f"s3://logs/{index}/logs"} | RANGES
+            job = {"data": data, "schedule": {"time": "02:00", "wait_for": "_SUCCESS"}}
+            for key in (None, *keys[-2:]):
+                client = StoreClient(S3Store(config, credentials), rng)
+                connection = SimpleNamespace(client=client, buckets=config.buckets)
+                if key:
+                    s3.delete_object(Bucket="logs", Key=key)
+                scheduled = SimpleNamespace(job=job, connection=connection)
+                assert is_waiting(scheduled, get_date(1)) == bool(key), (layout, key)
+                if key:
+                    s3.put_object(Bucket="logs", Key=key, Body=b"row")
