@@ -161,7 +161,7 @@ class WorkingSetEvaluationRound(WorkingSetRound, EvaluationRound):
         async def iterate_batches() -> AsyncIterator[RowBatch]:
             arguments = (self._worker, self._stage, task.shard_index, self._history)
             async for rows in iterate_set_aside(*arguments):
-                for batch in filter(None, (*(head.rows for head in rows.samples), rows.holdout)):
+                for batch in rows.list_batches():
                     yield batch
 
         return await self._list_keys(task, first_rows=iterate_batches())
