@@ -3,12 +3,14 @@
 import asyncio
 import datetime
 from contextlib import suppress
+from functools import partial
 from random import Random
+from unittest.mock import patch
 
 import pytest
 
 from scatterfit.errors import InvalidJobError, StoreError
-from scatterfit.nightly.manual_entries import roll_back_registry
+from scatterfit.nightly.manual_entries import promote_manually, roll_back_registry
 from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.registry import Registry
@@ -53,17 +55,20 @@ class Deployment:
         self.buckets = tuple(f"bucket-{index}" for index in range(bucket_count))
         self.date = datetime.date(2024, 1, 1)
 
-    async def promote_night(self):
+    async def finish_night(self, **registry):
         self.date += datetime.timedelta(1)
         await restore_missing_entries(self.client, self.buckets, "job")
         run_id = f"job-{self.date:%Y%m%d}-000000-0123abcd"
         run = await start_idle_run(
-            self.store, run_id, buckets=self.buckets, date=self.date, registry={}
+            self.store, run_id, buckets=self.buckets, date=self.date, registry=registry
         )
         run.client = self.client
         await commit_result(run)
         await record_success(run, await find_latest_control(run), "worker", 0.0)
-        return await promote_run(run, compare_stored_metrics, 0.0)
+        return run
+
+    async def promote_night(self):
+        return await promote_run(await self.finish_night(), compare_stored_metrics, 0.0)
 
     async def roll_back(self, number):
         return await roll_back_registry(self.client, self.buckets, "job", number)
@@ -152,3 +157,66 @@ def test_requests_of_a_promotion_do_not_grow_with_the_registry():
 
     counts = [asyncio.run(count_requests()) for _ in range(30)]
     assert counts[16] == counts[-1]
+
+
+async def prepare_gate(deployment):
+    return deployment.promote_night
+
+
+async def prepare_approval(deployment):
+    run = await deployment.finish_night(require_approval=True)
+    outcome = await promote_run(run, compare_stored_metrics, 0.0)
+    return partial(promote_manually, run, outcome, 0.0)
+
+
+async def prepare_rollback(deployment):
+    return partial(deployment.roll_back, 5)
+
+
+async def prepare_stored_verdict(deployment):
+    """The gate is killed between its verdict and its entry."""
+    run = await deployment.finish_night()
+    with (
+        patch.object(Registry, "create_entry", side_effect=StoreError("killed")),
+        pytest.raises(StoreError, match="killed"),
+    ):
+        await promote_run(run, compare_stored_metrics, 0.0)
+    return partial(promote_run, run, compare_stored_metrics, 0.0)
+
+
+@pytest.mark.parametrize(
+    "prepare_promotion",
+    [prepare_gate, prepare_approval, prepare_rollback, prepare_stored_verdict],
+)
+def test_every_new_entry_restores_the_redundancy_of_the_last_models(prepare_promotion):
+    deployment = Deployment(3)
+    store = deployment.store
+
+    async def empty_each_pair_of_buckets():
+        for _ in range(9):
+            await deployment.promote_night()
+        for number in (1, 7):  # Model 1 has a recent entry, and models 8 and 9 are undone.
+            await deployment.roll_back(number)
+        promote = await prepare_promotion(deployment)
+        initial_objects = dict(store.objects)
+        is_run_needed = prepare_promotion in (prepare_approval, prepare_stored_verdict)
+        for first_bucket in deployment.buckets:
+            # A pending promotion needs the records of its run, which have no mirror.
+            store.objects = {
+                location: value
+                for location, value in initial_objects.items()
+                if location.bucket != first_bucket
+                or (is_run_needed and location.key.startswith("runs/job-20240111"))
+            }
+            await promote()
+            expected = await deployment.list_entries()
+            assert len(expected) == 12
+            promoted_objects = dict(store.objects)
+            for second_bucket in deployment.buckets:
+                store.objects = dict(promoted_objects)
+                store.restore_bucket(second_bucket, {})
+                assert await deployment.list_entries() == expected
+                for entry in expected[2:]:
+                    await deployment.assert_model_is_readable(entry)
+
+    asyncio.run(empty_each_pair_of_buckets())

@@ -1,8 +1,7 @@
 """Collects what the gate judges a run by, and derives one verdict."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from functools import partial
 from itertools import compress
 from operator import not_
@@ -34,6 +33,7 @@ from scatterfit.nightly.input_checks import (
 )
 from scatterfit.nightly.levels import compare_levels, remove_forecast
 from scatterfit.nightly.overlapping_runs import list_overlap_failures
+from scatterfit.nightly.redundancy import restore_recent_models
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
 from scatterfit.protocol.inputs import Inputs
@@ -108,7 +108,8 @@ async def evaluate_gate(
         )
     history = run.latest.manifest.history
     failures = failures or list_label_failures(config, data, evaluation, history, comparison)
-    recent_inputs = await _adopt_recent_models(run, registry, last_number)
+    await restore_recent_models(run.client, run.spec.buckets, run.spec.job.name)
+    recent_inputs = await _read_recent_inputs(run, registry, last_number)
     own_input = await _read_training_input(run)
     if run.spec.job.hour is not None and recent_inputs and (counts := await read_row_counts(run)):
         chain_counts = (await read_chain(run)).counts
@@ -189,30 +190,17 @@ async def _list_base_failures(run: Run, registry: Registry, last_number: int) ->
     return []
 
 
-async def _adopt_recent_models(
+async def _read_recent_inputs(
     run: Run, registry: Registry, last_number: int
 ) -> list[TrainingInput]:
-    """Copy the recent models that earlier releases left in their runs, and return their inputs."""
-    slice_lock = asyncio.Lock()  # Bounds the memory.
-
-    async def adopt_model(entry: RegistryEntry) -> TrainingInput | None:
-        training_input = None
+    async def read_input(entry: RegistryEntry) -> TrainingInput | None:
         with suppress(*COMPARISON_ERRORS):  # A lost incumbent already fails the comparison.
             model = await open_model(run.client, run.spec.buckets, entry.run_id)
-            training_input = await read_model(model, _read_training_input)
-            async with nullcontext() if model.is_copy else slice_lock:
-                await copy_model(model, [] if model.is_copy else None)
-        return training_input
+            return await read_model(model, _read_training_input)
+        return None
 
     lineage = await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
-    inputs = list(filter(None, await gather(map(adopt_model, lineage))))
-    for entry in await registry.list_last_promotions(last_number, RECENT_MODEL_COUNT):
-        if entry not in lineage:  # `registry rollback` can serve an undone model again.
-            with suppress(*COMPARISON_ERRORS):
-                model = await open_model(run.client, run.spec.buckets, entry.run_id)
-                if not model.is_copy:
-                    await copy_model(model)
-    return inputs
+    return list(filter(None, await gather(map(read_input, lineage))))
 
 
 async def _read_training_input(run: Run) -> TrainingInput:

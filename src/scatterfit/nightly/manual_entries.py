@@ -8,6 +8,7 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.model_pins import open_retained_model, pin_model
 from scatterfit.nightly.promotion import describe_model
+from scatterfit.nightly.redundancy import restore_recent_models
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.verdicts import Promotion
 from scatterfit.protocol.model_copies import copy_model, read_model
@@ -29,6 +30,7 @@ async def roll_back_registry(
     entry = await registry.select_entry(number)
     await _restore_model(client, buckets, name, entry.run_id)
     await restore_missing_entries(client, buckets, name, reserves_numbers=True)
+    await restore_recent_models(client, buckets, name)
     return await registry.serve_model(
         replace(entry, restored_number=entry.restored_number or entry.number)
     )
@@ -39,6 +41,7 @@ async def promote_manually(run: Run, outcome: Promotion, now: float) -> Registry
     buckets = run.spec.buckets
     await _restore_model(run.client, buckets, run.spec.job.name, run.spec.run_id)
     await restore_missing_entries(run.client, buckets, run.spec.job.name)
+    await restore_recent_models(run.client, buckets, run.spec.job.name)
     await run.client.create(run.keys.manual_request, b"")
     registry = Registry(run.client, buckets, run.spec.job.name)
     entry = await registry.serve_model(replace(await describe_model(run, 0), is_manual=True))

@@ -18,6 +18,7 @@ from scatterfit.errors import (
     RunEndedError,
 )
 from scatterfit.nightly.gate_evaluation import CompareRuns, DelegateChecks, evaluate_gate
+from scatterfit.nightly.redundancy import restore_recent_models
 from scatterfit.nightly.registry import RegistryEntry
 from scatterfit.nightly.verdicts import (
     Promotion,
@@ -28,6 +29,7 @@ from scatterfit.nightly.verdicts import (
 )
 from scatterfit.protocol.backups import read_intact_copy, recreate_record
 from scatterfit.protocol.garbage import sweep_finished_run
+from scatterfit.protocol.model_copies import copy_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.records import create_record, read_record
 from scatterfit.protocol.run import Run
@@ -99,6 +101,9 @@ async def _find_last_verdict(run: Run, create_verdict: CreateVerdict, now: float
         verdict = stored.record if stored else await store_verdict(location)
         if verdict.model_number is None:
             break
+        if stored and number is None:  # A bucket may have been lost since that verdict.
+            await copy_model(run, [])
+            await restore_recent_models(run.client, run.spec.buckets, run.spec.job.name)
         entry = await registry.create_entry(await describe_model(run, verdict.model_number))
         if registry.get_run_id(entry) == run.spec.run_id:
             break
