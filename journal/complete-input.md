@@ -44,8 +44,9 @@ A first run compares with what the last dates would have selected. Logs without 
 `{date-1}` stays one day, so a job keeps its window when it becomes hourly. The interval must divide 24, because `schedule.time`
 would otherwise drift. Catching up needed no code, since the chain's record already excludes the trained rows of a range.
 
-The gate's median of the last 7 runs would refuse each night's quiet hours. An hourly warm start is compared with the same hours
-of earlier days instead, which the chain's record already counts.
+The gate's median of the last 7 runs would refuse each night's quiet hours. An hourly run is compared with the same hours
+of earlier days instead. For a warm start on a range, the chain's record counts those. Other jobs use the entries of that hour, since
+their rows may have no hour. Without an earlier day, the smallest of the last 7 models is the baseline.
 
 ## A scripted month
 

@@ -52,3 +52,10 @@ from 2.7 kB to 440 bytes. So 1 kB a night remains for good, or 1.9 kB with a mir
 
 `registry.require_approval` nearly served as `train --no-promote`. But it copies the model, and `awaiting_approval` is a good
 outcome, so a trial would hide a missing night. Dropping the `[registry]` table loses the base and the comparison. Hence `registry.promote`.
+
+## What an entry keeps
+
+The gate, the wait for partitions and the forecast read the last 7 models or runs, so a deletion changed their results. Keeping at
+least 7 models would not cover runs that are deleted by hand, and a separate record would need its own copies, mirror and repair.
+An entry has those already, so it now holds the row count, the duration, the change of level and the partitions. Consecutive
+partitions are one range of hours, and only the newest 1,000 ranges are kept.

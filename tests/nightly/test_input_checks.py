@@ -1,13 +1,20 @@
 import pytest
 
 from scatterfit.config.nightly import RegistryConfig
-from scatterfit.nightly.input_checks import Presence, TrainingInput, list_input_failures
+from scatterfit.nightly.input_checks import (
+    Presence,
+    TrainingInput,
+    list_presence_failures,
+    list_row_failures,
+)
 
 
-def create_input(row_count=1000, path_count=1, missing_share=None):
+def create_input(row_count=1000, day_count=1, missing_share=None):
     if missing_share is None:
-        return TrainingInput(row_count, path_count, {})
-    return TrainingInput(row_count, path_count, {"user": Presence(1 - missing_share, 10_000)})
+        return TrainingInput(row_count, 86_400 * day_count, {})
+    return TrainingInput(
+        row_count, 86_400 * day_count, {"user": Presence(1 - missing_share, 10_000)}
+    )
 
 
 @pytest.mark.parametrize(
@@ -25,12 +32,8 @@ def create_input(row_count=1000, path_count=1, missing_share=None):
 )
 def test_row_count_is_bounded_by_the_usual_count(candidate, promoted, is_refused):
     inputs = [create_input(*counts) for counts in promoted]
-    assert (
-        len(list_input_failures(RegistryConfig(), create_input(*candidate), inputs)) == is_refused
-    )
-    assert not list_input_failures(
-        RegistryConfig(min_row_ratio=0), create_input(*candidate), inputs
-    )
+    assert len(list_row_failures(RegistryConfig(), create_input(*candidate), inputs)) == is_refused
+    assert not list_row_failures(RegistryConfig(min_row_ratio=0), create_input(*candidate), inputs)
 
 
 @pytest.mark.parametrize(
@@ -47,12 +50,12 @@ def test_row_count_is_bounded_by_the_usual_count(candidate, promoted, is_refused
 )
 def test_field_must_keep_its_values(missing_share, previous_share, is_refused):
     candidate = create_input(missing_share=missing_share)
-    promoted = [create_input(missing_share=0.0), create_input(missing_share=previous_share)]
-    assert len(list_input_failures(RegistryConfig(), candidate, promoted)) == is_refused
-    assert not list_input_failures(RegistryConfig(min_presence_ratio=0), candidate, promoted)
+    incumbent = create_input(missing_share=previous_share)
+    assert len(list_presence_failures(RegistryConfig(), candidate, incumbent)) == is_refused
+    assert not list_presence_failures(RegistryConfig(min_presence_ratio=0), candidate, incumbent)
 
 
 def test_lost_column_is_refused_in_another_letter_case():
     candidate = TrainingInput(1000, 1, {"USER": Presence(0.0, 10_000)})
-    (failure,) = list_input_failures(RegistryConfig(), candidate, [create_input(missing_share=0)])
+    (failure,) = list_presence_failures(RegistryConfig(), candidate, create_input(missing_share=0))
     assert "'USER' is missing in 100.0%" in failure

@@ -9,7 +9,7 @@ from scatterfit.config.nightly import RegistryConfig
 from scatterfit.core.statistics import sum_statistics
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.inspection.profiling import add_profiles
-from scatterfit.nightly.input_checks import describe_training_input, list_input_failures
+from scatterfit.nightly.input_checks import describe_training_input, list_presence_failures
 from tests.data.helpers import MemoryStorage
 from tests.data.writers import encode_json_lines
 
@@ -39,4 +39,4 @@ def describe_night(values, has_counts):
 def test_only_a_real_loss_of_values_is_refused(previous_values, values, is_refused):
     incumbent = describe_night(previous_values, has_counts=False)
     candidate = describe_night(values, has_counts=True)
-    assert len(list_input_failures(RegistryConfig(), candidate, [incumbent])) == is_refused
+    assert len(list_presence_failures(RegistryConfig(), candidate, incumbent)) == is_refused

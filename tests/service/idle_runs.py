@@ -7,9 +7,12 @@ import msgspec
 
 from scatterfit.config.job import load_job
 from scatterfit.core.metrics import Metrics
+from scatterfit.core.rows import InputSummary, RowOptions
 from scatterfit.core.statistics import LOSS_SCALE, Statistics
 from scatterfit.core.versions import KERNEL_VERSION
+from scatterfit.data.dataset import Dataset
 from scatterfit.errors import FunctionError
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.manifest import Evaluation, Manifest
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes, encode_object
@@ -86,6 +89,8 @@ async def start_idle_run(store=None, run_id="run", submit_time=0.0, buckets=("bu
     training = {"shard_count": 4, "round_count": 1, "epoch_count": 1}
     tables = {"workers": workers, "training": training, **tables}
     job = load_job({"data": {"train": "a", "holdout": "b"}, **tables})
+    summary = InputSummary(field_count=1, numeric_count=0, row_count=1000, positive_rate=0.2)
+    train = Dataset(files=(), config=job.data, options=RowOptions(), summary=summary, is_exact=True)
     spec = RunSpec(
         run_id=run_id,
         submit_time=submit_time,
@@ -95,7 +100,7 @@ async def start_idle_run(store=None, run_id="run", submit_time=0.0, buckets=("bu
         shard_count=4,
         round_count=1,
         max_one_level_shard_count=64,
-        inputs=msgspec.Raw(b"{}"),
+        inputs=msgspec.Raw(msgspec.json.encode(Inputs(train, None))),
     )
     return await start_run(
         RecordingLauncher(), StoreClient(store or MemoryStore(lambda: 0.0), Random(0)), spec

@@ -1,6 +1,7 @@
 """The `[schedule]` and `[registry]` tables, and date templates in paths."""
 
 import datetime
+import math
 import re
 from collections.abc import Iterable
 from typing import Annotated, Literal
@@ -47,6 +48,11 @@ class ScheduleConfig(ConfigSection, frozen=True, kw_only=True):
     @property
     def interval(self) -> datetime.timedelta:
         return datetime.timedelta(hours=self.interval_hours)
+
+    @property
+    def open_date_count(self) -> int:
+        """The number of last due dates of which at least one is older than `max_delay_seconds`."""
+        return 1 + math.ceil(self.max_delay_seconds / self.interval.total_seconds())
 
     def get_due_date(self, now: float) -> RunDate:
         """Return the last date whose start time is not after `now`, in Unix seconds."""

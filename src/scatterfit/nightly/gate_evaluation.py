@@ -1,16 +1,11 @@
 """Collects what the gate judges a run by, and derives one verdict."""
 
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from functools import partial
 from itertools import compress
 from operator import not_
 
-import msgspec
-from msgspec.structs import replace
-
 from scatterfit.config.nightly import format_date, get_instant
-from scatterfit.core.concurrency import gather
 from scatterfit.errors import (
     CorruptObjectError,
     IncomparableModelsError,
@@ -22,26 +17,17 @@ from scatterfit.errors import (
     ObjectMissingError,
     WorkerImageError,
 )
-from scatterfit.nightly.chain_storage import read_chain, read_row_counts
 from scatterfit.nightly.gate import Comparison, list_label_failures, mark_evaluated_labels
-from scatterfit.nightly.hourly_rows import list_hourly_row_failures
-from scatterfit.nightly.input_checks import (
-    TrainingInput,
-    describe_training_input,
-    list_input_failures,
-    list_rate_failures,
-)
 from scatterfit.nightly.levels import compare_levels, remove_forecast
 from scatterfit.nightly.overlapping_runs import list_overlap_failures
 from scatterfit.nightly.redundancy import restore_recent_models
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
+from scatterfit.nightly.training_inputs import list_input_failures
 from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
-from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.model_copies import (
     check_slices,
     copy_model,
-    open_model,
     open_promoted_model,
     read_model,
 )
@@ -51,9 +37,6 @@ from scatterfit.protocol.run import Run, read_run
 CompareRuns = Callable[[Run, Run], Awaitable[Comparison]]
 DelegateChecks = Callable[[Run, bool], Awaitable[None]]
 """Sets `Run.confirmed_slice_indices`. The flag says whether the slices are copied too."""
-
-RECENT_MODEL_COUNT = 7
-"""The promoted models that define the usual input."""
 
 COMPARISON_ERRORS = (
     CorruptObjectError,
@@ -109,16 +92,8 @@ async def evaluate_gate(
     history = run.latest.manifest.history
     failures = failures or list_label_failures(config, data, evaluation, history, comparison)
     await restore_recent_models(run.client, run.spec.buckets, run.spec.job.name)
-    recent_inputs = await _read_recent_inputs(run, registry, last_number)
-    own_input = await _read_training_input(run)
-    if run.spec.job.hour is not None and recent_inputs and (counts := await read_row_counts(run)):
-        chain_counts = (await read_chain(run)).counts
-        failures += list_hourly_row_failures(config, counts.hours, chain_counts.hours)
-        config = replace(config, min_row_ratio=0.0) if run.spec.job.warm_start_run else config
-    failures += list_input_failures(config, own_input, recent_inputs)
-    if recent_inputs:
-        open_names = compress(data.label_names, map(not_, mark_evaluated_labels(data, evaluation)))
-        failures += list_rate_failures(config, own_input, recent_inputs[-1], open_names)
+    open_names = compress(data.label_names, map(not_, mark_evaluated_labels(data, evaluation)))
+    failures += await list_input_failures(run, registry, last_number, open_names)
     is_promoted = not failures and config.promote and not config.require_approval
     if delegate_checks is not None:
         await delegate_checks(run, config.promote and not failures)
@@ -188,29 +163,3 @@ async def _list_base_failures(run: Run, registry: Registry, last_number: int) ->
         base = await read_run(run.client, run.spec.buckets, base_run_id)  # It was never promoted.
         base_run_id = base.spec.job.warm_start_run if base else None
     return []
-
-
-async def _read_recent_inputs(
-    run: Run, registry: Registry, last_number: int
-) -> list[TrainingInput]:
-    async def read_input(entry: RegistryEntry) -> TrainingInput | None:
-        with suppress(*COMPARISON_ERRORS):  # A lost incumbent already fails the comparison.
-            model = await open_model(run.client, run.spec.buckets, entry.run_id)
-            return await read_model(model, _read_training_input)
-        return None
-
-    lineage = await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
-    return list(filter(None, await gather(map(read_input, lineage))))
-
-
-async def _read_training_input(run: Run) -> TrainingInput:
-    from scatterfit.data.profile.presence import PRESENCE  # Loads Numba.
-
-    commit = await run.get_commit(run.topology.result_round_index)
-    evaluation = await read_evaluation(run)
-    present_counts = PRESENCE.get_value(evaluation.profile) or evaluation.present_counts
-    summary = describe_training_input(run.spec.job, commit.manifest.history, present_counts)
-    if run.spec.job.data.train_range is None:
-        return summary
-    inputs = msgspec.json.decode(run.spec.inputs, type=Inputs)
-    return summary._replace(new_duration=inputs.new_duration)

@@ -4,26 +4,30 @@ from collections.abc import Mapping
 from statistics import median_low
 
 from scatterfit.config.nightly import RegistryConfig
+from scatterfit.config.times import MICROSECONDS_PER_HOUR
+from scatterfit.core.input_files import TimeInterval
 from scatterfit.core.row_counts import RowCount
 
 COMPARED_DAY_COUNT = 7
 
 
-def list_hourly_row_failures(
-    config: RegistryConfig, own: Mapping[int, RowCount], chain: Mapping[int, RowCount]
-) -> list[str]:
-    """Compare the hours that a run has added to its `chain` with those hours of earlier days."""
-    row_count = 0
-    usual_count = 0
-    for hour, count in own.items():
+def estimate_usual_row_count(chain: Mapping[int, RowCount], times: TimeInterval) -> float:
+    """Return the rows that the hours of `chain` have at `times` of the days before, or else 0."""
+    start, end = (time / MICROSECONDS_PER_HOUR for time in times)
+    row_count = 0.0
+    for hour in range(int(start // 1), int(-(-end // 1))):
         earlier_hours = (hour - 24 * day for day in range(1, COMPARED_DAY_COUNT + 1))
-        earlier_counts = [chain[other].row_count for other in earlier_hours if other in chain]
-        if earlier_counts and chain.get(hour) == count:  # Otherwise it has added late rows.
-            row_count += count.row_count
-            usual_count += median_low(earlier_counts)
-    if row_count >= config.min_row_ratio * usual_count:
+        if counts := [chain[other].row_count for other in earlier_hours if other in chain]:
+            row_count += median_low(counts) * (min(end, hour + 1) - max(start, hour))
+    return row_count
+
+
+def list_hourly_row_failures(
+    config: RegistryConfig, row_count: int, usual_row_count: float
+) -> list[str]:
+    if row_count >= config.min_row_ratio * usual_row_count:
         return []
     return [
         f"the run has {row_count:,} rows in its new hours where those hours of the last days "
-        f"have {usual_count:,}, and registry.min_row_ratio = {config.min_row_ratio:g}"
+        f"have {usual_row_count:,.0f}, and registry.min_row_ratio = {config.min_row_ratio:g}"
     ]

@@ -11,9 +11,9 @@ from typing import NamedTuple
 from scatterfit.config.features import FeatureSpec
 from scatterfit.config.job import Job, list_patterns
 from scatterfit.config.nightly import RegistryConfig
-from scatterfit.config.times import MICROSECONDS_PER_DAY
 from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.data.features.notations import VERSION_NOTATIONS, get_categorical_rules
+from scatterfit.data.labels.maturity import get_leading_index
 from scatterfit.data.schema import fold_name
 
 MIN_EXPECTED_VALUE_COUNT = 50
@@ -33,33 +33,46 @@ class Presence(NamedTuple):
 
 class TrainingInput(NamedTuple):
     row_count: int
-    path_count: int
-    """The length of `data.train`, in which a date range counts once per day."""
+    """Of the leading head. The others train on older rows, which would hide a partial day."""
+    duration_seconds: float
+    """The new part of `data.train_range`, or else one interval for each path of `data.train`."""
     presences: Mapping[str, Presence]
     """By column name. Empty in a run of release 0.1.0."""
-    new_duration: float = 0.0
-    """See `Inputs.new_duration`."""
     labels: Mapping[str, Statistics] = {}
     """The totals of each label's closed training rows."""
 
 
+def get_interval_seconds(job: Job) -> int:
+    """Return the time between two dates of `job`."""
+    if job.hour is None:
+        return 86_400
+    return 3600 * (job.schedule.interval_hours if job.schedule and job.schedule.is_hourly else 1)
+
+
 def describe_training_input(
-    job: Job, history: Sequence[Statistics], present_counts: Mapping[str, int] | None = None
+    job: Job,
+    history: Sequence[Statistics],
+    present_counts: Mapping[str, int] | None = None,
+    counted_row_count: int | None = None,
 ) -> TrainingInput:
-    """A stored run without `present_counts` has only the profiles of its sample."""
+    """A stored run without `present_counts` has only the profiles of its sample.
+
+    `present_counts` are of `counted_row_count` rows, by default of all.
+    """
     totals = sum_statistics(history)
+    epoch_count = job.training.epoch_count or 1
     labels = {name: totals.select_head(index) for index, name in enumerate(job.data.label_names)}
-    # All rows would include an older day whose conversions have closed, which hides a partial day.
-    row_count = max(head.row_count for head in labels.values()) // (job.training.epoch_count or 1)
-    read_count = totals.row_count // (job.training.epoch_count or 1)
+    row_count = totals.select_head(get_leading_index(job.data)).row_count // epoch_count
+    read_count = totals.row_count // epoch_count if counted_row_count is None else counted_row_count
     presences = _list_profile_presences(job.data.features) if job.data.features else {}
     if present_counts:
         shares = {name: presence.share for name, presence in presences.items()}
         presences = {
-            name: Presence(count / read_count, read_count, profile_share=shares.get(name, 0.0))
+            name: Presence(count / (read_count or 1), read_count, False, shares.get(name, 0.0))
             for name, count in present_counts.items()
         }
-    return TrainingInput(row_count, len(list_patterns(job.data.train)), presences, labels=labels)
+    duration_seconds = float(len(list_patterns(job.data.train)) * get_interval_seconds(job))
+    return TrainingInput(row_count, duration_seconds, presences, labels)
 
 
 def list_rate_failures(
@@ -92,23 +105,37 @@ def _compute_rate(totals: Statistics) -> float:
     return totals.positive_weight_sum / (totals.weight_sum or 1)
 
 
-def list_input_failures(
-    config: RegistryConfig, candidate: TrainingInput, promoted: Sequence[TrainingInput]
+def scale_row_counts(candidate: TrainingInput, promoted: Iterable[TrainingInput]) -> list[float]:
+    """Return the rows of each input. A candidate that selects less time is meant to have fewer."""
+    return [
+        other.row_count * min(1, candidate.duration_seconds / other.duration_seconds)
+        for other in promoted
+    ]
+
+
+def list_row_failures(
+    config: RegistryConfig,
+    candidate: TrainingInput,
+    promoted: Sequence[TrainingInput],
+    is_hourly: bool = False,
 ) -> list[str]:
-    """Return why `candidate` is incomplete. `promoted` is in order of model numbers."""
-    if not promoted:
+    """The median ignores a peak day. An hour of unknown traffic may be as quiet as any other."""
+    row_counts = scale_row_counts(candidate, promoted) or [0]
+    usual_row_count = min(row_counts) if is_hourly else statistics.median_low(row_counts)
+    if candidate.row_count >= config.min_row_ratio * usual_row_count:
         return []
+    return [
+        f"the run has {candidate.row_count:,} training rows where the last promoted models "
+        f"have {usual_row_count:,.0f}, and registry.min_row_ratio = {config.min_row_ratio:g}"
+    ]
+
+
+def list_presence_failures(
+    config: RegistryConfig, candidate: TrainingInput, incumbent: TrainingInput
+) -> list[str]:
+    """Return a failure for each column that has lost its values."""
     failures = []
-    # The median ignores a peak day.
-    usual_row_count = statistics.median_low(
-        other.row_count * min(1, _compute_size_ratio(candidate, other)) for other in promoted
-    )
-    if candidate.row_count < config.min_row_ratio * usual_row_count:
-        failures.append(
-            f"the run has {candidate.row_count:,} training rows where the last promoted models "
-            f"have {usual_row_count:,.0f}, and registry.min_row_ratio = {config.min_row_ratio:g}"
-        )
-    previous_presences = {fold_name(name): value for name, value in promoted[-1].presences.items()}
+    previous_presences = {fold_name(name): value for name, value in incumbent.presences.items()}
     for name, presence in candidate.presences.items():
         previous = previous_presences.get(fold_name(name))
         if previous is not None and _has_lost_values(presence, previous, config.min_presence_ratio):
@@ -118,15 +145,6 @@ def list_input_failures(
                 f"registry.min_presence_ratio = {config.min_presence_ratio:g}"
             )
     return failures
-
-
-def _compute_size_ratio(candidate: TrainingInput, other: TrainingInput) -> float:
-    """A job that selects less time or fewer paths is meant to have fewer rows."""
-    if candidate.new_duration:
-        return candidate.new_duration / (
-            other.new_duration or other.path_count * MICROSECONDS_PER_DAY
-        )
-    return candidate.path_count / other.path_count
 
 
 def _list_profile_presences(features: FeatureSpec) -> dict[str, Presence]:

@@ -7,23 +7,28 @@ so their runs pass on a `LevelHistory`, whose forecast takes precedence.
 
 import datetime
 from contextlib import suppress
+from itertools import chain
 
 import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job
-from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant
+from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant, parse_time_range
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.level_history import MAX_LAG_DAY_COUNT, LevelHistory, has_level_histories
 from scatterfit.core.metrics import Metrics
+from scatterfit.core.row_counts import RowCounts
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.labels.maturity import get_open_start
+from scatterfit.data.order.times import MAX_TIME, get_time_kind
 from scatterfit.errors import CorruptObjectError
+from scatterfit.nightly.chain_storage import read_row_counts
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.level_forecast import WEEK_COUNT, forecast_level_ratio
-from scatterfit.nightly.verdicts import Promotion
+from scatterfit.nightly.registry import RegistryEntry
+from scatterfit.nightly.verdicts import Promotion, open_registry
 from scatterfit.protocol.backups import read_either_copy
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
@@ -31,6 +36,9 @@ from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.model_copies import read_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
+
+MIN_HOUR_SHARE = 0.1
+"""An hour with a smaller share of the rows of the largest one may have only stray rows."""
 
 
 async def add_level_forecast(inputs: Inputs, date: datetime.date | None, base: Run) -> Inputs:
@@ -45,7 +53,7 @@ async def add_level_forecast(inputs: Inputs, date: datetime.date | None, base: R
         changes[base_date] = change
     first_date = date - datetime.timedelta(weeks=WEEK_COUNT)
     changes = {day: change for day, change in changes.items() if day >= first_date}
-    ratio = forecast_level_ratio(changes, date, _count_lag_days(inputs.train, date))
+    ratio = forecast_level_ratio(changes, date, await _count_lag_days(inputs.train, date, base))
     train = replace(inputs.train, summary=replace(inputs.train.summary, forecast_ratio=ratio))
     return replace(inputs, train=train, level_changes=changes)
 
@@ -54,7 +62,7 @@ def add_serving_day(inputs: Inputs, job: Job) -> Inputs:
     """Let a run with a registry or a base calibrate its delayed labels for its date."""
     if not (job.date and (job.registry or job.warm_start_run) and has_level_histories(job.data)):
         return inputs
-    day = parse_instant(str(job.date)) // MICROSECONDS_PER_DAY
+    day = _get_day(job.date)
     histories = inputs.level_histories or [LevelHistory()] * len(job.data.label_names)
     return replace(inputs, level_histories=tuple(replace(h, serving_day=day) for h in histories))
 
@@ -78,10 +86,15 @@ async def compare_levels(
         ),
     )
     date = run.spec.job.date
-    is_next_date = date and incumbent.spec.job.date == date - datetime.timedelta(1)
-    if not (is_next_date and new and old and fit and incumbent_fit):
+    earlier_change = None
+    if date and incumbent.spec.job.date == date - datetime.timedelta(1):
+        earlier_change = 1.0
+    elif run.spec.job.hour is None and incumbent.spec.job.date == date:  # A repetition.
+        earlier_change = await _read_level_change(incumbent)
+    if not (earlier_change and new and old and fit and incumbent_fit):
         return comparison, None
-    return comparison, round(new / fit.level_ratio / (old / incumbent_fit.level_ratio), 4)
+    change = new / fit.level_ratio / (old / incumbent_fit.level_ratio)
+    return comparison, round(earlier_change * change, 4)
 
 
 def remove_forecast(evaluation: Evaluation) -> Evaluation:
@@ -120,7 +133,14 @@ async def _add_base_offsets(inputs: Inputs, base: Run) -> Inputs:
 
 
 async def _read_level_change(model: Run) -> float | None:
-    """The outcome is in the run, and not in the copy of its model. A lost one costs one day."""
+    """An unpromoted base, or one of an earlier release, has the change only in its run."""
+    if model.spec.job.registry is None:
+        return None
+    registry = open_registry(model)
+    for number in await registry.list_run_numbers(model.spec.run_id):
+        entry = await registry.read_entry(number)
+        if isinstance(entry, RegistryEntry) and entry.level_change:
+            return entry.level_change
     copies = KeyLayout(model.spec.run_id, model.spec.buckets).promotion_copies
     with suppress(CorruptObjectError):
         if stored := await read_either_copy(model.client, copies, Promotion):
@@ -134,14 +154,44 @@ def _remove_forecast(metrics: Metrics, fit: InterceptFit | None) -> Metrics:
     return replace(metrics, calibration=metrics.calibration / fit.level_ratio)
 
 
-def _count_lag_days(train: Dataset, date: datetime.date) -> int:
-    """Return the days from the last trained one to `date`, on which the model serves, or else 1."""
-    file = train.files[-1]
-    if file.time_kind != "instant" or file.time_range is None:
-        return 1
-    time = sum(file.time_range) / 2
-    if (open_start := get_open_start(train.config)) is not None:
-        time = min(time, open_start - MICROSECONDS_PER_DAY / 2)
-    count = int(parse_instant(str(date)) // MICROSECONDS_PER_DAY - time // MICROSECONDS_PER_DAY)
-    max_count = MAX_LAG_DAY_COUNT + (train.config.label_delay_seconds or 0) / 86_400
+async def _count_lag_days(train: Dataset, date: datetime.date, base: Run) -> int:
+    """Return the days from the last trained one to `date`, on which the model serves, or else 1.
+
+    The bounds of a file with `data.time` may be unknown, or those of stray or filtered rows. If no
+    range declares the last day, the base's exact counts show how old the job's rows are.
+    """
+    config = train.config
+    base_date = base.spec.job.date
+    counts = await read_row_counts(base) if config.time and not config.train_range else None
+    if counts and counts.hours and base_date:
+        count = _get_day(base_date) - _find_last_counted_day(counts)
+    else:
+        count = _get_day(date) - _find_last_selected_day(train)
+    max_count = MAX_LAG_DAY_COUNT + (config.label_delay_seconds or 0) / 86_400
     return count if 1 <= count <= max_count else 1
+
+
+def _get_day(date: datetime.date) -> int:
+    return parse_instant(str(date)) // MICROSECONDS_PER_DAY
+
+
+def _find_last_counted_day(counts: RowCounts) -> int:
+    """Return the last day whose noon the rows reach, apart from a few stray ones."""
+    min_count = MIN_HOUR_SHARE * max(count.row_count for count in counts.hours.values())
+    hours = [hour for hour, count in counts.hours.items() if count.row_count >= min_count]
+    are_dates = not any(hour % 24 for hour in hours)
+    return (max(hours) + (24 if are_dates else 1) - 12) // 24
+
+
+def _find_last_selected_day(train: Dataset) -> int:
+    """Return the last day whose noon the job's range, its closed rows and its files all reach."""
+    ends = [MAX_TIME, get_open_start(train.config)]
+    if bounds := parse_time_range(train.config.train_range):
+        ends.append(bounds[1])
+    ranges = [file.time_range for file in train.files if file.size]
+    if get_time_kind(train.files) == "instant" and all(ranges):
+        uppers = [upper for _, upper in filter(None, ranges)]
+        are_dates = not any(time % MICROSECONDS_PER_DAY for time in chain(*filter(None, ranges)))
+        ends.append(max(uppers) + (MICROSECONDS_PER_DAY if are_dates else 1))
+    end = min(time for time in ends if time is not None)
+    return int((end - MICROSECONDS_PER_DAY / 2) // MICROSECONDS_PER_DAY)

@@ -44,7 +44,8 @@ async def promote_manually(run: Run, outcome: Promotion, now: float) -> Registry
     await restore_recent_models(run.client, buckets, run.spec.job.name)
     await run.client.create(run.keys.manual_request, b"")
     registry = Registry(run.client, buckets, run.spec.job.name)
-    entry = await registry.serve_model(replace(await describe_model(run, 0), is_manual=True))
+    entry = await describe_model(run, 0, outcome)
+    entry = await registry.serve_model(replace(entry, is_manual=True))
     if not outcome.is_promoted:
         record = replace(
             outcome, is_promoted=True, is_manual=True, model_number=entry.number, time=now

@@ -57,7 +57,7 @@ async def restore_run_entry(run: Run) -> None:
     """Create the entry of a promoted run that none names. The registry has a copy of its model."""
     if outcome := await read_unregistered_promotion(run):
         assert outcome.model_number is not None
-        entry = await describe_model(run, outcome.model_number)
+        entry = await describe_model(run, outcome.model_number, outcome)
         registry = open_registry(run)
         for preceding_entry in await _read_preceding_entries(run.client, run.keys):
             await registry.recreate_entry(preceding_entry)

@@ -86,7 +86,7 @@ class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
     """The training rows that the gate compares. This field and the next three keep what later runs
     need once the model is deleted. They are None in the entries of earlier releases."""
     duration_seconds: float | None = None
-    """The length of the new time that the job has selected."""
+    """The length of the time that those rows are from."""
     partitions: StoredPartitions | None = None
     """The dated partitions that the run has read, which a schedule then waits for."""
     level_change: float | None = None
@@ -156,11 +156,18 @@ class Registry:
             last_number += 1
         if last_number not in self._markers and first_keys in self._marked_numbers:
             # Without markers, as in earlier releases, only the runs show that an entry was deleted.
-            run_ids = await list_indexed_run_ids(self._client, self._bucket)
-            reported = await read_reported_runs(self._client, self._bucket, self._name, run_ids)
-            last_number = max([last_number, *reported])
+            last_number = max([last_number, *await self._list_reported_numbers()])
         self._last_number = last_number
         return last_number
+
+    async def _list_reported_numbers(self) -> list[int]:
+        try:
+            run_ids = await list_indexed_run_ids(self._client, self._bucket)
+            return list(await read_reported_runs(self._client, self._bucket, self._name, run_ids))
+        except StoreError as error:
+            if not self._is_expected_refusal(error):
+                raise
+            return []
 
     async def _update_markers(self, keys: RegistryKeys) -> None:
         """The mirror's markers replace the others, since the first bucket may have lost a write."""

@@ -10,12 +10,16 @@ from msgspec.structs import replace
 from scatterfit.config.job import describe_settings
 from scatterfit.config.nightly import get_instant
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.errors import CorruptObjectError, InvalidJobError, StoreError
+from scatterfit.errors import CorruptObjectError, InvalidJobError, ObjectMissingError, StoreError
 from scatterfit.fleet.watchdog import list_active_runs
+from scatterfit.nightly.chain import Chain
+from scatterfit.nightly.chain_storage import read_chain
 from scatterfit.nightly.model_pins import expire_model, get_marker_prefix
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
+from scatterfit.protocol.backups import create_missing_copies
 from scatterfit.protocol.keys import MODEL_ROOT, RUN_ID_PATTERN, RUN_ROOT, KeyLayout
-from scatterfit.protocol.model_copies import read_model_copy
+from scatterfit.protocol.model_copies import list_model_copies, open_model, read_model_copy
+from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.run import Run, read_run
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.storage.client import StoreClient
@@ -27,24 +31,40 @@ _logger = logging.getLogger(__name__)
 
 
 async def apply_retention(run: Run) -> None:
-    """Apply the `registry.keep_count` of `run` if its model is served. A failure is only noted."""
+    """Apply the `registry.keep_count` of `run` if it is served and the newest promoted run.
+
+    A later job may keep more, even if a rollback has undone its model. A failure is only noted.
+    """
     spec = run.spec
     if spec.job.registry is None or (keep_count := spec.job.registry.keep_count) is None:
         return
     try:
-        served = await Registry(run.client, spec.buckets, spec.job.name).select_entry(None)
-        if served.run_id == spec.run_id:  # A later job may keep more.
-            await delete_expired_runs(run.client, spec.buckets, spec.job.name, keep_count)
+        registry = Registry(run.client, spec.buckets, spec.job.name)
+        served = await registry.select_entry(None)
+        # Apart from its random suffix, a run's id sorts by the time of its submission.
+        has_later_run = any(
+            run_id.rpartition("-")[0] > spec.run_id.rpartition("-")[0]
+            for run_id in registry.list_marked_run_ids()
+        )
+        if served.run_id == spec.run_id and not has_later_run:
+            await delete_expired_runs(
+                run.client, spec.buckets, spec.job.name, keep_count, spec.run_id
+            )
     except (CorruptObjectError, InvalidJobError, StoreError) as error:
         _logger.warning("note: registry.keep_count waits for the next promotion: %s", error)
 
 
 async def delete_expired_runs(
-    client: StoreClient, buckets: Sequence[str], name: str, keep_count: int
+    client: StoreClient,
+    buckets: Sequence[str],
+    name: str,
+    keep_count: int,
+    caller_run_id: str | None = None,
 ) -> None:
     """Delete the runs of job `name` that its registry no longer needs, with their models.
 
-    Callers may race and die. The next call deletes what is left.
+    Callers may race and die. The next call deletes what is left. `caller_run_id` is spared, even
+    if a rollback has undone it meanwhile.
     """
     # First, because a run stays active until it has its entry.
     with confirm_listings():
@@ -68,10 +88,34 @@ async def delete_expired_runs(
         *kept_ids,
         *active_ids,
         *base_ids,
+        caller_run_id,
     }
     # The ids of one job's runs sort by their time of submission.
     run_ids = sorted(id_ for id_ in unused_ids if id_ in promoted_ids or id_ < min(kept_ids))
+    if not run_ids:
+        return
+    # An expiry is permanent, so a role that may not delete models must fail before it writes one.
+    probe_key = f"{get_marker_prefix(run_ids[0])}absent"
+    await client.delete(Location(bucket, probe_key) for bucket in buckets)
+    for run_id in sorted(kept_ids.union(filter(None, base_ids))):
+        await _store_chain_record(client, buckets, run_id)
     await map_concurrently(delete_if_expired, run_ids, RUN_CONCURRENCY)
+
+
+async def _store_chain_record(client: StoreClient, buckets: Sequence[str], run_id: str) -> None:
+    """Give a model without a record, as of an earlier release, what only its ancestors show."""
+    if await client.head(KeyLayout(run_id, buckets, root=MODEL_ROOT).chain_copies.primary):
+        return
+    with suppress(CorruptObjectError, InvalidJobError, ObjectMissingError):  # It is lost already.
+        model = await open_model(client, buckets, run_id)
+        holders = list_model_copies(model) if model.is_copy else [model]
+        locations = [location for holder in holders for location in holder.keys.chain_copies]
+        base_id = model.spec.job.warm_start_run
+        if base_id and not any(await map_concurrently(client.head, locations)):
+            chain = await read_chain(await open_model(client, buckets, base_id))
+            data = encode_record(replace(chain, listed_count=0))
+            for holder in holders:
+                await create_missing_copies(client, holder.keys.chain_copies, Chain, data)
 
 
 async def add_model_settings(

@@ -13,6 +13,8 @@ from scatterfit.protocol.backups import read_either_copy
 from scatterfit.protocol.records import encode_record, read_record
 from scatterfit.protocol.run import Run
 
+ABANDONMENT_FAILURE = "the run was abandoned"
+
 
 class Promotion(msgspec.Struct, frozen=True, kw_only=True):
     """A verdict of the gate. The last verdict of a run is its outcome."""
@@ -64,6 +66,7 @@ async def read_stored_promotion(run: Run) -> Promotion | None:
     if stored is None:
         return None
     if not stored.record.is_promoted:
+        is_abandoned = stored.record.failures == (ABANDONMENT_FAILURE,)
         with suppress(CorruptObjectError):
             if manual := await read_record(run.client, run.keys.manual_promotion, Promotion):
                 return manual
@@ -72,6 +75,9 @@ async def read_stored_promotion(run: Run) -> Promotion | None:
             number := await find_model_number(run)
         ):
             return replace(stored.record, is_promoted=True, is_manual=True, model_number=number)
+        # A gate that had passed the run may have been writing its entry at that moment.
+        if is_abandoned and (number := await find_model_number(run)):
+            return replace(stored.record, is_promoted=True, model_number=number, failures=())
     return stored.record
 
 

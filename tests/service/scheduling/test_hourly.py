@@ -99,6 +99,12 @@ def test_next_hour_catches_up_after_missed_and_rolled_back_ones(time, monkeypatc
     ]
 
 
+def test_dead_schedule_needs_attention_with_a_long_delay():
+    scheduled = ScheduledJob(HOURLY | {"max_delay_seconds": 86_400}, **RANGES)
+    (status,) = scatterfit.list_schedules(platform=scheduled.platform)
+    assert "is missing" in status.describe_problem()
+
+
 def test_gate_compares_an_hour_with_that_hour_of_earlier_days():
     scheduled = ScheduledJob(HOURLY, time="ts", **RANGES)
     write_hours(range(30), row_count=100)

@@ -30,6 +30,20 @@ def get_open_start(config: DataConfig) -> int | None:
     return parse_instant(config.label_cutoff) - round(1e6 * config.label_delay_seconds) + 1
 
 
+def get_leading_index(config: DataConfig) -> int:
+    """Return the index of the unconditional label with the shortest window.
+
+    Along a chain, its head is the first to train on each row.
+    """
+
+    def get_window_seconds(name: str) -> float:
+        events = config.events.get(name)
+        return events.window_seconds[1] if events else config.label_delay_seconds or 0
+
+    names = (name for name in config.label_names if name not in config.conditional_labels)
+    return config.label_names.index(min(names, key=get_window_seconds))
+
+
 def has_window(config: DataConfig, label: str) -> bool:
     """Return whether the job declares when `label` is complete."""
     return config.label_delay_seconds is not None or label in config.events

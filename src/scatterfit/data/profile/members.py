@@ -13,7 +13,7 @@ from scatterfit.data.profile.merged_spellings import SPELLINGS
 from scatterfit.data.profile.observed_values import VALUE_MEMBERS
 from scatterfit.data.profile.open_rows import OPEN_ROWS
 from scatterfit.data.profile.period_labels import PERIOD_LABELS
-from scatterfit.data.profile.presence import PRESENCE
+from scatterfit.data.profile.presence import LEADING_PRESENCE, PRESENCE
 from scatterfit.data.profile.row_counts import ROW_COUNTS
 from scatterfit.data.profile.weights import WEIGHTS
 
@@ -21,6 +21,7 @@ MEMBERS: list[ProfileMember[Any]] = [
     OPEN_ROWS,
     *PERIOD_LABELS,
     PRESENCE,
+    LEADING_PRESENCE,
     *VALUE_MEMBERS,
     SPELLINGS,
     LABEL_COUNTS,

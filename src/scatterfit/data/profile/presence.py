@@ -1,30 +1,75 @@
 """Counts the training rows in which each column has a value, for the gate."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, Field
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profiles import Hashes, hash_flag, list_missing_hashes
+from scatterfit.data.labels.flags import select_head
+from scatterfit.data.labels.maturity import get_leading_index
 from scatterfit.data.profile.interface import ProfiledTask, ProfileMember
 from scatterfit.kernels.decorators import kernel
+
+
+class LeadingCounts(NamedTuple):
+    """Of the rows of the head of `get_leading_index`."""
+
+    row_count: int
+    present_counts: dict[str, int]
 
 
 class _Presence(ProfileMember[dict[str, int]]):
     name = "present_counts"
     value_type = dict[str, int]
 
-    def create_counter(self, task: ProfiledTask) -> "PresenceCounter":
-        return PresenceCounter(get_features(task.data))
+    def create_counter(self, task: ProfiledTask) -> "PresenceCounter | None":
+        return None if _has_lagging_heads(task.data) else PresenceCounter(get_features(task.data))
 
     def merge_values(self, values: Sequence[dict[str, int]]) -> dict[str, int]:
         return {name: sum(counts[name] for counts in values) for name in values[0]}
 
 
+class _LeadingPresence(ProfileMember[LeadingCounts]):
+    """Replaces `PRESENCE` if other heads may train on older rows, which would hide a loss."""
+
+    name = "leading_present_counts"
+    value_type = LeadingCounts
+
+    def create_counter(self, task: ProfiledTask) -> "_LeadingCounter | None":
+        return _LeadingCounter(task.data) if _has_lagging_heads(task.data) else None
+
+    def merge_values(self, values: Sequence[LeadingCounts]) -> LeadingCounts:
+        row_counts, counts = zip(*values, strict=True)
+        return LeadingCounts(sum(row_counts), PRESENCE.merge_values(counts))
+
+
 PRESENCE = _Presence()
+LEADING_PRESENCE = _LeadingPresence()
+
+
+def _has_lagging_heads(config: DataConfig) -> bool:
+    return len(config.label_names) > 1 and bool(config.events)
+
+
+class _LeadingCounter:
+    def __init__(self, config: DataConfig) -> None:
+        self._label_index = get_leading_index(config)
+        self._counter = PresenceCounter(get_features(config))
+        self._row_count = 0
+
+    def add_rows(self, batch: RowBatch) -> None:
+        rows = select_head(batch, self._label_index)
+        self._row_count += rows.row_count
+        self._counter.add_rows(rows)
+
+    def get_value(self) -> LeadingCounts:
+        return LeadingCounts(self._row_count, self._counter.get_value())
 
 
 class PresenceCounter:

@@ -109,11 +109,12 @@ async def _abandon_promotion(launcher: WorkerLauncher, run: Run) -> bool:
     """Return whether this gives a run that has succeeded its verdict, before the gate does."""
     if run.spec.job.registry is None:
         return False
-    from scatterfit.nightly.promotion import refuse_run  # The other operations need no gate.
+    # The other operations need no gate.
+    from scatterfit.nightly.promotion import abandon_promotion
+    from scatterfit.nightly.verdicts import ABANDONMENT_FAILURE
 
-    reason = "the run was abandoned"
-    outcome = await refuse_run(run, reason, launcher.get_wall_time())
-    return reason in outcome.failures and not outcome.is_promoted
+    outcome = await abandon_promotion(run, launcher.get_wall_time())
+    return ABANDONMENT_FAILURE in outcome.failures and not outcome.is_promoted
 
 
 async def _delete_intermediate_objects(

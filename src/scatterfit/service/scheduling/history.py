@@ -62,7 +62,7 @@ class ScheduleStatus(msgspec.Struct, frozen=True, kw_only=True):
     interval_hours: int | None = None
     first_date: datetime.date | None = None
     dates: list[DateStatus] = []
-    """The last `HISTORY_DATE_COUNT` due dates, newest first."""
+    """The last `HISTORY_DATE_COUNT` due dates, newest first, or more if none has to be over yet."""
     error: str | None = None
     """Why the stored schedule cannot be read. It then submits nothing, and has only its name."""
 
@@ -84,7 +84,7 @@ async def describe_schedule(connection: Connection, stored: Schedule, now: float
     next_keys = SubmissionKeys(connection.buckets[0], job.name, next_date)
     if await connection.client.head(next_keys.started_marker):  # At an earlier `schedule.time`.
         due_date = next_date
-    dates = stored.list_dates(due_date, HISTORY_DATE_COUNT)
+    dates = stored.list_dates(due_date, max(HISTORY_DATE_COUNT, job.schedule.open_date_count + 1))
     return ScheduleStatus(
         name=job.name,
         time=job.schedule.time,
@@ -106,7 +106,9 @@ async def describe_dates(
     runs = await _read_job_runs(connection, job, now - age.total_seconds())
     numbers = [run.promotion.model_number for run in runs if run.promotion]
     min_number = min(filter(None, numbers), default=math.inf)
-    lineage, undone_entries = await _read_lineage(connection, job, min_number)
+    lineage, undone_entries = await _read_lineage(
+        connection, job, min_number, max(HISTORY_DATE_COUNT, len(dates))
+    )
     run_ids = {run.run_id for run in runs}
     statuses = [
         DateStatus(
@@ -268,11 +270,11 @@ def _get_outcome(run: RunResult, lineage: Lineage) -> Outcome | None:
 
 
 async def _read_lineage(
-    connection: Connection, job: Job, min_number: float
+    connection: Connection, job: Job, min_number: float, date_count: int = HISTORY_DATE_COUNT
 ) -> tuple[Lineage, list[RegistryEntry]]:
     """Return the served lineage, and the newest entries that its rollbacks skip.
 
-    It reaches down to `min_number`, and has more than `HISTORY_DATE_COUNT` dates.
+    It reaches down to `min_number`, and has more than `date_count` dates.
     """
     registry = Registry(connection.client, connection.buckets, job.name)
     lineage: Lineage = {}
@@ -280,7 +282,7 @@ async def _read_lineage(
     skipped_numbers = set(range(1, last_number + 1)[-MAX_UNDONE_ENTRY_COUNT:])
     async for entry in registry.iterate_lineage(last_number):
         skipped_numbers.discard(entry.number)
-        if entry.number < min_number and len(set(lineage.values())) > HISTORY_DATE_COUNT:
+        if entry.number < min_number and len(set(lineage.values())) > date_count:
             skipped_numbers.difference_update(range(entry.number))
             break
         if run_id := registry.get_run_id(entry):

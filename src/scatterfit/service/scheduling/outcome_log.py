@@ -1,7 +1,5 @@
 """Prints one JSON line for each outcome of a scheduled date to the function's log."""
 
-import math
-
 import msgspec
 
 from scatterfit.config.nightly import RunDate
@@ -56,7 +54,7 @@ async def _list_open_dates(
     client = connection.client
     bucket = connection.buckets[0]
     config = schedule.config
-    date_count = 1 + math.ceil(config.max_delay_seconds / config.interval.total_seconds())
+    date_count = config.open_date_count
     dates = schedule.list_dates(due_date, MAX_LOGGED_DATE_COUNT)
     for date in dates[date_count:]:
         if await client.list_objects(SubmissionKeys(bucket, schedule.job.name, date).logged_prefix):

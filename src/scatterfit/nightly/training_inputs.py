@@ -1,0 +1,155 @@
+"""Reads the training input of a run and of the last promoted models, and compares them."""
+
+import datetime
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from statistics import median_low
+
+import msgspec
+
+from scatterfit.config.nightly import RegistryConfig, get_instant
+from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
+from scatterfit.core.concurrency import gather
+from scatterfit.core.row_counts import MAX_KEY_COUNT
+from scatterfit.data.labels.maturity import get_leading_index, list_closed_times
+from scatterfit.errors import CorruptObjectError, InvalidJobError, ObjectMissingError
+from scatterfit.nightly.chain_storage import read_chain, read_row_counts
+from scatterfit.nightly.hourly_rows import (
+    COMPARED_DAY_COUNT,
+    estimate_usual_row_count,
+    list_hourly_row_failures,
+)
+from scatterfit.nightly.input_checks import (
+    TrainingInput,
+    describe_training_input,
+    get_interval_seconds,
+    list_presence_failures,
+    list_rate_failures,
+    list_row_failures,
+    scale_row_counts,
+)
+from scatterfit.nightly.registry import RECENT_MODEL_COUNT, Registry, RegistryEntry
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.model_copies import open_model, read_model
+from scatterfit.protocol.outcome import read_evaluation
+from scatterfit.protocol.run import Run
+
+MIN_INTERVAL_SHARE = 0.02
+"""An interval with a smaller share of the rows of the largest one has only stray rows."""
+
+
+async def _read_selected_input(run: Run) -> TrainingInput:
+    from scatterfit.data.profile.presence import LEADING_PRESENCE, PRESENCE  # Loads Numba.
+
+    commit = await run.get_commit(run.topology.result_round_index)
+    evaluation = await read_evaluation(run)
+    counts = PRESENCE.get_value(evaluation.profile) or evaluation.present_counts
+    row_count, counts = LEADING_PRESENCE.get_value(evaluation.profile) or (None, counts)
+    summary = describe_training_input(run.spec.job, commit.manifest.history, counts, row_count)
+    if run.spec.job.data.train_range is None:
+        return summary
+    new_seconds = msgspec.json.decode(run.spec.inputs, type=Inputs).new_duration / 1e6
+    return summary._replace(duration_seconds=new_seconds or summary.duration_seconds)
+
+
+async def read_baseline_input(run: Run) -> TrainingInput:
+    """Return the input with which later runs compare.
+
+    A range may start before the logs do, so only its intervals that have rows count as its length.
+    """
+    summary = await _read_selected_input(run)
+    bounds = parse_time_range(run.spec.job.data.train_range)
+    counts = await read_row_counts(run) if bounds else None
+    if not (bounds and counts and 0 < len(counts.hours) < MAX_KEY_COUNT):
+        return summary
+    interval_seconds = get_interval_seconds(run.spec.job)
+    row_counts: Counter[int] = Counter()
+    for hour, count in counts.hours.items():
+        offset_seconds = 3600 * (hour - bounds[0] // MICROSECONDS_PER_HOUR)
+        row_counts[offset_seconds // interval_seconds] += count.row_count
+    min_count = MIN_INTERVAL_SHARE * max(row_counts.values())
+    seconds = float(interval_seconds * sum(count >= min_count for count in row_counts.values()))
+    return summary._replace(duration_seconds=min(summary.duration_seconds, seconds))
+
+
+async def list_input_failures(
+    run: Run, registry: Registry, last_number: int, open_names: Iterable[str]
+) -> list[str]:
+    """Return why the input of `run` is incomplete. No holdout shows the labels `open_names`."""
+    config = run.spec.job.registry
+    assert config is not None
+    entries = await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
+    if not (promoted := await _read_row_inputs(run, entries)):
+        return []
+    own = await _read_selected_input(run)
+    failures = None
+    if is_hourly := run.spec.job.hour is not None:
+        failures = await _compare_with_earlier_days(config, run, own, registry, last_number)
+    if failures is None:
+        failures = list_row_failures(config, own, promoted, is_hourly)
+    for entry in reversed(entries):
+        if incumbent := await _read_model_input(run, entry):
+            failures += list_presence_failures(config, own, incumbent)
+            return failures + list_rate_failures(config, own, incumbent, open_names)
+    return failures
+
+
+async def _compare_with_earlier_days(
+    config: RegistryConfig, run: Run, own: TrainingInput, registry: Registry, last_number: int
+) -> list[str] | None:
+    """Return the failures of an hourly run, or None if no earlier day has its hours."""
+    job = run.spec.job
+    bounds = parse_time_range(job.data.train_range)
+    if bounds and job.warm_start_run and (counts := await read_row_counts(run)):
+        inputs = msgspec.json.decode(run.spec.inputs, type=Inputs)
+        closed_times = list_closed_times(inputs.train.config, inputs.estimated_cutoffs)
+        end = min(bounds[1], closed_times[get_leading_index(job.data)][-1][1])
+        # A run that catches up may follow hours that are lost, so it needs only the usual rows.
+        start = end - min(inputs.new_duration, 1e6 * get_interval_seconds(job))
+        hours = (await read_chain(run)).counts.hours
+        if usual_count := estimate_usual_row_count(hours, (start, end)):
+            row_count = sum(count.row_count for count in counts.hours.values())
+            return list_hourly_row_failures(config, row_count, usual_count)
+    entries = await _list_entries_of_hour(run, registry, last_number)
+    if not (promoted := await _read_row_inputs(run, entries)):
+        return None
+    return list_hourly_row_failures(
+        config, own.row_count, median_low(scale_row_counts(own, promoted))
+    )
+
+
+async def _list_entries_of_hour(
+    run: Run, registry: Registry, last_number: int
+) -> list[RegistryEntry]:
+    """Return the lineage's entries for the hour of `run` on the last days."""
+    assert run.spec.job.run_date is not None
+    instant = get_instant(run.spec.job.run_date)
+    entries = []
+    async for entry in registry.iterate_lineage(last_number):
+        if isinstance(entry, RegistryEntry):
+            age = instant - get_instant(entry.run_date)
+            if age > datetime.timedelta(COMPARED_DAY_COUNT):
+                break
+            if age.days > 0 and entry.hour == run.spec.job.hour:
+                entries.append(entry)
+    return entries
+
+
+async def _read_row_inputs(run: Run, entries: Sequence[RegistryEntry]) -> list[TrainingInput]:
+    """Return the row counts of `entries`. Those of earlier releases are only in their models."""
+
+    async def read_input(entry: RegistryEntry) -> TrainingInput | None:
+        if entry.row_count is None or entry.duration_seconds is None:
+            return await _read_model_input(run, entry)
+        return TrainingInput(entry.row_count, entry.duration_seconds, {})
+
+    return list(filter(None, await gather(map(read_input, entries))))
+
+
+async def _read_model_input(run: Run, entry: RegistryEntry) -> TrainingInput | None:
+    """A lost incumbent already fails the comparison."""
+    with suppress(CorruptObjectError, InvalidJobError, ObjectMissingError):
+        model = await open_model(run.client, run.spec.buckets, entry.run_id)
+        return await read_model(model, read_baseline_input)
+    return None

@@ -1,0 +1,125 @@
+"""For each shape of job, the gate passes complete input, and refuses a fifth or a null column."""
+
+import asyncio
+import datetime
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+
+import scatterfit
+from scatterfit.config.nightly import get_instant
+from scatterfit.nightly.promotion import promote_run
+from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.outcome import record_success
+from scatterfit.service.connection import Connection
+from scatterfit.service.submission.preparation import submit_job
+from tests.nightly.idle_nights import IdlePlatform, count_rows, create_job, get_date
+from tests.nightly.test_promotion import compare_stored_metrics
+from tests.platforms.test_toy_platform import ToyPlatform
+from tests.service.idle_runs import commit_result
+from tests.streams import DAY, START, create_data, generate_rows, split_streams
+
+LAYOUT = "%Y/%m/%d/%H"
+HOUR_RANGE = {"time": "ts", "train_range": ["{date-2}", "{date}"]}
+SHAPES = {
+    "nightly path": (24, {"train": "logs/{date-1:%Y/%m/%d}"}),
+    "nightly range": (24, HOUR_RANGE),
+    "nightly filter": (24, {"time": "ts", "filter": "ts::DATE = '{date-1}'"}),
+    "hourly path": (1, {"train": f"logs/{{date-1h:{LAYOUT}}}"}),
+    "six-hourly path": (6, {"train": f"logs/{{date-6h:{LAYOUT}}}", "time": "ts"}),
+    "six-hourly range": (6, HOUR_RANGE),
+    "six-hourly filter": (6, {"time": "ts", "filter": "ts >= '{date-6h}' AND ts < '{date}'"}),
+    "hourly delay": (1, HOUR_RANGE | {"label_delay_seconds": 900, "label_cutoff": "{date}"}),
+    "six-hourly delay": (6, HOUR_RANGE | {"label_delay_seconds": 2700, "label_cutoff": "{date}"}),
+}
+
+
+def get_hour(index):
+    return get_instant(get_date(0)) + datetime.timedelta(hours=index)
+
+
+def write_interval(start_hour, hour_count, fault=None):
+    """Write one file. The traffic of a day rises from 100 to 330 rows an hour."""
+    times = np.concatenate(
+        [
+            np.linspace(hour, hour + 1, 100 + 10 * (hour % 24), endpoint=False)
+            for hour in range(start_hour, start_hour + hour_count)
+        ]
+    )
+    times = {"sparse": times[::5], "truncated": times[: len(times) // 5]}.get(fault, times)
+    instants = get_hour(0).replace(tzinfo=None) + pd.to_timedelta((3600 * times).round(), "s")
+    indices = np.arange(len(times))
+    users = pd.array([None if fault == "null" else f"u{index}" for index in indices], "string")
+    rows = {"label": indices % 3 == 0, "user": users, "ad": instants.astype(str), "ts": instants}
+    path = Path("logs", get_hour(start_hour).strftime(LAYOUT), "part")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pd.DataFrame(rows).to_parquet(path)
+
+
+async def list_failures(platform, job, date):
+    run = await submit_job(Connection(platform), scatterfit.load_job(job, date))
+    train = msgspec.json.decode(run.spec.inputs, type=Inputs).train
+    await commit_result(run, row_count=train.summary.row_count, profile=count_rows(train))
+    await record_success(run, await find_latest_control(run), "worker", 0.0)
+    return (await promote_run(run, compare_stored_metrics, 0.0)).failures
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_only_complete_input_passes(shape):
+    """Without a label delay, only the last hourly run has the rows of an earlier day."""
+    hour_count, data = SHAPES[shape]
+    platform = IdlePlatform()
+    job = create_job(categorical=["user", "ad"], **data)
+    job["schedule"] = {"time": "00:00", "interval_hours": hour_count}
+    has_delay = "label_delay_seconds" in data  # A run then also has rows of the previous file.
+    start_hours = range(0, 30 + hour_count, hour_count) if hour_count > 1 else range(2, 28, 12)
+    if has_delay:
+        write_interval(0, 30)
+        start_hours = range(30, 30 + 3 * hour_count, hour_count)
+    for index, start_hour in enumerate(start_hours):
+        end = get_hour(start_hour + hour_count)
+        date = end if hour_count < 24 else end.date()
+        if index in (1, len(start_hours) - 1):
+            for fault in ("sparse", "truncated", "null"):
+                write_interval(start_hour, hour_count, fault)
+                key = "min_presence_ratio" if fault == "null" else "min_row_ratio"
+                if fault != "null" or not has_delay:
+                    failures = asyncio.run(list_failures(platform, job, date))
+                    assert any(key in failure for failure in failures), (start_hour, fault)
+        write_interval(start_hour, hour_count)
+        assert asyncio.run(list_failures(platform, job, date)) == (), start_hour
+
+
+@pytest.mark.parametrize("is_conditional", [False, True])
+def test_head_on_older_rows_hides_no_fault_of_the_new_day(is_conditional):
+    platform = ToyPlatform()
+    labels = ["converted", "clicked"][:: -1 if is_conditional else 1]
+    rows, events = split_streams(generate_rows(22_000, day_count=11))
+    for name in labels:
+        events[name].to_parquet(name)
+    data = create_data("rows", {name: name for name in labels}, labels, label_cutoff="{date}")
+    data |= {"train_range": ["{date-15}", "{date-1}"], "holdout_range": ["{date-1}", "{date}"]}
+    data["conditional_labels"] = {"converted": "clicked"} if is_conditional else {}
+    job = {"data": data, "model": {"type": "deepfm", "parameter_count": 100_000}, "registry": {}}
+    Path("rows").mkdir()
+
+    def train_day(day):
+        job["date"] = (START + day * DAY).date()
+        return " ".join(scatterfit.train(job, platform=platform).promotion.failures)
+
+    days = (rows.ts - START).dt.days
+    rows[days < 9].to_parquet("rows/first")
+    rows[days == 10].to_parquet("rows/holdout")
+    new_rows = rows[days == 9].astype({"site": "Int64"})
+    new_rows.to_parquet("rows/new")
+    assert not train_day(10)
+    new_rows[::5].to_parquet("rows/new")
+    assert "min_row_ratio" in train_day(11)
+    new_rows.assign(site=new_rows.site.mask(new_rows.site >= 0)).to_parquet("rows/new")
+    assert "'site' is missing in 100.0%" in train_day(11)
+    new_rows.to_parquet("rows/new")
+    assert not train_day(11)
