@@ -47,7 +47,7 @@ DERIVED_FEATURES = {
         "hour": "hour(event_time)",
         "prefix": "left(zip, 2)",
         "is_late": "day >= '2024-03-02'",
-        "is_large": "ad_id >= '10'",
+        "is_large": "ad_id >= 10",
         "platform": "coalesce(lower(os), 'other')",
         "ad_group": "ad_id % 3",
     },

@@ -1,0 +1,72 @@
+"""A `deepfm` chain on raw streams and an unfinished run of commit 785eb06d stay usable."""
+
+import json
+
+import pandas as pd
+import pytest
+
+import scatterfit
+from tests import streams
+from tests.released.archive import open_released_store, read_members
+from tests.released.stream_store import (
+    DATES,
+    NIGHTLY_JOB,
+    UNFINISHED_VERSION,
+    generate_rows,
+    hash_versions,
+)
+
+RELEASE = "785eb06d-streams"
+EXPECTED = json.loads(read_members(RELEASE)["expected.json"])
+
+
+@pytest.fixture
+def platform(tmp_path):
+    with open_released_store(tmp_path / "emulator", RELEASE) as platform:
+        yield platform
+
+
+def test_export_and_promoted_model_predict_the_released_bits(tmp_path, platform):
+    (tmp_path / "export").mkdir()
+    for name, content in read_members(RELEASE).items():
+        if name.startswith("export/"):
+            (tmp_path / name).write_bytes(content)
+    scatterfit.export_promoted("ads", tmp_path / "promoted", platform=platform)
+    rows = generate_rows()[streams.FEATURES][:50]
+    for name in ("export", "promoted"):
+        assert scatterfit.load_model(tmp_path / name).predict(rows).tolist() == (
+            EXPECTED["predictions"]
+        )
+
+
+def test_models_within_keep_count_verify(platform):
+    for run_id in list(EXPECTED["digests"])[-2:]:
+        assert not scatterfit.verify(run_id, platform=platform).problems
+
+
+def test_next_night_trains_only_the_new_day(platform):
+    result = scatterfit.train(scatterfit.load_job(NIGHTLY_JOB, DATES[-1]), platform=platform)
+    assert result.warm_start_run == list(EXPECTED["digests"])[-1]
+    assert result.promotion.is_promoted
+    rows = generate_rows()
+    # The last hour of the base's range had closed windows too, because its cutoff was a day later.
+    new_rows = rows[rows.ts.dt.date == DATES[-1] - pd.Timedelta(days=2)]
+    assert result.labels["clicked"].positive_count == new_rows.clicked.sum()
+
+
+def test_versions_between_checkpoints_have_the_released_bytes(platform):
+    hashes = hash_versions(EXPECTED["unfinished_run"], UNFINISHED_VERSION, platform)
+    assert hashes == EXPECTED["version_hashes"]
+
+
+def test_unfinished_run_continues_from_its_latest_version(platform):
+    """A release with another kernel version cannot resume it, and needs a warm start."""
+    run_id = EXPECTED["unfinished_run"]
+    try:
+        result = scatterfit.resume(run_id, platform=platform)
+    except scatterfit.InvalidJobError as error:
+        assert f"version = {UNFINISHED_VERSION}" in str(error)
+        base = {"warm_start_run": run_id, "warm_start_version": UNFINISHED_VERSION}
+        job = scatterfit.load_job(NIGHTLY_JOB | base | {"registry": None}, DATES[1])
+        result = scatterfit.train(job, platform=platform)
+    assert result.state == "succeeded"
