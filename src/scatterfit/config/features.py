@@ -138,6 +138,9 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """The keys that this spec and its warm-start chain have used, also for dropped fields."""
     column_types: dict[str, str] = {}
     """The sampled type of each column that an expression reads. In version 2, a `ColumnType`."""
+    object_structures: dict[str, str] = {}
+    """For the columns of JSON objects that an expression reads as structs, the sampled members as
+    DuckDB's `json_structure` gives them. A member that had no value is `NULL`."""
     expression_types: dict[str, dict[str, InputType]] = {}
     """By the job key of an expression, the type of each input column. Empty in version 2."""
     profiles: tuple[FieldProfile, ...] = ()
@@ -174,6 +177,11 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     is_provisional: bool = False
     """Whether inspection is still sampling, so that batches need `value_samples`, and values
     outside `column_types` are reported."""
+
+    @property
+    def is_type_survey(self) -> bool:
+        """Whether inspection only looks for values outside the sampled types, and keeps no row."""
+        return self.is_provisional and bool(self.column_types) and not self.expression_types
 
     def get_value_rules(self, name: str) -> ValueRules:
         """Return the rules of the column `name`."""

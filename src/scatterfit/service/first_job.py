@@ -55,13 +55,18 @@ def _flatten_fields(fields: Iterable[pa.Field]) -> Iterator[pa.Field]:
         yield from _flatten_fields(field.flatten()) if pa.types.is_struct(field.type) else [field]
 
 
+def _is_fraction_type(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_floating(kind) or pa.types.is_decimal(kind))
+
+
 def _choose_role(field: pa.Field) -> str:
     """An integer is categorical by default, because binning an identifier loses all of it."""
     words = " ".join(_WORD.findall(field.name)).lower() or field.name
     kind = field.type
     if pa.types.is_nested(kind):
         is_plain_list = hasattr(kind, "value_type") and not pa.types.is_nested(kind.value_type)
-        return "categorical" if is_plain_list else "unsupported types"
+        is_category_list = is_plain_list and not _is_fraction_type(kind.value_type)
+        return "categorical" if is_category_list else "unsupported types"
     if pa.types.is_null(kind):
         return "unsupported types"
     is_cyclic = find_time_unit(field.name) in (None, "hour", "weekday")
@@ -70,7 +75,6 @@ def _choose_role(field: pa.Field) -> str:
         return "times (see data.time)"
     if _ROW_ID.fullmatch(words):
         return "row ids (see data.row_id)"
-    is_fraction = pa.types.is_floating(kind) or pa.types.is_decimal(kind)
     is_quantity = pa.types.is_integer(kind) and _QUANTITY.fullmatch(words)
-    is_numeric = is_fraction or is_quantity or pa.types.is_temporal(kind)
+    is_numeric = _is_fraction_type(kind) or is_quantity or pa.types.is_temporal(kind)
     return "numeric" if is_numeric and words.split()[-1:] != ["id"] else "categorical"

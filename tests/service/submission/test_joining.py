@@ -37,7 +37,7 @@ def labelling(request, monkeypatch):
     if request.param != "joined":
         monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
     if request.param == "random labels":
-        monkeypatch.setattr("scatterfit.data.sampling.sampled_labels.MAX_COMPLETE_SIZE", 0)
+        monkeypatch.setattr("scatterfit.data.join.sampled_labels.MAX_COMPLETE_SIZE", 0)
         monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     return request.param
 
@@ -89,7 +89,7 @@ def test_holdout_without_closed_rows_has_no_metrics(labelling):
 
 def test_client_reads_a_bounded_number_of_files_of_large_streams(tmp_path, monkeypatch):
     monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.sampling.sampled_labels.MAX_COMPLETE_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.join.sampled_labels.MAX_COMPLETE_SIZE", 0)
     IMPRESSIONS.to_parquet(tmp_path / "rows")
     for index, events in EVENTS["clicked"].groupby(EVENTS["clicked"].id // 100):
         events.to_csv(tmp_path / f"clicks-{index}.csv", index=False)

@@ -117,6 +117,19 @@ def _check_column_names(config: DataConfig) -> None:
                 f"{_format_key(derived)} differs from the column {name!r} only in letter case; "
                 "spell them alike, or rename the derived column"
             )
+    readers: list[tuple[str | None, str]] = [
+        (None, name) for name in [*names, *filter(None, [config.time])]
+    ]
+    for step in list_steps(config, config.derived, has_filter=True):
+        readers += [(step.name, name) for name in step.direct_input_names]
+    for reader, name in readers:
+        parent, _, field = name.partition(".")
+        if field and name not in config.derived and _find_derived(parent, reader, config.derived):
+            raise ValueError(
+                f"{name!r} names a stored field, but {parent!r} is a derived column. For a field "
+                f"of the derived column, write {parent}['{field}'] in an expression; for the "
+                "stored field, rename the derived column"
+            )
 
 
 def check_label_sources(config: DataConfig) -> None:

@@ -1,6 +1,7 @@
 """Selects the columns that a job names from record batches. Only imported for table input."""
 
 from collections.abc import Sequence
+from itertools import takewhile
 
 import numpy as np
 import pyarrow as pa
@@ -9,7 +10,7 @@ import pyarrow.compute as pc
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.columns import replace_views
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
-from scatterfit.data.arrow.maps import is_map_type, look_up_key
+from scatterfit.data.arrow.maps import get_map_value_type, is_map_type, look_up_key
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import (
     ColumnFinder,
@@ -24,6 +25,10 @@ from scatterfit.errors import InvalidInputError
 
 FieldPath = tuple[str, ...]
 """The names of nested struct fields, from the outside in. Lists between them have no name."""
+
+
+class _MapKey(str):
+    """A part of a `FieldPath` that is the key of a map."""
 
 
 class ColumnSelector:
@@ -65,12 +70,14 @@ class ColumnSelector:
     def list_field_paths(self, schema: pa.Schema) -> list[tuple[int, FieldPath | None]]:
         """Return the column index and the struct fields below it, for each name that is stored.
 
-        The path is None for an optional field that its column lacks.
+        A path ends at a map, because any key needs all of it. It is None for an optional field
+        that its column lacks.
         """
-        paths = []
+        paths: list[tuple[int, FieldPath | None]] = []
         for name, (index, field_name) in self._paths.items():
             path, is_complete = self._resolve_path(name, schema.field(index).type, field_name)
-            paths.append((index, path if is_complete else None))
+            fields = tuple(takewhile(lambda part: not isinstance(part, _MapKey), path))
+            paths.append((index, fields if is_complete or fields != path else None))
         return paths
 
     def describe_column(self, name: str) -> str:
@@ -87,7 +94,10 @@ class ColumnSelector:
             while is_list_type(kind) and not _has_key(kind, field_name):
                 kind = kind.value_type
             if _has_key(kind, field_name):
-                return (*path, field_name), True
+                kind = get_map_value_type(kind)
+                key, field_name = self._split_key(field_name, kind)
+                path += (_MapKey(key),)
+                continue
             if kind in (pa.null(), pa.struct([])):  # Inferred from only null or empty values.
                 return path, False
             names = [field.name for field in kind] if pa.types.is_struct(kind) else []
@@ -105,6 +115,18 @@ class ColumnSelector:
             field_name = found.field_name
         return path, True
 
+    def _split_key(self, name: str, value_type: pa.DataType) -> tuple[str, str | None]:
+        """Return the map key with which `name` starts, and the rest. A key may contain dots."""
+        while is_list_type(value_type) and not is_map_type(value_type):
+            value_type = value_type.value_type
+        parts = name.split(".")
+        if len(parts) == 1 or not pa.types.is_nested(value_type):
+            return name, None
+        splits = [(".".join(parts[:i]), ".".join(parts[i:])) for i in range(1, len(parts))]
+        names = value_type.names if pa.types.is_struct(value_type) else []
+        finder = ColumnFinder(names, self._file_name)
+        return next((split for split in splits if finder.find_path(split[1])), splits[0])
+
     def _is_map(self, name: str) -> bool:
         """Return whether `name` had maps in training. A struct from dicts has only their keys."""
         paths = get_features(self._config).object_paths
@@ -113,7 +135,7 @@ class ColumnSelector:
     def _extract_field(self, array: pa.Array, path: FieldPath, is_complete: bool) -> pa.Array:
         """A field is null where a parent is null. The field of a list of structs is a list."""
         if path and _has_key(array.type, path[0]):
-            return look_up_key(array, path[0])
+            return self._extract_field(look_up_key(array, path[0]), path[1:], is_complete)
         if is_list_type(array.type) and (path or not is_complete):
             offsets, elements = flatten_lists(array)
             values = self._extract_field(elements, path, is_complete)

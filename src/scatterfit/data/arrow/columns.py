@@ -19,6 +19,7 @@ from scatterfit.data.features.profiles import hash_text
 _PADDING = np.zeros(8, np.uint8)
 BINARY_TYPES = {pa.binary(), pa.large_binary(), pa.binary_view()}
 STRING_TYPES = {pa.string(), pa.large_string(), pa.string_view(), *BINARY_TYPES}
+_LARGE_TYPES = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}
 _OFFSET_TYPES = {
     pa.string(): "i4",
     pa.binary(): "i4",
@@ -246,8 +247,21 @@ def _convert_entries(
 
 def replace_views(array: pa.Array) -> pa.Array:
     """Return `array` without a view type, for which Arrow's `take` and `filter` have no kernel."""
-    large_types = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
-    return array.cast(large_types[array.type]) if array.type in large_types else array
+    kind = replace_view_types(array.type)
+    return array if kind == array.type else array.cast(kind)
+
+
+def replace_view_types(kind: pa.DataType) -> pa.DataType:
+    """Return `kind` with large strings and binaries instead of their views, at every depth."""
+    if pa.types.is_dictionary(kind):
+        return pa.dictionary(kind.index_type, replace_view_types(kind.value_type), kind.ordered)
+    fields = list(map(kind.field, range(kind.num_fields)))
+    replaced = [field.with_type(replace_view_types(field.type)) for field in fields]
+    if replaced == fields:
+        return _LARGE_TYPES.get(kind.id, kind)
+    if pa.types.is_map(kind):
+        return pa.map_(*replaced[0].type)
+    return pa.struct(replaced) if pa.types.is_struct(kind) else pa.large_list(replaced[0])
 
 
 def get_strings(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:

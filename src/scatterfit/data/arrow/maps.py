@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from scatterfit.data.arrow.columns import replace_views
 from scatterfit.data.arrow.lists import flatten_lists, is_list_type
 
 
@@ -14,6 +15,11 @@ def is_map_type(kind: pa.DataType) -> bool:
         return bool(pa.types.is_map(kind))
     entry = kind.value_type
     return bool(pa.types.is_struct(entry) and entry.names == ["key", "value"])
+
+
+def get_map_value_type(kind: pa.DataType) -> pa.DataType:
+    """Return the type of the values of a type that `is_map_type` accepts."""
+    return kind.field(0).type.field(1).type
 
 
 def flatten_map(array: pa.Array) -> tuple[NDArray[np.int64], pa.Array, pa.Array]:
@@ -46,4 +52,4 @@ def look_up_key(array: pa.Array, key: str) -> pa.Array:
     matches = pc.indices_nonzero(pc.equal(keys.cast(pa.large_string()), key)).to_numpy()
     indices = np.full(len(array), -1)
     indices[np.searchsorted(offsets, matches.astype(np.int64), side="right") - 1] = matches
-    return values.take(pa.array(indices, mask=indices < 0))
+    return replace_views(values).take(pa.array(indices, mask=indices < 0))

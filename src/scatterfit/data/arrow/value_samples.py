@@ -39,7 +39,13 @@ def sample_values(
         (name, False) for name in dict.fromkeys([*names, *config.segments]) if name in arrays
     )
     for name, is_numeric in columns:
+        # A table presents a partition value as a stored column.
+        is_partition = isinstance(sources.get(name), str) or (
+            config.table_schemas and find_partition_values(context.file_name, [name])
+        )
         array = arrays[name]
+        if is_partition and array.type == pa.null():  # It is a spelling beside the partition `NA`.
+            array = array.cast(pa.string())
         is_list = is_list_type(array.type)
         values = get_plain_values(array.flatten() if is_list else array)
         if is_numeric or not (values.type in STRING_TYPES or pa.types.is_floating(values.type)):
@@ -55,13 +61,9 @@ def sample_values(
         has_floats = has_json_numbers or pa.types.is_floating(values.type)
         if is_list and has_floats and not is_numeric and name not in config.derived:
             _check_not_vectors(ValueSample(name, False, context.file_name, records))
-        if file_format == "jsonl":  # JSON has one type of number, in which 7.0 is 7.
+        if file_format == "jsonl" and not is_partition:  # In JSON, the number 7.0 is 7.
             is_whole = records[:, 0] & WHOLE_NUMBER != 0
             records[is_whole, 2] = records[is_whole, 1]
-        # A table presents a partition value as a stored column.
-        is_partition = isinstance(sources.get(name), str) or (
-            config.table_schemas and find_partition_values(context.file_name, [name])
-        )
         file_name = "" if is_partition else context.file_name
         sample = ValueSample(name, is_numeric, file_name, records)
         if values.type not in STRING_TYPES:

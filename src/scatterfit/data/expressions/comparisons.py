@@ -10,13 +10,14 @@ import pyarrow.compute as pc
 from scatterfit.config.sql.analysis import Comparison, list_comparisons, list_prefix_comparisons
 from scatterfit.config.sql.syntax import Expression
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
-from scatterfit.data.expressions.conversion import decode_strings, get_value_type
-from scatterfit.data.expressions.detection import NUMBER_PATTERN
-from scatterfit.data.expressions.queries import TypedArray
+from scatterfit.data.expressions.conversion import NUMBER_PATTERN, decode_strings, get_value_type
+from scatterfit.data.expressions.queries import TypedArray, run_query
 
 _ISO_DATE = r"^\d{4}-\d\d-\d\d"
 _ISO_TIME = rf"{_ISO_DATE}([T ]\d.*|[T ]|[-_/]\d\d)?$"
 _ISO_LITERAL = re.compile(rf"{_ISO_TIME}|\d{{4}}-\d\d$")
+_FIRST_TIME = "2000-01-01 00:00:00"
+_OTHER_SEPARATORS = {"T": " ", " ": "T"}
 _AFTER_YEAR = r"(0[1-9]|1[0-2])((0[1-9]|[12]\d|3[01])(([01]\d|2[0-4])\d*)?)?"
 _DATE_WITH_CENTURY = re.compile(rf"(19|20)\d\d{_AFTER_YEAR}")
 _MONTH_NAME = (
@@ -39,6 +40,17 @@ def is_invalid_for_numbers(comparison: Comparison) -> bool:
         _ISO_LITERAL.match(text) or (comparison.is_ordering and not re.match(NUMBER_PATTERN, text))
         for text in comparison.strings
     )
+
+
+def is_invalid_for_times(comparison: Comparison) -> bool:
+    """Return whether `comparison` needs a time where its literal is neither one nor its start."""
+    for text in comparison.strings:
+        if comparison.is_ordering or re.match(_ISO_DATE, text):
+            readings = TypedArray(pa.array([text, text + _FIRST_TIME[len(text) :]]))
+            if run_query("TRY_CAST(c0 AS TIMESTAMPTZ) IS NULL", [readings], 2).array.false_count:
+                continue
+            return True
+    return False
 
 
 def list_column_comparisons(expression: Expression, name: str) -> list[Comparison]:
@@ -121,7 +133,11 @@ def _check_date_notation(
     """
     if _ISO_LITERAL.match(literal):
         values = _list_texts(array)
-        values = values.filter(pc.invert(pc.match_substring_regex(values, _ISO_DATE)))
+        is_other = pc.invert(pc.match_substring_regex(values, _ISO_DATE))
+        # On the literal's own day, a space sorts before "T" whatever the time.
+        if literal[11:] and (separator := _OTHER_SEPARATORS.get(literal[10])):
+            is_other = pc.or_(is_other, pc.starts_with(values, literal[:10] + separator))
+        values = values.filter(is_other)
         if not is_ordering:
             day_pattern = _format_day_pattern(literal)
             values = values.filter(pc.match_substring_regex(values, day_pattern))

@@ -22,6 +22,8 @@ from scatterfit.data.arrow.maps import flatten_map
 from scatterfit.data.expressions.queries import TypedArray, parse_type, run_query
 from scatterfit.data.features.notations import NULL_MARKERS
 
+NUMBER_PATTERN = r"(?i)^ *[-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)? *$"
+
 _SQL_TYPE_NAMES = {
     "boolean": "BOOLEAN",
     "integer": "BIGINT",
@@ -169,7 +171,7 @@ class _Converter:
                 array = array.cast(pa.list_(array.type.field(0)))
             _check_type(array, is_list_type(array.type))
             offsets, elements = flatten_lists(array)
-            values = self.convert(elements, children["child"])
+            values = self._convert_child(elements, children["child"])
             return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
         if array.type == pa.large_string():  # An object of JSON lines.
             if not self._is_exact:
@@ -181,15 +183,20 @@ class _Converter:
                 return run_query(
                     f"if(c0, MAP {{}}::{target}, NULL)", [TypedArray(array.is_valid())], len(array)
                 ).array
-            keys, values = map(self.convert, entries, children.values())
+            keys, values = map(self._convert_child, entries, children.values())
             return pa.MapArray.from_arrays(offsets.astype(np.int32), keys, values, mask=mask)
         _check_type(array, pa.types.is_struct(array.type))
         stored = dict(
             zip((field.name.casefold() for field in array.type), array.flatten(), strict=True)
         )
         fields = [stored.get(name.casefold(), pa.nulls(len(array))) for name in children]
-        converted = list(map(self.convert, fields, children.values()))
+        converted = list(map(self._convert_child, fields, children.values()))
         return pa.StructArray.from_arrays(converted, list(children), mask=mask)
+
+    def _convert_child(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
+        """DuckDB 2.0 computes `list_has_any` and others wrongly on a nested dictionary."""
+        array = self.convert(array, target)
+        return array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
 
 
 def _parse_json(array: pa.Array, target: DuckDBPyType) -> pa.Array:
@@ -240,7 +247,10 @@ def _convert_to_float(array: pa.Array, target: DuckDBPyType | None = None) -> pa
     is_valid &= ~is_time.to_numpy(zero_copy_only=False)
     if not is_valid.all():
         raise InvalidValuesError(array, ~is_valid, "a number")
-    return pa.array(numbers, from_pandas=True)
+    # The parser of numeric features decides what is a number, but it is not correctly rounded.
+    decimals = _set_null(array, pc.invert(pc.match_substring_regex(array, NUMBER_PATTERN)))
+    exact = pc.ascii_trim(decimals, " ").cast(pa.float64())
+    return pc.coalesce(exact, pa.array(numbers, from_pandas=True))
 
 
 def _convert_to_integer(array: pa.Array, target: DuckDBPyType | None = None) -> pa.Array:

@@ -1,7 +1,8 @@
 """Finds the SQL type of a column: the one that its source declares, or else that of its text."""
 
+import json
 from collections.abc import Sequence
-from typing import Literal
+from typing import Any, Literal
 
 import duckdb
 import pyarrow as pa
@@ -12,11 +13,13 @@ from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map
 from scatterfit.data.expressions.conversion import (
+    NUMBER_PATTERN,
     convert_column,
+    decode_strings,
     decode_tokens,
     get_value_type,
 )
-from scatterfit.data.expressions.queries import get_type_name, parse_type
+from scatterfit.data.expressions.queries import TypedArray, get_type_name, parse_type, run_query
 
 Origin = Literal["declared", "text", "partition", "json"]
 """Where a column comes from. Text is that of a delimited file."""
@@ -24,8 +27,6 @@ TEXT_ORIGINS = frozenset(("text", "partition"))
 
 NULL_TYPE = '"NULL"'
 """The type of text that has had no value yet."""
-
-NUMBER_PATTERN = r"(?i)^ *[-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)? *$"
 
 _IMPLIED_PATTERNS = {
     "DOUBLE": NUMBER_PATTERN,
@@ -76,6 +77,40 @@ def detect_implied_type(samples: Sequence[pa.Array]) -> str:
         if (pc.mean(pc.match_substring_regex(strings, pattern)).as_py() or 0) > 0.5:
             return name
     return ""
+
+
+def flatten_strings(array: pa.Array) -> pa.Array | None:
+    """Return the strings of a column of strings, or of lists of them."""
+    while is_list_type(array.type):
+        array = array.flatten()
+    return decode_strings(array) if get_value_type(array) in STRING_TYPES else None
+
+
+def detect_structure(arrays: Sequence[pa.Array]) -> str:
+    """Return the `json_structure` of the JSON objects in `arrays`, or "" for other values."""
+    strings = [texts for array in arrays if (texts := flatten_strings(array)) is not None]
+    argument = [TypedArray(pa.concat_arrays(strings or [pa.nulls(0, pa.string())]))]
+    try:
+        structure = str(run_query("json_group_structure(c0::JSON)", argument, 0).array[0].as_py())
+    except duckdb.Error:
+        return ""
+    return structure if structure.startswith("{") else ""
+
+
+def has_new_members(sampled: str, detected: str, counts_absent: bool) -> bool:
+    """Return whether the structure `detected` has a value where `sampled` has only nulls.
+
+    With `counts_absent`, so does any member that `sampled` lacks.
+    """
+
+    def compare_members(old: Any, new: Any) -> bool:
+        if isinstance(old, list) and isinstance(new, list):
+            return any(map(compare_members, old, new))
+        if isinstance(old, dict) and isinstance(new, dict):
+            return any(compare_members(old[k], new[k]) if k in old else counts_absent for k in new)
+        return bool(old == "NULL" != new)
+
+    return compare_members(*(json.loads(text or NULL_TYPE) for text in (sampled, detected)))
 
 
 def _detect_text_type(array: pa.Array, is_quoted: bool) -> str:

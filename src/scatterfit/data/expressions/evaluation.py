@@ -26,7 +26,13 @@ from scatterfit.data.expressions.conversion import (
     convert_column,
     get_value_type,
 )
-from scatterfit.data.expressions.detection import TEXT_ORIGINS, Origin, detect_type
+from scatterfit.data.expressions.detection import (
+    TEXT_ORIGINS,
+    Origin,
+    detect_structure,
+    detect_type,
+    has_new_members,
+)
 from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.expressions.readings import check_readings
 from scatterfit.data.features.columns import ExpressionError
@@ -87,6 +93,8 @@ class Evaluator:
 
         `absences` has for some columns which rows lack them. `evaluate_rows` must have succeeded.
         """
+        if self.features.is_type_survey:
+            return set()
         if all(step.name for step in self.steps):
             return {True}
         outcomes: set[bool | None] = set()
@@ -136,6 +144,10 @@ class Evaluator:
             try:
                 if self.features.is_provisional:
                     self._check_sampled_types(step, inputs)
+                if self.features.is_type_survey:
+                    state.keep_rows(pa.repeat(False, state.row_count))
+                    state.derived |= {step.name: TypedArray(pa.nulls(0))} if step.name else {}
+                    continue
                 sql, arguments = state.bind_step(step, types)
                 # Serving computes a derived column as training did, whatever it compares.
                 if step.name is None or self.features.is_provisional:
@@ -164,6 +176,10 @@ class Evaluator:
             detected = detect_type(inputs[name], self.origins[name])
             if sampled is None or unify_types(sampled, detected) != sampled:
                 raise ColumnTypeError(f"column {name!r} has the type {detected}")
+            if (structure := self.features.object_structures.get(name)) is not None:
+                members = detect_structure([inputs[name]])
+                if has_new_members(structure, members, self.features.is_type_survey):
+                    raise ColumnTypeError(f"column {name!r} has the members {members:.200}")
 
     def _check_absent_columns(
         self, step: Step, arguments: Sequence[TypedArray], absent_names: set[str]

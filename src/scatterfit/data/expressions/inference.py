@@ -7,7 +7,7 @@ In a warm start, a feature keeps the types of the base, because they decide its 
 
 import math
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import reduce
 from itertools import islice, product
 
@@ -20,13 +20,13 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, InputType
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.config.sql.syntax import rewrite_for_version_2
-from scatterfit.data.arrow.columns import STRING_TYPES
-from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.row_hashing import RowFailure
-from scatterfit.data.expressions.comparisons import is_invalid_for_numbers, list_column_comparisons
+from scatterfit.data.expressions.comparisons import (
+    is_invalid_for_numbers,
+    is_invalid_for_times,
+    list_column_comparisons,
+)
 from scatterfit.data.expressions.conversion import (
-    decode_strings,
-    get_value_type,
     resolve_column_type,
 )
 from scatterfit.data.expressions.detection import (
@@ -34,16 +34,20 @@ from scatterfit.data.expressions.detection import (
     TEXT_ORIGINS,
     Origin,
     detect_implied_type,
+    detect_structure,
     detect_type,
+    flatten_strings,
 )
 from scatterfit.data.expressions.evaluation import EvaluatedRows, Evaluator
-from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
+from scatterfit.data.expressions.queries import run_query, unify_types
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.schema import list_job_steps
 from scatterfit.errors import InvalidInputError
 
 MAX_TRIAL_COUNT = 256
 """The combinations of types that are tried for one expression."""
+MAX_SURVEY_COUNT = 16
+"""Objects whose keys are data have new members in every batch."""
 COMPARED_ROW_COUNT = 64
 """The rows of a sample on which other types must give a feature the values of the base."""
 
@@ -54,6 +58,38 @@ _WIDTH = re.compile(r"\bU?(TINY|SMALL|BIG|HUGE)?INT(EGER)?\b|(?<=DECIMAL\()\d+")
 _NUMBER_TYPE = re.compile(r"\w*INT(EGER)?|DECIMAL\(\d+,\d+\)|FLOAT|DOUBLE")
 _NUMBER_TYPES = ("BIGINT", "HUGEINT", "DOUBLE")
 _ALTERNATIVE_TYPES = ("VARCHAR", "BIGINT", "BOOLEAN", _INSTANT)
+
+
+def revise_types(
+    config: DataConfig,
+    base: DataConfig | None,
+    failures: list[ExpressionError],
+    read_sample: Callable[[DataConfig], object],
+) -> FeatureSpec:
+    """Return other types than those with which `config` has raised the last of `failures`.
+
+    If these rows suggest none, `read_sample` surveys the remaining ones, and those with other
+    types are added to `failures`. Raises the last failure if that does not help either.
+    """
+    error = failures[-1]
+    features = get_features(config)
+    revised = infer_types(features, config, base, failures)
+    for _ in range(MAX_SURVEY_COUNT if features.is_provisional and revised.column_types else 0):
+        if revised != features:
+            break
+        structures = _detect_structures(failures)
+        survey = replace(revised, expression_types={}, object_structures=structures)
+        try:
+            read_sample(replace(config, features=survey))
+            break
+        except ExpressionError as failure:
+            failures.append(failure)
+            revised = infer_types(features, config, base, failures)
+        except InvalidInputError:  # The expression has failed before this row or file.
+            break
+    if revised == features:
+        raise error
+    return revised
 
 
 def infer_types(
@@ -67,6 +103,7 @@ def infer_types(
     steps = list_job_steps(config, has_label=True)
     column_types: dict[str, str] = {}
     candidates = {}
+    structures = _detect_structures(failures)
     for name in list_input_names(steps):
         samples = [failure.sample[name] for failure in failures]
         column_types[name] = reduce(unify_types, (detect_type(*sample) for sample in samples))
@@ -76,7 +113,9 @@ def infer_types(
                 replace(declared, name=declared.name.replace("TIMESTAMP", _INSTANT))
             ]
         else:
-            candidates[name] = _list_candidates(column_types[name], samples)
+            candidates[name] = _list_candidates(
+                column_types[name], samples, structures.get(name, "")
+            )
     features = replace(features, column_types=column_types, expression_types={})
     for count, step in enumerate(steps, 1):
         options = {
@@ -95,6 +134,14 @@ def infer_types(
         features = _select_trial(needed, trials, failures) if len(trials) > 1 else trials[0]
         if inherited and features != trials[0]:
             _check_equal_values(needed, trials[0], features, failures)
+    struct_names = {
+        name
+        for types in features.expression_types.values()
+        for name, input_type in types.items()
+        if input_type.name.startswith("STRUCT")
+    }
+    structures = {name: text for name, text in structures.items() if text and name in struct_names}
+    features = replace(features, object_structures=structures)
     return _widen_types(steps, features, failures, config.column_types) if base else features
 
 
@@ -136,13 +183,14 @@ def _rank_string_type(
     step: Step,
     failures: list[ExpressionError],
 ) -> list[InputType]:
-    """Return the `candidates` of a column of numbers with VARCHAR removed, first or unchanged."""
+    """Return the `candidates` of numbers or times with VARCHAR removed, first or unchanged."""
     detected, *others = candidates
-    if not others or detected.name not in _NUMBER_TYPES:
+    is_time = detected.name in ("DATE", "TIMESTAMP", _INSTANT)
+    if not others or not (is_time or detected.name in _NUMBER_TYPES):
         return candidates
     comparisons = list_column_comparisons(step.expression, name)
     # Any comparison of strings succeeds, so it would turn a failed cast into wrong rows.
-    if any(map(is_invalid_for_numbers, comparisons)):
+    if any(map(is_invalid_for_times if is_time else is_invalid_for_numbers, comparisons)):
         return [candidate for candidate in candidates if candidate.name != "VARCHAR"]
     # As in DuckDB, the partition `2.10` is a string. But a cast to an integer operand would round.
     is_partition = any(failure.sample[name][1] == "partition" for failure in failures)
@@ -170,7 +218,8 @@ def _inherit_types(
         return {}
     types = {}
     for name, candidates in options.items():
-        is_open = name in config.column_types or NULL_TYPE in features.column_types[name]
+        sampled = features.column_types[name] + features.object_structures.get(name, "")
+        is_open = name in config.column_types or NULL_TYPE in sampled
         # The width of a number changes no value, and rows outside the sample may need it.
         type_names = candidates[0].name, base_types[name].name
         if len({_WIDTH.sub("", type_name) for type_name in type_names}) == 1:
@@ -280,19 +329,20 @@ def _evaluate_sample(
     return [evaluated._replace(failures=failures)]
 
 
-def _list_candidates(type_name: str, samples: list[tuple[pa.Array, Origin]]) -> list[InputType]:
+def _list_candidates(
+    type_name: str, samples: list[tuple[pa.Array, Origin]], structure: str
+) -> list[InputType]:
     """Return the types to try for a column whose samples have the type `type_name`."""
     origins = {origin for array, origin in samples if not pa.types.is_null(array.type)}
     arrays = [] if "BLOB" in type_name else [array for array, _ in samples]
-    strings = [texts for array in arrays if (texts := _get_strings(array)) is not None]
+    strings = [texts for array in arrays if (texts := flatten_strings(array)) is not None]
     names = [type_name.replace(NULL_TYPE, "VARCHAR")]
     if origins != {"declared"} or NULL_TYPE in type_name:
         suffix = "[]" * type_name.count("[]")
         names += [name + suffix for name in _ALTERNATIVE_TYPES]
         names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
         names += ["DOUBLE"] * (type_name == "VARCHAR")
-        if "json" in origins:
-            names += [name + suffix for name in _detect_object_types(strings)]
+        names += [name + suffix for name in _convert_structure(structure)] if structure else []
     # Reading these strings as numbers changes them.
     pattern = r"^(\+\d+|0\d+|\d+\.\d*|-?\d{19,})$"
     is_verbatim = any(pc.match_substring_regex(texts, pattern).true_count for texts in strings)
@@ -305,20 +355,18 @@ def _list_candidates(type_name: str, samples: list[tuple[pa.Array, Origin]]) -> 
     ]
 
 
-def _get_strings(array: pa.Array) -> pa.Array | None:
-    """Return the strings of a column of strings, or of lists of them."""
-    while is_list_type(array.type):
-        array = array.flatten()
-    return decode_strings(array) if get_value_type(array) in STRING_TYPES else None
-
-
-def _detect_object_types(strings: list[pa.Array]) -> list[str]:
-    """Return the struct type of strings that are JSON objects."""
+def _convert_structure(structure: str) -> list[str]:
+    """Return the struct type of a result of `detect_structure`, if it has one."""
+    literal = structure.replace('"UBIGINT"', '"BIGINT"').replace("'", "''")
     try:
-        argument = [TypedArray(pa.concat_arrays(strings or [pa.nulls(0, pa.string())]))]
-        structure = run_query("json_group_structure(c0::JSON)", argument, 0).array[0].as_py()
-        literal = str(structure).replace('"UBIGINT"', '"BIGINT"').replace("'", "''")
         name = run_query(f"from_json('{{}}', '{literal}')", [], 1).type_name
     except duckdb.Error:
         return []
     return [name.replace(NULL_TYPE, "VARCHAR")] if name and name.startswith("STRUCT") else []
+
+
+def _detect_structures(failures: list[ExpressionError]) -> dict[str, str]:
+    """Return `detect_structure` of each column that some sample has read from JSON lines."""
+    samples = [failure.sample for failure in failures]
+    names = [name for name in samples[0] if any(sample[name][1] == "json" for sample in samples)]
+    return {name: detect_structure([sample[name][0] for sample in samples]) for name in names}

@@ -6,7 +6,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.features.columns import ExpressionError, get_features
+from scatterfit.data.features.columns import ExpressionError
 
 Result = TypeVar("Result")
 
@@ -18,10 +18,7 @@ def call_with_types(function: Callable[[DataConfig], Result], config: DataConfig
         try:
             return function(config)
         except ExpressionError as error:
-            from scatterfit.data.expressions.inference import infer_types
+            from scatterfit.data.expressions.inference import revise_types
 
             failures.append(error)
-            features = infer_types(get_features(config), config, None, failures)
-            if features == config.features:
-                raise
-            config = replace(config, features=features)
+            config = replace(config, features=revise_types(config, None, failures, function))

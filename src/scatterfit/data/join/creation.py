@@ -12,11 +12,14 @@ from scatterfit.config.features import FeatureSpec
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.expressions.typed_calls import call_with_types
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.formats.interface import Layout
 from scatterfit.data.join.reading import create_key_reader
 from scatterfit.data.join.record_kernels import PADDING_SIZE
 from scatterfit.data.join.source import RecordWriter, convert_times
 from scatterfit.data.join.spec import KeyInput, LabelJoin
+from scatterfit.data.sampling.features import sample_types
+from scatterfit.data.schema import list_job_steps
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
 
@@ -107,6 +110,9 @@ def _isolate_keys(config: DataConfig) -> DataConfig:
 def _create_input(
     config: DataConfig, files: Sequence[InputFile], requires_times: bool, source: FileSource
 ) -> KeyInput:
+    if list_job_steps(config, has_label=True) and not get_features(config).expression_types:
+        config = sample_types(files, config, source)
+
     def estimate_sizes(typed: DataConfig) -> KeyInput:
         stream = KeyInput(files=tuple(files), config=typed, requires_times=requires_times)
         if not stream.size:

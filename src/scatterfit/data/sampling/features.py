@@ -1,6 +1,8 @@
 """Resolves the feature spec from the rows that inspection reads anyway."""
 
 import dataclasses
+from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -8,7 +10,9 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import RowOptions
+from scatterfit.data.expressions.typed_calls import call_with_types
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.columns import (
     ExpressionError,
@@ -22,7 +26,8 @@ from scatterfit.data.profile.observed_values import apply_profile, profile_sampl
 from scatterfit.data.sampling.bin_choice import choose_bins
 from scatterfit.data.sampling.rule_choice import choose_value_rules, list_watched_notations
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
-from scatterfit.data.sampling.sampler import Sampler
+from scatterfit.data.sampling.sampler import MAX_DOWNLOAD_SIZE, Sampler
+from scatterfit.data.sources.caching import CachingSource
 
 
 def inspect_features(
@@ -60,6 +65,22 @@ def inspect_features(
     return config, [s._replace(rows=dataclasses.replace(s.rows, value_samples=())) for s in samples]
 
 
+def sample_types(files: Sequence[InputFile], config: DataConfig, source: FileSource) -> DataConfig:
+    """Return `config`, which has no fields, with types that hold a sample of all `files`."""
+    read_sample = partial(_read_first_sample, files, CachingSource(source, MAX_DOWNLOAD_SIZE))
+    provisional = replace(config, features=replace(get_features(config), is_provisional=True))
+    features = get_features(call_with_types(read_sample, provisional))
+    return replace(config, features=replace(features, is_provisional=False))
+
+
+def _read_first_sample(
+    files: Sequence[InputFile], source: FileSource, config: DataConfig
+) -> DataConfig:
+    """Evaluate the expressions of `config` on a sample, which need not keep a row."""
+    Sampler(files, source).read_samples(RowRequest(config, get_columns(config)), needs_rows=False)
+    return config
+
+
 def _join_values(samples: list[RowSample], config: DataConfig) -> NDArray[np.float32]:
     arrays = [s.rows.numeric_values for s in samples if s.rows.numeric_values is not None]
     return np.concatenate([np.empty((0, config.get_field_counts()[0]), np.float32), *arrays])
@@ -86,20 +107,20 @@ def _sample_with_lists(
         features = replace(
             create_feature_spec(config, base, list_names),
             column_types=typed.column_types,
+            object_structures=typed.object_structures,
             expression_types=typed.expression_types,
             is_provisional=True,
         )
+        provisional = replace(config, features=features)
         try:
-            provisional = replace(config, features=features)
             return provisional, _read_samples(sampler, provisional, options)
         except ListColumnError as error:
             if list_names.issuperset(error.column_names):
                 raise
             list_names.update(error.column_names)
         except ExpressionError as error:
-            from scatterfit.data.expressions.inference import infer_types
+            from scatterfit.data.expressions.inference import revise_types
 
             failures.append(error)
-            typed = infer_types(features, config, base, failures)
-            if typed == features:
-                raise
+            read_sample = partial(_read_first_sample, sampler.files, sampler.source)
+            typed = revise_types(provisional, base, failures, read_sample)

@@ -102,8 +102,11 @@ class Sampler:
         self._search_stride = 1
         self._divisor = ROW_GROUP_DIVISOR
 
-    def read_samples(self, request: RowRequest) -> list[RowSample]:
-        """Return samples in input order. Raises `InvalidInputError` for what is invalid in them."""
+    def read_samples(self, request: RowRequest, needs_rows: bool = True) -> list[RowSample]:
+        """Return samples in input order. Raises `InvalidInputError` for what is invalid in them.
+
+        With `needs_rows`, samples that keep too few rows are replaced by larger ones.
+        """
         if request.config.time is not None:  # The choice of the order needs them.
             request = request._replace(columns=request.columns._replace(has_times=True))
         if request.config.row_id:  # Tuning drops duplicates and held-out rows by them.
@@ -121,7 +124,7 @@ class Sampler:
         while True:
             samples = self._sample_rows(request, self._efforts[0])
             row_count = sum(sample.rows.row_count for sample in samples if not sample.is_probe)
-            if row_count >= MIN_KEPT_ROW_COUNT * self._efforts[0]:
+            if not needs_rows or row_count >= MIN_KEPT_ROW_COUNT * self._efforts[0]:
                 return samples
             if len(self._efforts) == 1:
                 return self._search_kept_rows(request, samples)

@@ -187,4 +187,4 @@ def _format_value(value: object) -> str | None:
         return value.decode(errors="backslashreplace")
     if isinstance(value, bool):
         return str(value).lower()
-    return None if value is None else str(value)
+    return None if value in (None, "") else str(value)  # Delta Lake reads "" as null.

@@ -91,7 +91,7 @@ class PartitionIndex:
     def _iterate_values(self, file: LiveFile) -> Iterator[tuple[str, str, Hashable]]:
         """Yield each key by which a pattern can select `file`, a spelling and the typed value."""
         for key, text in file.partition.items():
-            for spelling in filter(None, (text, format_partition_value(text or None))):
+            for spelling in (format_partition_value(text), *filter(None, [text])):
                 yield key, spelling, self._parse_value(key, text)
         for key, text in parse_partitions(file.name.removeprefix(self._root)).items():
             value = self._parse_value(key, text)
@@ -112,7 +112,7 @@ class PartitionIndex:
         # It means one value: encoded as by Hive, or else literal, or else encoded as by Iceberg.
         texts = [unquote(pattern), pattern, unquote_plus(pattern)]
         values = [self._parse_value(key, text) for text in texts]
-        values += [None] * (pattern in _NULL_SPELLINGS)
+        values += [None] * (pattern in (*_NULL_SPELLINGS, ""))
         selection = next((indices[value] for value in values if value in indices), set())
         return selection | {
             index for index in candidates if self._may_contain(index, key, texts[0])
@@ -133,7 +133,7 @@ class PartitionIndex:
 def _parse_value(text: str | None, type_name: str | None) -> Hashable:
     """Return equal results for all spellings of one value of the Arrow type `type_name`."""
     if not (text and type_name):
-        return text or None
+        return text
     with suppress(ValueError, ArithmeticError):  # Such a text equals no value of the type.
         if type_name.startswith(("date", "timestamp")):
             time = datetime.fromisoformat(text)

@@ -1,7 +1,7 @@
 """Leaves out the files of writes that are in progress, have failed or were replaced."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import msgspec
 
@@ -12,6 +12,11 @@ from scatterfit.errors import InvalidInputError
 
 _TEMPORARY_SUFFIXES = ("._COPYING_", ".tmp", ".partial", "_.gstmp", ".filepart", ".crdownload")
 """Of Hadoop, Flume, rclone, gsutil, WinSCP and Chrome, which rename a file once it is complete."""
+_DOWNLOAD = re.compile(r"(?P<target>.*)\.(part|(?=\d*[A-Fa-f])[\dA-Fa-f]{8})")
+"""Of Firefox, Transmission and the AWS CLI. Complete files, such as Dask's `0.part`, match too."""
+_PARTIAL_FILE = re.compile(r".*\.[A-Za-z][A-Za-z\d]*\.part")
+_STAGING_DIRECTORY = "+tmp"
+"""Of Kafka's HDFS sink."""
 _TRANSACTION_FILE = re.compile(r"(?P<directory>.*/)(?P<name>part-[^/]*?tid-(?P<id>\d+)-[^/]*)")
 _TRANSACTION_MARKER = re.compile(r"_(?P<state>started|committed)_(?P<id>\w+)")
 
@@ -29,6 +34,11 @@ def remove_unfinished_files(
     """Return the complete ones of the `files` that `pattern` matches. It may ask for a suffix."""
     suffixes = tuple(suffix for suffix in _TEMPORARY_SUFFIXES if not pattern.endswith(suffix))
     files = [file for file in files if not file.name.endswith(suffixes)]
+    if _STAGING_DIRECTORY not in pattern:
+        files = [file for file in files if f"/{_STAGING_DIRECTORY}/" not in file.name]
+    if not pattern.endswith(".part"):
+        all_names = {file.name for file in files}
+        files = [file for file in files if not _is_download(file.name, all_names)]
     names = (file.name for file in files if "tid-" in file.name)
     matches = list(filter(None, map(_TRANSACTION_FILE.fullmatch, names)))
     directories = sorted({match["directory"] for match in matches})
@@ -36,6 +46,12 @@ def remove_unfinished_files(
     commits = dict(zip(directories, results, strict=True))
     excluded_names = {m.string for m in matches if not _is_committed(m, commits[m["directory"]])}
     return [file for file in files if file.name not in excluded_names]
+
+
+def _is_download(name: str, all_names: Container[str]) -> bool:
+    """Return whether `name` is a temporary name for a file that has an extension, or exists."""
+    match = _DOWNLOAD.fullmatch(name)
+    return bool(match and (match["target"] in all_names or _PARTIAL_FILE.fullmatch(name)))
 
 
 def _is_committed(file: re.Match[str], commits: dict[str, _Commit]) -> bool:

@@ -32,7 +32,7 @@ def prepare_labels(
     """The time of this call is bounded, whatever the size of the inputs."""
     from scatterfit.data.join.creation import create_join
     from scatterfit.data.join.local import run_join
-    from scatterfit.data.sampling.sampled_labels import SampledLabelSource
+    from scatterfit.data.join.sampled_labels import SampledLabelSource
 
     row_files = list(selection.listed_rows)
     has_joined_holdout = bool(config.holdout_range)

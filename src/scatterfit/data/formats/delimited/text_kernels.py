@@ -161,7 +161,7 @@ def _unquote_row(
     """
     _store_separator(separators, 0, output - 1)
     state = _FIELD_START
-    size = 0
+    size = token_start = 0
     column_count = 0
     address = start - 1
     while address < last:
@@ -195,10 +195,13 @@ def _unquote_row(
                 is_blank = dialect.skips_empty_rows and size == column_count - 1
                 return VALID, address, (0 if is_blank else column_count)
             state = _FIELD_START
+            token_start = size + 1
         elif state == _FIELD_START:
-            state = _QUOTED if byte == _QUOTE else _FIELD_START if byte == _SPACE else _UNQUOTED
-            if state != _UNQUOTED:
+            if byte == _QUOTE:  # The spaces before an opening quote are outside the value.
+                state = _QUOTED
+                size = token_start
                 continue
+            state = _FIELD_START if byte == _SPACE else _UNQUOTED
         elif state != _UNQUOTED:
             if byte != _SPACE and byte != _CARRIAGE_RETURN:
                 return TEXT_AFTER_QUOTE, address, column_count
@@ -300,9 +303,11 @@ def split_row(
             elif dialect.may_be_unquoted and _are_lines_rows(start, end, dialect):
                 status = QUOTED_ROWS
         return status, (end + 1 if status == VALID else next_start), column_count
+    token_end = end
     while end > start and load_byte(end - 1) in (_CARRIAGE_RETURN, _SPACE):
         end -= 1
+        token_end = end if load_byte(end) == _CARRIAGE_RETURN else token_end
     _store_separator(separators, 0, start - 1)
-    _store_separator(separators, min(column_count, separators.last_index), end)
+    _store_separator(separators, min(column_count, separators.last_index), token_end)
     blank_size = column_count - 1 if dialect.skips_empty_rows else 0
     return VALID, next_start, (column_count if end - start > blank_size else 0)

@@ -16,6 +16,7 @@ import pyarrow.parquet as pq
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.column_selection import ColumnSelector
+from scatterfit.data.arrow.columns import replace_view_types
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.formats.frames.json_objects import (
     find_replacing_keys,
@@ -106,6 +107,7 @@ def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
     """Write the columns that the job trains on to the Parquet file `path`."""
     with translate_conversion_errors(name), translate_os_errors(name):
         table = read_frame(frame, name, config, has_label=True).read_all()
+        table = table.cast(pa.schema(replace_view_types(pa.struct(table.schema))))
         # Row groups affect the digest of a large input, so they are those of `to_parquet`.
         pq.write_table(table, path)
 
@@ -201,6 +203,9 @@ def _convert_objects(values: list[Any], paths: list[str]) -> pa.Array:
     a datetime among dates, and split a string among lists into its characters.
     """
     kinds = set(map(type, values)) - {NoneType}
+    if any(issubclass(kind, np.ma.MaskedArray) for kind in kinds):  # DuckDB's lists with a null.
+        values = [value.tolist() if np.ma.isMaskedArray(value) else value for value in values]
+        return _convert_objects(values, paths)
     is_nan_null = "NaN" not in paths
     if len(kinds) > 1 or "MAP" in paths:
         values = [None if _is_missing(value, is_nan_null) else value for value in values]

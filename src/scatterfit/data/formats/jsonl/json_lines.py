@@ -19,7 +19,7 @@ from scatterfit.data.formats.jsonl.json_kernels import PADDING, Bytes, Integers
 from scatterfit.data.formats.jsonl.key_presence import RenameDetector
 from scatterfit.data.formats.jsonl.nested_keys import observe_keys
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError, OverlongRowError
-from scatterfit.data.schema import MAX_JSON_ROW_SIZE, MAX_ROW_SIZE
+from scatterfit.data.schema import MAX_JSON_ROW_SIZE, MAX_ROW_SIZE, find_partition_values
 from scatterfit.errors import InvalidInputError
 
 MAX_SPAN_COUNT = 1 << 20
@@ -54,6 +54,7 @@ class JsonDecoder:
     expression reads, or "" until it is inferred. Such a column has lists whenever its type does,
     and has an object as JSON text. It and every list column use `pa.string()` if all their values
     are JSON strings. A column of `absent_names` has the null type in a batch without a value.
+    A batch in which no record has the key of a partition directory lacks that column.
     """
 
     def __init__(
@@ -81,6 +82,7 @@ class JsonDecoder:
         self._file_name = file_name
         self._tree = _KeyTree({name: name for name in names}, hashed_keys)
         self._defaults = default_values or {}
+        self._partition_names = list(find_partition_values(file_name, names))
         self._input_names = set(input_types)
         self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
         self._absent_names = absent_names
@@ -135,11 +137,18 @@ class JsonDecoder:
         columns = self._decode_members(text, members, self._tree, self._list_names)
         if self._rename_detector:
             self._rename_detector.check_batch(text, members, columns)
+        self._absences = {}  # A caller keeps those of earlier batches.
         for name in self._watched_names:
             is_null = columns[name].is_null().to_numpy(zero_copy_only=False)
             self._absences[name] = is_null & _find_absences(text, members, self._tree, name)
+        omitted_names = [
+            name
+            for name in self._partition_names
+            if not members[name].any() and columns[name].null_count == len(columns[name])
+        ]
         for name, value in self._defaults.items():
-            defaults = pc.if_else(members[name] == 0, pa.scalar(value, pa.large_string()), None)
+            default = pa.scalar(value or None, pa.large_string())
+            defaults = pc.if_else(members[name] == 0, default, None)
             columns[name] = _coalesce_arrays(columns[name], defaults)
         for name in self._list_names:
             columns[name] = _convert_to_lists(columns[name])
@@ -149,7 +158,7 @@ class JsonDecoder:
         for name in self._absent_names:
             if columns[name].null_count == len(columns[name]):
                 columns[name] = pa.nulls(len(columns[name]))
-        return columns
+        return {name: array for name, array in columns.items() if name not in omitted_names}
 
     def _decode_members(
         self, text: Bytes, members: Mapping[str, Integers], tree: _KeyTree, list_names: set[str]

@@ -4,6 +4,7 @@ import dataclasses
 import sys
 from collections.abc import Callable, Mapping
 from functools import cache, partial
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -57,6 +58,14 @@ Decoder = Callable[[Buffer, int, bool, int], DecodedColumns]
 """Has the arguments of `Parser.parse_text`. Raises `InvalidValueError` for a plain column."""
 
 
+class _Stages(NamedTuple):
+    decode: Decoder
+    column_names: list[str]
+    """Those that `decode` returns, except for the ones that it leaves to a partition directory."""
+    get_converter: Callable[[frozenset[str]], TableConverter]
+    """For a batch that lacks the given ones of `column_names`."""
+
+
 class TableParser(Parser):
     """Hashes with `TableConverter`.
 
@@ -84,7 +93,7 @@ class TableParser(Parser):
         create_stages = partial(_create_stages, name, schema, config, columns)
         self._stages = create_stages(plain_names)
         self._get_arrow_stages = cache(partial(create_stages, []))
-        factor = 1 + len(plain_names) // (1 + len(self._stages[1].column_names))
+        factor = 1 + len(plain_names) // (1 + len(self._stages.column_names))
         self._batch_size = factor * BATCH_TEXT_SIZE
 
     def parse_text(
@@ -117,17 +126,18 @@ class TableParser(Parser):
         self, text: Buffer, stop: int, is_final: bool, max_skipped_count: int
     ) -> tuple[RowBatch, int]:
         try:
-            decode, converter = self._stages
-            rows, arrays, absences = decode(
+            stages = self._stages
+            rows, arrays, absences = stages.decode(
                 text, min(stop, self._batch_size), is_final, max_skipped_count
             )
         except InvalidValueError:
-            decode, converter = self._get_arrow_stages()
-            rows, arrays, absences = decode(
+            stages = self._get_arrow_stages()
+            rows, arrays, absences = stages.decode(
                 text, min(stop, BATCH_TEXT_SIZE), is_final, max_skipped_count
             )
         if not rows.size and not rows.error:
             return create_empty_batch(self.columns), 0
+        converter = stages.get_converter(frozenset(stages.column_names).difference(arrays))
         # A job that reads only partition directories still needs the row count.
         table = pa.record_batch(arrays or {"": pa.nulls(len(rows.row_offsets))})
         plain = PlainColumns(rows.hashes, rows.codes) if rows.hashes.shape[1] else None
@@ -176,22 +186,28 @@ def _create_stages(
     config: DataConfig,
     columns: Columns,
     plain_names: list[str],
-) -> tuple[Decoder, TableConverter]:
+) -> _Stages:
     has_label = schema.label is not None
     is_json = schema.format == "jsonl"
     names = list_source_names(config, has_label) if is_json else schema.column_names
-    converter = TableConverter(names, name, config, columns, has_label, schema.format, plain_names)
+
+    @cache
+    def get_converter(omitted_names: frozenset[str]) -> TableConverter:
+        stored = [key for key in names if key not in omitted_names]
+        return TableConverter(stored, name, config, columns, has_label, schema.format, plain_names)
+
+    column_names = get_converter(frozenset()).column_names
     if not is_json:
         sources = resolve_columns(names, plain_names, config, name)
         parser = _create_plain_parser(schema, columns, sources) or create_tokenizer(schema)
-        indices = {key: names.index(key) for key in converter.column_names}
-        return partial(_decode_delimited, parser, indices), converter
+        indices = {key: names.index(key) for key in column_names}
+        return _Stages(partial(_decode_delimited, parser, indices), column_names, get_converter)
     types = (columns.declared_features or get_features(config)).column_types
     input_names = list_input_names(list_job_steps(config, has_label))
     keys = list(dict.fromkeys(plain_names))
     decoder = JsonDecoder(
         name,
-        converter.column_names,
+        column_names,
         {key: types.get(key, "") for key in input_names},
         schema.absent_keys,
         keys,
@@ -205,9 +221,9 @@ def _create_stages(
         - {*config.derived},
         lists_keys=has_label,
         rename_detector=None if has_label else RenameDetector(name, config),
-        default_values=find_default_values(name, converter.column_names, config),
+        default_values=find_default_values(name, column_names, config),
     )
-    return partial(_decode_json, decoder), converter
+    return _Stages(partial(_decode_json, decoder), column_names, get_converter)
 
 
 def _decode_json(
