@@ -64,7 +64,9 @@ def test_unusable_url_is_refused_before_the_run(tmp_path, platform):
         scatterfit.generate_logs(f"s3://{BUCKET}/logs", 10)
 
 
-@pytest.mark.parametrize("registry", [{"max_normalized_entropy": 0.1}, {"require_approval": True}])
+@pytest.mark.parametrize(
+    "registry", [{"max_normalized_entropy": 0.1}, {"require_approval": True}, {"promote": False}]
+)
 def test_model_that_is_not_promoted_leaves_the_export(tmp_path, platform, caplog, registry):
     promoted = scatterfit.train(create_job(tmp_path, 1), "serving", platform=platform)
     job = create_job(tmp_path, 2, registry={"max_log_loss_ratio": 1.05} | registry)

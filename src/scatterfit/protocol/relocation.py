@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
+from scatterfit.core.output_paths import parse_output_url
 from scatterfit.errors import (
     BucketNotFoundError,
     CorruptObjectError,
@@ -14,6 +15,7 @@ from scatterfit.errors import (
     StoreUnavailableError,
 )
 from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.scoring import ScoringSpec
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -76,4 +78,17 @@ def _rename_buckets(spec: RunSpec, new_names: Mapping[str, str]) -> RunSpec:
         spec,
         buckets=tuple(new_names.get(bucket, bucket) for bucket in spec.buckets),
         inputs=msgspec.Raw(msgspec.json.encode(inputs)),
+        scoring=spec.scoring and _relocate_output(spec.scoring, new_names, spec.buckets[0]),
     )
+
+
+def _relocate_output(
+    scoring: ScoringSpec, new_names: Mapping[str, str], first_bucket: str
+) -> ScoringSpec:
+    """With the same first bucket, the store is the original, in which a bucket was replaced."""
+    old, key = scoring.prefix
+    if old not in new_names:
+        return replace(scoring, is_outside_copy=first_bucket in new_names)
+    new = new_names[old]
+    output = f"s3://{new}/{key}".rstrip("/") if parse_output_url(scoring.output) else scoring.output
+    return replace(scoring, output=output, prefix=Location(new, key))

@@ -29,6 +29,8 @@ class ScoringSpec(msgspec.Struct, frozen=True, kw_only=True):
     """The Arrow schema of every part: the kept columns, and then the predictions."""
     part_row_count: int
     """The rows of each part but a shard's last, so that all attempts write the same parts."""
+    is_outside_copy: bool = False
+    """Never stored. Whether the run is in a copy of its store that does not include `prefix`."""
 
     def locate_file(self, name: str) -> Location:
         return Location(self.prefix.bucket, self.prefix.key + name)
@@ -57,6 +59,10 @@ class OutputIndex(msgspec.Struct, frozen=True):
 def format_part_name(run_id: str, shard_index: int, part_index: int) -> str:
     """The names sort in input order. A late worker of another run cannot occupy one."""
     return f"part-{shard_index:04}-{part_index:05}-{run_id}.parquet"
+
+
+def is_part_of_run(name: str, run_id: str) -> bool:
+    return name.startswith("part-") and name.endswith(f"-{run_id}.parquet")
 
 
 async def list_output(client: StoreClient, prefix: Location) -> dict[str, ObjectInfo]:

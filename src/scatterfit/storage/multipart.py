@@ -16,7 +16,7 @@ from isal import isal_zlib
 from scatterfit.config.platform import Credentials, StoreConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.errors import ObjectNotFoundError
+from scatterfit.errors import ObjectNotFoundError, StoreError
 from scatterfit.storage.boto_requests import BotoRequests
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -103,8 +103,23 @@ class Uploader:
             await send("complete_multipart_upload", MultipartUpload={"Parts": parts})
         except ObjectNotFoundError:
             # An earlier attempt, whose response was lost, may have completed the upload.
-            if await self._client.head(location) is None:
-                raise
+            if not await self._has_content(location, size, read_range):
+                raise StoreError(
+                    f"the multipart upload of s3://{location.bucket}/{location.key} was aborted"
+                ) from None
+
+    async def _has_content(self, location: Location, size: int, read_range: RangeReader) -> bool:
+        """Compare the bytes: an ETag can be opaque, and the key may have an older object."""
+        info = await self._client.head_confirmed(location)
+        if info is None or info.size != size:
+            return False
+        for start in range(0, size, MIN_PART_BYTES):
+            offsets = range(start, min(start + MIN_PART_BYTES, size))
+            stored = await self._client.get_confirmed(location, offsets, if_match=info.etag)
+            expected = await asyncio.to_thread(read_range, start, offsets.stop)
+            if stored is None or bytes(stored) != bytes(expected):
+                return False
+        return True
 
     async def _send_request(self, operation: str, bucket: str, **parameters: Any) -> Any:
         send_once = functools.partial(self._requests.send_request, operation, bucket, **parameters)

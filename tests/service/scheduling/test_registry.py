@@ -303,6 +303,8 @@ def test_trial_leaves_the_registry_and_its_date_unchanged(tmp_path, platform):
     options = ("--no-promote", "--check", "--output", "trial")
     trial = run_json_command(tmp_path, "train", "job.toml", *options)
     assert (trial["warm_start_run"], trial["promotion"]["is_compared"]) == (first.run_id, True)
+    assert not (tmp_path / "trial").exists()
+    scatterfit.export(trial["run_id"], tmp_path / "trial", platform=platform)
     assert (
         scatterfit.load_model(tmp_path / "trial").description.model_digest == trial["model_digest"]
     )

@@ -12,6 +12,7 @@ from scatterfit.config.job import load_job
 from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
 from scatterfit.emulator.auth import generate_credentials
 from scatterfit.emulator.store import INSTANT_SETTINGS, start_store_server
+from scatterfit.errors import StoreError
 from scatterfit.planner.inputs import profile_inputs
 from scatterfit.planner.prediction import predict_run
 from scatterfit.platforms.selection import describe_environment
@@ -123,6 +124,20 @@ def test_upload_survives_a_lost_response_to_its_completion(bucket):
     bucket.proxy.alter_response = drop_first_completion
     assert upload_data(bucket) == DATA
     assert lost_requests
+
+
+def test_aborted_upload_is_an_error_although_the_key_has_an_older_object(bucket):
+    def abort_before_completion(request, body):
+        if b"<CompleteMultipartUpload" in body:
+            for upload in bucket.boto.list_multipart_uploads(Bucket=bucket.name)["Uploads"]:
+                options = {"Key": upload["Key"], "UploadId": upload["UploadId"]}
+                bucket.boto.abort_multipart_upload(Bucket=bucket.name, **options)
+        return body
+
+    bucket.boto.put_object(Bucket=bucket.name, Key="log", Body=flip_bit(DATA, len(DATA) - 1))
+    bucket.proxy.alter_request = abort_before_completion
+    with pytest.raises(StoreError, match="was aborted"):
+        upload_data(bucket)
 
 
 def test_prune_all_deletes_what_a_killed_submission_left(bucket):

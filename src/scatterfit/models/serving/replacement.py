@@ -22,14 +22,12 @@ from scatterfit.models.serving.export_files import (
 class ExportWriter:
     """Shards are named after their content, so those of two exports can coexist."""
 
-    def __init__(self, directory: Path, stack: ExitStack) -> None:
+    def __init__(self, directory: Path) -> None:
+        """The caller holds the lock of `directory`."""
         self.directory = directory
-        self._stack = stack
-        self._is_locked = False
         self._uncommitted_paths: list[Path] = []
 
     def add_shard(self, name: str, content: bytes) -> None:
-        self._lock_directory()
         path = self.directory / name
         if not path.exists():
             self._uncommitted_paths.append(path)
@@ -40,8 +38,6 @@ class ExportWriter:
         self, tensor_content: bytes, description_text: bytes, shard_names: Collection[str]
     ) -> None:
         """No system call replaces two files, so the description is absent in between, not stale."""
-        if self._list_shard_files():
-            self._lock_directory()
         tensor_path = self.directory / TENSOR_FILE_NAME
         description_path = self.directory / DESCRIPTION_FILE_NAME
         with (
@@ -56,24 +52,23 @@ class ExportWriter:
             staged_tensors.replace(tensor_path)
             self._uncommitted_paths.clear()
             staged_description.replace(description_path)
-        for path in self._list_shard_files() if self._is_locked else ():
-            if path.name not in shard_names:
+        for path in self._list_export_files():
+            if path.name not in (TENSOR_FILE_NAME, DESCRIPTION_FILE_NAME, *shard_names):
                 path.unlink()
 
     def discard_uncommitted_shards(self) -> None:
         for path in self._uncommitted_paths:
             path.unlink(missing_ok=True)
 
-    def _list_shard_files(self) -> list[Path]:
+    def _list_export_files(self) -> list[Path]:
         """Includes the temporary files of a killed export."""
-        paths = self.directory.iterdir()
-        return [path for path in paths if SHARD_FILE_PATTERN.fullmatch(_get_final_name(path))]
-
-    def _lock_directory(self) -> None:
-        """Prevent another export from deleting the shards of this one."""
-        if not self._is_locked:
-            self._stack.enter_context(lock_directory(self.directory))
-            self._is_locked = True
+        names = {path: _get_final_name(path) for path in self.directory.iterdir()}
+        return [
+            path
+            for path, name in names.items()
+            if name in (TENSOR_FILE_NAME, DESCRIPTION_FILE_NAME)
+            or SHARD_FILE_PATTERN.fullmatch(name)
+        ]
 
 
 @contextmanager
@@ -82,8 +77,8 @@ def open_export_writer(directory: OutputPath) -> Iterator[ExportWriter]:
     check_export_directory(directory)
     try:
         Path(directory).mkdir(parents=True, exist_ok=True)
-        with ExitStack() as stack:
-            writer = ExportWriter(Path(directory), stack)
+        with lock_directory(directory):
+            writer = ExportWriter(Path(directory))
             try:
                 yield writer
             finally:

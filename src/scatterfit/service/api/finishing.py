@@ -82,7 +82,7 @@ async def finish_run(
             with _add_run_note(run, "the download of its output"):
                 await finish_output(run, run.spec.scoring, output_directory)
         elif result.state == "succeeded" and output_directory is not None:
-            if _may_export(run, result):
+            if result.promotion is None or result.promotion.is_promoted:  # It may be served.
                 with _add_run_note(run, "its export"):
                     async with open_output(connection, output_directory) as directory:
                         await export_run(run, directory, await preload)
@@ -99,14 +99,6 @@ async def finish_run(
         async with asyncio.timeout_at(bill_deadline if result.state == "stalled" else None):
             result = await add_available_bill(connection, run, result)
     return result
-
-
-def _may_export(run: Run, result: RunResult) -> bool:
-    """The output may be served, so a trial must pass the gate like a promoted model."""
-    registry = run.spec.job.registry
-    if registry is None or result.promotion is None or result.promotion.is_promoted:
-        return True
-    return not (registry.promote or result.promotion.failures)
 
 
 @contextmanager

@@ -1,4 +1,4 @@
-"""The client's part in the output of a scoring run: reserving a URL, or filling a directory."""
+"""The client's part in the output of a scoring run: checking a URL, or filling a directory."""
 
 import asyncio
 import os
@@ -15,11 +15,12 @@ from scatterfit.core.directory_locks import lock_directory
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.output_paths import OutputPath, parse_output_url
 from scatterfit.errors import InvalidJobError
+from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.keys import KeyLayout
+from scatterfit.protocol.output_owner import read_own_index, reserve_output
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.scoring import (
-    OWNER_NAME,
     SUCCESS_NAME,
     OutputIndex,
     ScoringSpec,
@@ -52,36 +53,33 @@ async def check_output(client: StoreClient, output: str) -> None:
         _check_empty(output, _list_visible_names(path))
 
 
-def check_resumed_output(scoring: ScoringSpec, output: OutputPath | None) -> None:
-    """Raise `InvalidJobError` unless `finish_output` can deliver the parts to `output`."""
+async def check_resumed_output(run: Run, scoring: ScoringSpec, output: OutputPath | None) -> None:
+    """Raise `InvalidJobError` unless the run may write its parts and deliver them to `output`."""
     if output is not None and locate_output(output) != locate_output(scoring.output):
         alternative = "" if locate_output(scoring.output) else ", or name a local directory"
         raise InvalidJobError(
             f"the run writes its scores to {scoring.output}, and they cannot move to {output}: "
             f"omit the output{alternative}"
         )
+    await run.find_latest_commit()
+    if not run.is_finished() and (await find_last_control_record(run)).state != "failed":
+        with translate_output_errors(scoring.output):
+            await reserve_output(run.client, scoring, run.spec.run_id)
 
 
-async def reserve_output(
-    client: StoreClient, keys: KeyLayout, run_id: str, output: str
-) -> Location:
-    """Return the prefix that the workers write to. Of two runs with one URL, one is refused."""
-    if (prefix := locate_output(output)) is None:
-        return keys.list_striped_prefixes("staged")[0]
-    marker = Location(prefix.bucket, prefix.key + OWNER_NAME)
-    with translate_output_errors(output):
-        if not await client.create(marker, run_id.encode()):
-            owner = await _read_object(client, marker)
-            _check_empty(output, [OWNER_NAME] * (bytes(owner or b"") != run_id.encode()))
-    return prefix
+def locate_parts(keys: KeyLayout, output: str) -> Location:
+    """Return the prefix that the workers write to."""
+    return locate_output(output) or keys.list_striped_prefixes("staged")[0]
 
 
 async def finish_output(run: Run, scoring: ScoringSpec, directory: OutputPath | None) -> None:
-    """Move the parts of a run that has succeeded to its directory, or else to `directory`."""
+    """Move the parts of a run that has succeeded to its directory, or else to `directory`.
+
+    At a URL, they are only checked.
+    """
     client = run.client
-    marker = scoring.locate_file(SUCCESS_NAME)
     if locate_output(scoring.output):
-        await wait_briefly(lambda: client.head(marker))
+        await _check_complete_output(client, scoring, run.spec.run_id)
         return
     path = Path(directory or scoring.output)
     with translate_output_errors(path):
@@ -90,6 +88,19 @@ async def finish_output(run: Run, scoring: ScoringSpec, directory: OutputPath | 
             if _read_run_id(path) != run.spec.run_id:
                 await _download_parts(client, scoring, path)
     await client.delete(map(scoring.locate_file, await list_output(client, scoring.prefix)))
+
+
+async def _check_complete_output(client: StoreClient, scoring: ScoringSpec, run_id: str) -> None:
+    async def find_complete_index() -> OutputIndex | None:
+        index = await read_own_index(client, scoring, run_id)
+        names = (await list_output(client, scoring.prefix)).keys()
+        return index if index and index.files.keys() <= names else None
+
+    if not await wait_briefly(find_complete_index):
+        raise InvalidJobError(
+            f"{scoring.output} no longer has all scores of run {run_id}: they were deleted or "
+            "replaced, so run `score` again"
+        )
 
 
 async def _download_parts(client: StoreClient, scoring: ScoringSpec, directory: Path) -> None:

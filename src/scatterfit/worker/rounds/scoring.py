@@ -15,6 +15,7 @@ from scatterfit.data.dataset import describe_files
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.protocol.inputs import StoreFileSource
 from scatterfit.protocol.manifest import Evaluation
+from scatterfit.protocol.output_owner import create_output_file, reserve_output
 from scatterfit.protocol.scoring import (
     ROW_COUNT_KEY,
     SUCCESS_NAME,
@@ -89,7 +90,8 @@ class ScoringRound(EvaluationRound):
 
     async def _create_file(self, name: str, content: Buffer) -> None:
         with self._operations.record_work("write scores"), self._worker.progress.mark_uploading():
-            await self._worker.run.client.create(self._scoring.locate_file(name), content)
+            run = self._worker.run
+            await create_output_file(run.client, self._scoring, run.spec.run_id, name, content)
 
     async def _commit_output(self, task: Task) -> None:
         operations = self._operations
@@ -110,7 +112,9 @@ class ScoringRound(EvaluationRound):
 
     async def _find_all_parts(self, index: OutputIndex) -> OutputIndex | None:
         """Return `index` if the store has all its parts. Raises if it has any other file too."""
-        objects = await list_output(self._worker.run.client, self._scoring.prefix)
+        client = self._worker.run.client
+        objects = await list_output(client, self._scoring.prefix)
+        await reserve_output(client, self._scoring, index.run_id)  # They may be a new owner's.
         if names := list_foreign_names(objects, index):
             raise InvalidJobError(
                 f"{self._scoring.output} has {names[0]}, which this run did not write: delete it"

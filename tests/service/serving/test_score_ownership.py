@@ -1,0 +1,167 @@
+"""A scoring run writes only to an output that it owns, and only within its own store."""
+
+import asyncio
+import itertools
+import json
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import scatterfit
+from scatterfit.errors import InvalidJobError, StoreError
+from scatterfit.storage.interface import Location
+from tests.platforms.test_toy_platform import ToyPlatform
+from tests.service.serving.logs import generate_rows
+
+ROW_COUNT = 500
+URL = "s3://outputs/scores"
+
+
+@pytest.fixture
+def platform():
+    generate_rows(ROW_COUNT).to_parquet("rows.parquet")
+    return ToyPlatform()
+
+
+def start_and_cancel(platform, model_directory, output):
+    """Return the id of a run whose workers have never started."""
+
+    def interrupt_client(status):
+        raise InterruptedError(status.run_id)
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(InterruptedError) as interruption:
+        patch.setattr(platform, "start_task", lambda coroutine: coroutine.close())
+        arguments = model_directory, "rows.parquet", output
+        scatterfit.score(*arguments, platform=platform, on_progress=interrupt_client)
+    return scatterfit.cancel(str(interruption.value), platform=platform).run_id
+
+
+def read_bucket(platform, bucket):
+    objects = platform.store.objects.items()
+    return {location.key: data for location, (data, _) in objects if location.bucket == bucket}
+
+
+def empty_output(platform):
+    asyncio.run(platform.store.delete("outputs", list(read_bucket(platform, "outputs"))))
+
+
+def assert_whole_output(platform, run_id, bucket="outputs"):
+    objects = {k: v for k, v in read_bucket(platform, bucket).items() if k.startswith("scores/")}
+    index = json.loads(objects.pop("scores/_SUCCESS"))
+    assert objects.pop("scores/_RUN").decode() == index["run_id"] == run_id
+    assert sum(len(pq.read_table(pa.py_buffer(part))) for part in objects.values()) == ROW_COUNT
+
+
+@pytest.mark.parametrize("has_owner", [True, False])
+def test_resume_refuses_the_output_of_another_run(platform, model_directory, has_owner):
+    run_id = start_and_cancel(platform, model_directory, URL)
+    empty_output(platform)
+    scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
+    if not has_owner:
+        del platform.store.objects[Location("outputs", "scores/_RUN")]
+    expected = read_bucket(platform, "outputs")
+    with pytest.raises(InvalidJobError, match="must be empty"):
+        scatterfit.resume(run_id, platform=platform)
+    assert read_bucket(platform, "outputs") == expected
+    empty_output(platform)
+    assert scatterfit.resume(run_id, platform=platform).state == "succeeded"
+    assert_whole_output(platform, run_id)
+
+
+def test_resume_reports_that_its_complete_output_was_replaced(
+    platform, model_directory, monkeypatch
+):
+    monkeypatch.setattr("scatterfit.protocol.visibility.RETRY_DELAYS_SECONDS", ())
+    first = scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
+    empty_output(platform)
+    scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
+    with pytest.raises(InvalidJobError, match="no longer has all scores"):
+        scatterfit.resume(first.run_id, platform=platform)
+
+
+def test_run_that_loses_its_output_at_any_request_leaves_nothing_there(platform, model_directory):
+    other = scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
+    other_objects = {k: v for k, v in platform.store.objects.items() if k.bucket == "outputs"}
+
+    def score_until_replaced(request_index):
+        current = ToyPlatform()
+        store, indices = current.store, itertools.count()
+
+        def wrap_method(method):
+            async def send_request(location, *arguments):
+                if location.bucket == "outputs" and next(indices) == request_index:
+                    kept = {k: v for k, v in store.objects.items() if k.bucket != "outputs"}
+                    store.objects = kept | other_objects
+                return await method(location, *arguments)
+
+            return send_request
+
+        for name in ("get", "head", "create", "list_objects"):
+            setattr(store, name, wrap_method(getattr(store, name)))
+        try:
+            result = scatterfit.score(model_directory, "rows.parquet", URL, platform=current)
+        except InvalidJobError:
+            result = None
+        return current, result, next(indices) > request_index
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("scatterfit.protocol.visibility.RETRY_DELAYS_SECONDS", ())
+        for request_index in itertools.count():
+            current, result, is_replaced = score_until_replaced(request_index)
+            if not is_replaced:
+                break
+            assert_whole_output(current, other.run_id)
+            assert result is None or "must be empty" in result.reason
+    assert_whole_output(current, result.run_id)
+
+
+def copy_store(platform):
+    """Return a platform on a copy of the bucket, and the original's objects."""
+    copy = ToyPlatform()
+    copy.buckets, copy.store = ("copy",), platform.store
+    expected = dict(platform.store.objects)
+    for location, (data, _) in expected.items():
+        if location.bucket == "toy":
+            asyncio.run(copy.store.put(Location("copy", location.key), data))
+    return copy, expected
+
+
+def get_original_objects(platform):
+    return {key: value for key, value in platform.store.objects.items() if key.bucket != "copy"}
+
+
+@pytest.mark.parametrize("stage", ["cancelled", "staged", "url in the store"])
+def test_commands_on_a_copy_leave_the_original_unchanged(platform, model_directory, stage):
+    is_url = stage == "url in the store"
+    run_id = start_and_cancel(platform, model_directory, "s3://toy/scores" if is_url else "scores")
+    if stage == "staged":
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(InvalidJobError, match="lost"):
+
+            def refuse_write(*_):
+                raise StoreError("lost")
+
+            patch.setattr("scatterfit.service.runs.score_output._write_file", refuse_write)
+            scatterfit.resume(run_id, platform=platform)
+    copy, expected = copy_store(platform)
+    result = scatterfit.resume(run_id, None if is_url else "scratch", platform=copy)
+    assert result.state == "succeeded"
+    assert scatterfit.verify(run_id, platform=copy).is_valid
+    scatterfit.prune_all(platform=copy)
+    assert get_original_objects(platform) == expected
+    scatterfit.resume(run_id, platform=platform)
+    if is_url:
+        assert result.output == "s3://copy/scores"
+        for bucket in ("copy", "toy"):
+            assert_whole_output(platform, run_id, bucket)
+    else:
+        assert [len(pq.read_table(Path(name))) for name in ("scratch", "scores")] == [ROW_COUNT] * 2
+
+
+def test_copy_refuses_an_output_outside_its_buckets(platform, model_directory):
+    run_id = start_and_cancel(platform, model_directory, URL)
+    copy, expected = copy_store(platform)
+    with pytest.raises(InvalidJobError, match=r"outside store\.buckets"):
+        scatterfit.resume(run_id, platform=copy)
+    assert get_original_objects(platform) == expected
