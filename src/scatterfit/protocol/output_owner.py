@@ -67,7 +67,8 @@ async def create_output_file(
         await reserve_output(client, scoring, run_id)  # The write may have been delayed.
     except InvalidJobError:
         with suppress(StoreError):
-            await client.delete([location])
+            if name != SUCCESS_NAME or await read_own_index(client, scoring, run_id):
+                await client.delete([location])
         raise
 
 
