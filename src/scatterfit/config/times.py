@@ -4,6 +4,8 @@ import datetime
 
 MICROSECONDS_PER_HOUR = 3_600_000_000
 MICROSECONDS_PER_DAY = 24 * MICROSECONDS_PER_HOUR
+MAX_INSTANT = 253_402_300_800_000_000 - 1
+"""The end of the year 9999, which is the last one in ISO 8601."""
 
 _EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _MICROSECOND = datetime.timedelta(microseconds=1)
@@ -36,6 +38,9 @@ def parse_time_range(bounds: tuple[str, str] | None) -> tuple[int, int] | None:
 
 
 def format_time(microseconds: float) -> str:
-    """Return an instant in ISO 8601, and midnight as its date."""
-    instant = _EPOCH + round(microseconds) * _MICROSECOND
+    """Return an instant in ISO 8601, midnight as its date, and beyond that range its year."""
+    try:
+        instant = _EPOCH + round(microseconds) * _MICROSECOND
+    except OverflowError:
+        return f"the year {1970 + microseconds // (365.2425 * MICROSECONDS_PER_DAY):.0f}"
     return instant.isoformat().replace("+00:00", "Z").removesuffix("T00:00:00Z")

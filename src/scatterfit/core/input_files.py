@@ -45,6 +45,8 @@ class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     of them or is missing."""
     trained_intervals: tuple[tuple[TimeInterval, ...], ...] = ()
     """For each of several labels, the times at which a chain has trained that head on its rows."""
+    may_lack_times: bool = False
+    """Whether `data.time` may be missing in some rows, of which `time_range` says nothing."""
 
     @property
     def path(self) -> str:

@@ -133,6 +133,8 @@ class Columns(NamedTuple):
     """Whether batches have `positions` and `row_keys`."""
     requires_times: bool = False
     """Whether a row is malformed if its time is invalid."""
+    allows_time_gaps: bool = False
+    """Whether the JSON key of the time may disappear, because the job's filter is not applied."""
 
     @property
     def features(self) -> FeatureSpec:

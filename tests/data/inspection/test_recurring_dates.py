@@ -1,4 +1,4 @@
-"""Files are read by date only if a full date recurs within one pattern."""
+"""Files are read by date only if a full date recurs."""
 
 import numpy as np
 import pandas as pd
@@ -11,7 +11,7 @@ import scatterfit
     ("template", "is_list", "is_reordered"),
     [
         ("region{}/2026-03-0{}.csv", False, True),
-        ("region{}/2026-03-0{}.csv", True, False),
+        ("region{}/2026-03-0{}.csv", True, True),
         ("2026-0{}/day_0{}.csv", False, False),
         ("week={}/day={}/part.csv", False, False),
     ],

@@ -22,6 +22,7 @@ from scatterfit.data.inspection import order_choice
 from scatterfit.data.row_order import FILE_ORDER
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.data.times.declared import measure_times
+from scatterfit.data.times.values import TimeReader
 from scatterfit.errors import InvalidInputError
 from scatterfit.service.submission.inputs import select_inputs
 from tests.jobs import INSTANT_EMULATOR
@@ -245,9 +246,12 @@ def write_days(template, days=range(4)):
         ("logs/d=%d/m=%m/a", declare_time("make_date(if(m::INT > 6, 2025, 2026), m::INT, d::INT)")),
     ],
 )
-def test_partitions_select_whole_files_without_a_read(template, keys, monkeypatch):
+def test_partitions_select_whole_files_without_reading_rows(template, keys, monkeypatch):
+    """A declared time needs each file's column names, because a stored column has precedence."""
     write_days(template, range(7))
-    monkeypatch.setattr(LocalStorage, "read_file", None)
+    monkeypatch.setattr(
+        *((TimeReader, "read_times") if keys else (LocalStorage, "read_file")), None
+    )
     ranges = {"train_range": ["{date-5}", "{date}"], "holdout_range": ["{date}", "{date+1}"]}
     job = scatterfit.load_job({"date": "2026-01-02", "data": {"train": "logs", **keys, **ranges}})
     train, holdout, *_ = asyncio.run(select_inputs(job, None))

@@ -12,16 +12,17 @@ from scatterfit.data.arrow.columns import (
     STRING_TYPES,
     ColumnTypeError,
     convert_numbers,
+    get_strings,
+    replace_views,
     view_numbers,
 )
+from scatterfit.data.features.instant_kernels import parse_instants
 
 Times = NDArray[np.float64]
 Indices = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
 _UNIT_MICROSECONDS = {"s": 1e6, "ms": 1e3}
-_MIN_INSTANT_SECONDS = 86_400
-"""Text such as `07:30` is parsed as a smaller number, and has no date."""
 
 
 def is_instant_type(kind: pa.DataType) -> bool:
@@ -30,7 +31,10 @@ def is_instant_type(kind: pa.DataType) -> bool:
 
 
 def convert_times(array: pa.Array, kind: TimeKind) -> tuple[Times, Mask]:
-    """Return the times, and whether each value is missing or has `kind`. All others are NaN."""
+    """Return the times, and whether each value is missing or has `kind`. All others are NaN.
+
+    An instant is rounded down to its microsecond.
+    """
     value_type = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
     if pa.types.is_timestamp(value_type) and kind == "instant":
         return _convert_timestamps(array), np.ones(len(array), np.bool_)
@@ -39,15 +43,20 @@ def convert_times(array: pa.Array, kind: TimeKind) -> tuple[Times, Mask]:
     except ColumnTypeError:
         return np.full(len(array), np.nan), np.zeros(len(array), np.bool_)
     is_missing = np.isnan(numbers) if is_parsed is None else np.isnan(numbers) & is_parsed
-    is_instant = np.full(len(array), is_instant_type(value_type))
     if value_type in STRING_TYPES:  # Feature version 1 parses only plain numbers.
-        is_instant = np.isnan(convert_numbers(array, version=1)[0])
-        is_instant &= (numbers <= 0) | (numbers >= _MIN_INSTANT_SECONDS)
-    has_time = ~np.isnan(numbers) & (is_instant == (kind == "instant"))
-    if kind == "instant":
-        numbers = np.rint(numbers * 1e6)
-    has_time &= np.isfinite(numbers)
-    return np.where(has_time, numbers, np.nan), has_time | is_missing
+        times = _parse_text(array) if kind == "instant" else convert_numbers(array, version=1)[0]
+    elif is_instant_type(value_type) == (kind == "instant"):
+        times = numbers * 1e6 if kind == "instant" else numbers
+    else:
+        times = np.full(len(array), np.nan)
+    has_time = np.isfinite(times)
+    return np.where(has_time, times, np.nan), has_time | is_missing
+
+
+def _parse_text(array: pa.Array) -> Times:
+    if pa.types.is_dictionary(array.type):
+        array = replace_views(array.dictionary).take(array.indices)
+    return parse_instants(*get_strings(array))
 
 
 def _convert_timestamps(array: pa.Array) -> Times:

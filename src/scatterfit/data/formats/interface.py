@@ -133,7 +133,8 @@ def _open_timed_cursor(
     config = request.config
     columns = request.columns
     lower, upper = file.time_range or (math.nan, math.nan)
-    needs_column = file.excluded_intervals or (columns.has_times and lower != upper)
+    has_one_time = lower == upper and not file.may_lack_times
+    needs_column = file.excluded_intervals or (columns.has_times and not has_one_time)
     if file.time_kind and not request.is_prediction:
         request = request._replace(unit_time=config.time)
     if request.unit_time is not None and needs_column:

@@ -4,10 +4,12 @@ import numpy as np
 import pyarrow as pa
 
 from scatterfit.data.arrow.row_keys import hash_keys
+from scatterfit.data.arrow.row_times import convert_times
 from scatterfit.data.join import owner_kernels, record_kernels
 
 
 def compile_join_kernels() -> None:
+    convert_times(pa.array(["2026-03-01"]), "instant")
     hash_keys(pa.array([1]))
     keys = hash_keys(pa.array(["a"])).view(np.int64)
     values = np.zeros(1, np.int64)

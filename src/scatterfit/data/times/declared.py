@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile, TailSource, TimeKind
-from scatterfit.data.dataset import describe_files
+from scatterfit.data.arrow.row_times import Times
+from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.formats.parquet.footer import (
     TAIL_SIZE,
     TRAILER_SIZE,
@@ -28,15 +29,14 @@ from scatterfit.data.formats.parquet.time_statistics import list_group_bounds
 from scatterfit.data.formats.time_bounds import TimeBounds, convert_bounds, get_bounded_name
 from scatterfit.data.sources.reading import FileReader, map_ahead
 from scatterfit.data.sources.snapshots import ColumnBounds, LiveFile
-from scatterfit.data.times.values import TimeReader, compute_partition_times
+from scatterfit.data.times.values import CONCURRENCY, HEAD_SIZE, TimeReader, compute_partition_times
 from scatterfit.errors import InvalidInputError
 
 MAX_SCANNED_SIZE = 64 << 20
 """Files without statistics are read whole up to this total size, and otherwise at their start."""
-HEAD_SIZE = 32 << 10
+HEAD_GROWTH_FACTOR = 8
 MAX_HEAD_COUNT = 512
 """Of more files with dated paths, only the first of each date is read."""
-CONCURRENCY = 16
 FIRST_TAIL_COUNT = 128
 TAIL_BATCH_SIZE = 64 << 20
 """The bytes of the footers that are downloaded before they are decoded."""
@@ -48,7 +48,6 @@ class TimedFile(NamedTuple):
     """A file with its `time_range`, and what else its selection and its order need."""
 
     file: InputFile
-    may_lack_times: bool = True
     median: float | None = None
     """Of the rows that were read, if any."""
 
@@ -64,7 +63,8 @@ def measure_times(
     Parquet files without rows are left out. Raises `InvalidInputError` if no row has a time.
     """
     files = [file for file in files if file.size]
-    bounds = dict(zip(files, compute_partition_times(files, config), strict=True))
+    partition_times = compute_partition_times(files, config, live_files, source)
+    bounds = dict(zip(files, partition_times, strict=True))
     if name := get_bounded_name(config):
         logged = [file for file in files if not bounds[file] and file.name in live_files]
         statistics = [live_files[file.name].find_bounds(name) for file in logged]
@@ -122,7 +122,7 @@ def _list_wide_files(files: Sequence[InputFile]) -> list[InputFile]:
 
 def _apply_bounds(file: InputFile, bounds: TimeBounds) -> TimedFile:
     file = replace(file, time_range=bounds.interval, time_kind=bounds.kind)
-    return TimedFile(file, bounds.may_lack_times)
+    return TimedFile(replace(file, may_lack_times=bounds.may_lack_times))
 
 
 def _unite_bounds(groups: Sequence[TimeBounds | None]) -> TimeBounds | None:
@@ -178,23 +178,61 @@ def _measure_rows(
         read_files = list({file.time_range or file: file for file in reversed(files)}.values())
 
     def measure_file(kind: TimeKind, file: InputFile) -> TimedFile:
-        times = reader.read_times(file, kind, file.size if is_exact else HEAD_SIZE)
+        max_size = (config.max_search_mb << 20) // len(read_files)
+        times = _read_head(reader, file, kind, file.size if is_exact else HEAD_SIZE, max_size)
         valid_times = times[~np.isnan(times)]
-        file = replace(file, time_kind=kind, time_range=None)
+        is_complete = is_exact and 0 < len(valid_times) == len(times)
+        file = replace(file, time_kind=kind, time_range=None, may_lack_times=not is_complete)
         if not len(valid_times):
             return TimedFile(file)
         if is_exact:
             file = replace(file, time_range=(float(valid_times.min()), float(valid_times.max())))
-        is_complete = is_exact and len(valid_times) == len(times)
-        return TimedFile(file, not is_complete, float(np.median(valid_times)))
+        return TimedFile(file, float(np.median(valid_times)))
 
-    candidates: list[TimeKind] = ["instant", "number"]
-    kinds = (k for f in read_files for k in candidates if measure_file(k, f).median is not None)
-    if (kind := next(iter(known_kinds or kinds), None)) is None:
-        raise InvalidInputError(
-            f"{describe_files(files)}: data.time {config.time!r} has no date, timestamp or number. "
-            "For another notation, name a derived column that parses it with strptime"
-        )
+    kind = known_kinds[0] if known_kinds else _find_kind(reader, read_files, is_exact, config)
     results = map_ahead(partial(measure_file, kind), read_files, CONCURRENCY)
-    unread = {file: TimedFile(replace(file, time_kind=kind, time_range=None)) for file in files}
+    unread = {
+        file: TimedFile(replace(file, time_kind=kind, time_range=None, may_lack_times=True))
+        for file in files
+    }
     return unread | dict(zip(read_files, results, strict=True))
+
+
+def _find_kind(
+    reader: TimeReader, files: Sequence[InputFile], is_exact: bool, config: DataConfig
+) -> TimeKind:
+    """Return the kind of the first time in a row that the filter keeps."""
+    kinds: list[TimeKind] = ["instant", "number"]
+    remaining_size = config.max_search_mb << 20
+    has_rows = False
+    for file in files:
+        for kind in kinds:
+            size = file.size if is_exact else HEAD_SIZE
+            times = _read_head(reader, file, kind, size, remaining_size)
+            if not np.isnan(times).all():
+                return kind
+            if not len(times):
+                remaining_size -= file.size
+                break
+            has_rows = True
+    if not has_rows and (is_exact or remaining_size >= 0):
+        raise create_empty_input_error(files, config)
+    if not has_rows:
+        raise InvalidInputError(
+            f"{describe_files(files)}: data.filter keeps no row in the first data.max_search_mb = "
+            f"{config.max_search_mb} MB; raise that limit, or narrow the paths"
+        )
+    raise InvalidInputError(
+        f"{describe_files(files)}: data.time {config.time!r} has no date, timestamp or number. "
+        "For another notation, name a derived column that parses it with strptime"
+    )
+
+
+def _read_head(
+    reader: TimeReader, file: InputFile, kind: TimeKind, size: int, max_size: int
+) -> Times:
+    """Return the times in the first `size` bytes, or up to `max_size` if no row is kept there."""
+    max_size = min(max_size, file.size)
+    while not len(times := reader.read_times(file, kind, size)) and size < max_size:
+        size = min(HEAD_GROWTH_FACTOR * size, max_size)
+    return times

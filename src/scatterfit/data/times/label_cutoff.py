@@ -20,14 +20,18 @@ def resolve_cutoff(
     config: DataConfig,
     train: Sequence[InputFile],
     holdout: list[InputFile],
+    has_event_labels: bool,
     options: RowOptions,
     source: FileSource,
 ) -> tuple[DataConfig, list[InputFile]]:
     """Return `config` with its cutoff, and the holdout files that may have closed rows.
 
-    A holdout without times is used whole. Raises `InvalidInputError` if all training rows are open.
+    A holdout is used whole if it has no times, or if it `has_event_labels`, which have their own
+    windows. Raises `InvalidInputError` if all training rows are open.
     """
     _check_keys(config, train)
+    if get_time_kind(holdout):
+        _check_keys(config, holdout)
     samples = [TimeSample(train, config, options, source)]
     if has_holdout_times := get_time_kind(holdout) == "instant":
         samples.append(TimeSample(holdout, config, options, source))
@@ -43,18 +47,18 @@ def resolve_cutoff(
             "so no label is complete; train on older rows, or set data.label_cutoff to the time up "
             'to which the labels are known, such as "{date}"'
         )
-    if not has_holdout_times:
+    if has_event_labels or not has_holdout_times:
         return config, holdout
     closed_files = (exclude_times(file, [(open_start, MAX_TIME)]) for file in holdout)
     return config, list(filter(None, closed_files)) if (samples[1].times < open_start).any() else []
 
 
-def _check_keys(config: DataConfig, train: Sequence[InputFile]) -> None:
+def _check_keys(config: DataConfig, files: Sequence[InputFile]) -> None:
     if config.label_delay_seconds is None:
         raise InvalidJobError("data.label_cutoff needs data.label_delay_seconds")
-    if get_time_kind(train) != "instant":
+    if get_time_kind(files) != "instant":
         raise InvalidInputError(
-            f"{describe_files(train)}: data.label_delay_seconds needs each row's date or "
+            f"{describe_files(files)}: data.label_delay_seconds needs each row's date or "
             "timestamp; set data.time to such a column. For epoch numbers, name a derived column "
             "such as to_timestamp(seconds)"
         )

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.times import MAX_INSTANT, format_time
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.dataset import create_empty_input_error, describe_files
@@ -115,6 +116,15 @@ class TimeSample:
 
 def find_percentile(samples: Sequence[TimeSample]) -> float:
     """Return the lowest time that at most one in `ROWS_PER_LATER_ROW` of all rows exceeds."""
+    if abs(percentile := _search_percentile(samples)) >= MAX_INSTANT:
+        raise InvalidInputError(
+            f"the newest rows have a data.time in {format_time(percentile)}. Check its unit: "
+            "to_timestamp takes seconds, and epoch_ms milliseconds"
+        )
+    return percentile
+
+
+def _search_percentile(samples: Sequence[TimeSample]) -> float:
     rank = sum(sample.count_rows() for sample in samples) // ROWS_PER_LATER_ROW + 1
     times = np.concatenate([sample.times for sample in samples])
     scales = np.concatenate([sample.scales for sample in samples])

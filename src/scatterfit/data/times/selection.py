@@ -33,8 +33,9 @@ def select_by_time(
     if config.time is None and config.shuffle is None:
         for files in groups[:count]:
             check_default_order(files, live_files)
-    train_groups = groups[:count] if config.shuffle is False else map(_sort_by_path, groups[:count])
-    train = list(chain.from_iterable(train_groups))
+    train = list(chain.from_iterable(groups[:count]))
+    if config.shuffle is not False:  # Beside an entry without dates, the others are sorted alone.
+        train = _sort_by_path(list(chain.from_iterable(map(_sort_by_path, groups[:count]))))
     if config.time is not None:
         return _select_by_declared_time(config, train, holdout, live_files, source)
     if config.holdout_range:
@@ -106,7 +107,7 @@ def _select_by_declared_time(
         excluded = _list_excluded_intervals(config, key)
         selected = []
         for item in timed_files:
-            file = replace(item.file, excluded_intervals=excluded * item.may_lack_times)
+            file = replace(item.file, excluded_intervals=excluded * item.file.may_lack_times)
             if kept := exclude_times(file, excluded):
                 selected.append(item._replace(file=kept))
         _check_not_empty(config, key, [item.file for item in selected], files)
@@ -115,16 +116,27 @@ def _select_by_declared_time(
     if config.holdout_range:
         holdout = sort_by_time(select_range("holdout_range"), config, source)
     elif holdout:
-        untimed = [replace(file, time_kind=None, time_range=None) for file in holdout]
-        try:
-            holdout = [
-                t.file for t in measure_times(holdout, config, live_files, source)
-            ] or untimed
-        except InvalidInputError:  # It needs no time, and its inspection reports any other cause.
-            holdout = untimed
+        holdout = _measure_holdout(config, holdout, live_files, source)
     has_range = config.train_range or config.holdout_range
     timed_files = select_range("train_range") if has_range else timed_files
     return sort_by_time(timed_files, config, source), holdout
+
+
+def _measure_holdout(
+    config: DataConfig, files: Files, live_files: Mapping[str, LiveFile], source: TailSource
+) -> Files:
+    """The holdout needs no time. If it has the column, though, a label delay depends on it."""
+    from scatterfit.data.times.declared import measure_times
+    from scatterfit.data.times.values import has_time_column
+
+    untimed = [replace(file, time_kind=None, time_range=None) for file in files]
+    try:
+        return [item.file for item in measure_times(files, config, live_files, source)] or untimed
+    except InvalidInputError:
+        has_delay = config.label_delay_seconds and config.label_columns
+        if has_delay and has_time_column(files, config, source):
+            raise
+        return untimed
 
 
 def _list_excluded_intervals(config: DataConfig, key: str) -> tuple[TimeInterval, ...]:

@@ -1,6 +1,6 @@
 """Computes `data.time` from partitions or rows, before inspection has chosen any type."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -17,8 +17,18 @@ from scatterfit.data.features.columns import ExpressionError, get_columns, get_f
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.time_bounds import TimeBounds
 from scatterfit.data.reader import RangeReader
-from scatterfit.data.schema import find_partition_values, list_source_names
+from scatterfit.data.schema import (
+    find_partition_values,
+    fold_name,
+    list_source_names,
+    list_time_sources,
+)
+from scatterfit.data.sources.reading import map_ahead
+from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.errors import InvalidInputError
+
+HEAD_SIZE = 32 << 10
+CONCURRENCY = 16
 
 _LABEL_NAME = "the constant label"
 _KINDS: tuple[TimeKind, ...] = ("instant", "number")
@@ -40,7 +50,7 @@ class TimeReader:
         part = FileRange(0, 0, min(size, file.size))
 
         def read_part(config: DataConfig) -> Times:
-            columns = get_columns(config)._replace(has_times=True)
+            columns = get_columns(config)._replace(has_times=True, allows_time_gaps=True)
             request = RowRequest(config, columns, reads_heads=size < file.size)
             cursor = RangeReader([file], request, self._source).open_cursor(part)
             arrays = (batch.times for batch in cursor.read_rows(0, part.end))
@@ -64,10 +74,61 @@ def has_column(file: InputFile, name: str, config: DataConfig, source: FileSourc
     return True
 
 
+def has_time_column(files: Sequence[InputFile], config: DataConfig, source: FileSource) -> bool:
+    """Return whether any of `files` has rows with the columns of `data.time`."""
+    reader = TimeReader(replace(config, filter=None), source)
+
+    def test_file(file: InputFile) -> bool:
+        if not (file.size and has_column(file, str(config.time), config, source)):
+            return False
+        return len(reader.read_times(file, "instant", HEAD_SIZE)) > 0
+
+    return any(map_ahead(test_file, files, CONCURRENCY))
+
+
 def compute_partition_times(
+    files: Sequence[InputFile],
+    config: DataConfig,
+    live_files: Mapping[str, LiveFile],
+    source: FileSource,
+) -> list[TimeBounds | None]:
+    """Return the time of each file whose partitions determine it, and that does not store it."""
+    names = list_time_sources(config)
+    reader = TimeReader(config, source)
+
+    def confirm_bounds(item: tuple[InputFile, TimeBounds | None]) -> TimeBounds | None:
+        file, bounds = item
+        partition = live_files[file.name].partition if file.name in live_files else {}
+        if bounds is None or {*map(fold_name, names)} <= {*map(fold_name, partition)}:
+            return bounds
+        renamed = replace(file, name=file.name.rpartition("/")[2], key=file.path)
+        is_stored = any(has_column(renamed, name, config, source) for name in names)
+        return None if is_stored and not _repeats_directory(file, config, reader) else bounds
+
+    bounds = _parse_partition_times(files, config)
+    if not any(bounds):
+        return bounds
+    return list(map_ahead(confirm_bounds, list(zip(files, bounds, strict=True)), CONCURRENCY))
+
+
+def _repeats_directory(file: InputFile, config: DataConfig, reader: TimeReader) -> bool:
+    """Return whether the stored `data.time` has a notation that is a date only in a directory.
+
+    An example is `20260301` in `dt=20260301/`.
+    """
+    if config.time in config.derived:
+        return False
+    (text,) = find_partition_values(file.name, [str(config.time)]).values()
+    instant, number = (convert_times(pa.array([text]), kind)[0] for kind in _KINDS)
+    if not (np.isnan(instant) and parse_partition_time(text)):
+        return False
+    instants, numbers = (reader.read_times(file, kind, HEAD_SIZE) for kind in _KINDS)
+    return bool(np.isnan(instants).all() and (np.isnan(numbers) | (numbers == number)).all())
+
+
+def _parse_partition_times(
     files: Sequence[InputFile], config: DataConfig
 ) -> list[TimeBounds | None]:
-    """Return the time of each file whose partitions determine it."""
     config = _isolate_time(config, None)
     names = list_source_names(config, has_label=False)
     partitions = (find_partition_values(f.name.rpartition("#/")[2], names) for f in files)
