@@ -41,6 +41,7 @@ def test_job_has_the_features_and_learns(name):
     expected = {"adId", "site"}
     if "csv" not in name:
         rows = rows.assign(device=[{"os": "x"}] * 2000, tags=[[1, 2]] * 2000, grid=[[[1]]] * 2000)
+        rows = rows.assign(embedding=[[0.25, -0.5]] * 2000)
         expected |= {"device.os", "tags"}
     WRITERS[name](rows, name)
     job = tomllib.loads(text := scatterfit.init(name, "clicked"))

@@ -91,3 +91,21 @@ def test_unrelated_private_directory_is_ignored(tmp_path, monkeypatch):
     (tmp_path / "day_1").touch()
     deny_directory(monkeypatch, tmp_path / "metadata")
     assert len(list_local_files(str(tmp_path / "day_*"))) == 1
+
+
+@pytest.mark.parametrize(
+    ("complete", "unfinished"),
+    [
+        (["day.csv"], ["day.csv.part", "next.csv.gz.part", "next.Ab3xY.csv.part"]),
+        (["day_0"], ["day_0.part"]),
+        (["day.csv"], ["day.csv.1a2B3c4D"]),
+        (["clicks/0.json"], ["+tmp/clicks/1_tmp.json"]),
+        (["0.part", "1.part", "day.csv", "day.csv.20260301", "next.json.9f86d081"], []),
+    ],
+)
+def test_unfinished_downloads_are_skipped(tmp_path, complete, unfinished):
+    for name in complete + unfinished:
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text("a")
+    names = {file.name for file in list_local_files(str(tmp_path))}
+    assert names == {str(tmp_path / name) for name in complete}

@@ -430,3 +430,13 @@ def test_empty_object_that_is_named_like_a_partition_is_a_file_if_other_days_are
     assert [file.size for file in list_days("")] == [0] + [1] * (day_count - 1)
     with pytest.raises(InvalidInputError, match="dt=0: no input file"):
         list_days("/part.csv")
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [("null", [0]), ("__HIVE_DEFAULT_PARTITION__", [0]), ("", [1]), ("*HIVE*", [0])],
+)
+def test_iceberg_tells_the_null_partition_from_the_empty_string(value, expected):
+    rows = pa.table({"row_id": [0, 1, 2], "campaign": [None, "", "c"]})
+    create_iceberg_table("table", rows.schema, ["campaign"]).append(rows)
+    assert read_row_ids(f"table/campaign={value}") == expected
