@@ -224,7 +224,7 @@ def test_field_of_a_derived_column_is_refused_instead_of_read_from_the_stored_on
 def test_long_gaps_of_a_key_that_the_filter_does_not_need_are_accepted(gap_start, monkeypatch):
     monkeypatch.setattr("scatterfit.data.formats.text.table_parser.BATCH_TEXT_SIZE", 30_000)
     rows = [{"label": i % 2, "id": i, "kind": "ad", "bot": i % 9 == 0} for i in range(16_000)]
-    rows[gap_start : gap_start + 1500] = [{"kind": "heartbeat"}] * 1500
+    rows[gap_start : gap_start + 1500] = [{"kind": "heartbeat", "host": "a" * 60}] * 1500
     Path("logs").write_text("".join(json.dumps(row) + "\n" for row in rows))
     job = create_job("logs", [], filter="kind = 'ad' AND NOT bot")
     assert len(read_hashed_rows(job)) == sum(row.get("bot") is False for row in rows)
