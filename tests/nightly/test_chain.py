@@ -2,14 +2,18 @@
 
 import asyncio
 from functools import partial
+from pathlib import Path
 
+import msgspec
 import pytest
+from pyarrow import csv, parquet
 
 import scatterfit
 from scatterfit.config.job import load_job
 from scatterfit.config.times import parse_instant
 from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.chain_storage import read_chain
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.service.connection import Connection
 from scatterfit.service.scheduling.submission import submit_scheduled_job
@@ -23,6 +27,7 @@ from tests.nightly.idle_nights import (
     finish_run,
     get_date,
     get_day,
+    read_times,
     write_rows,
 )
 
@@ -84,6 +89,72 @@ def test_repeated_night_replaces_the_first_one_also_with_corrected_or_further_lo
     assert run_night(2, train=DAY).base_run_id == base.run_id
     write_rows("stream", draw_times(2, 5000, seed=1))
     assert run_night(2, train=[DAY, "stream"]).base_run_id == base.run_id
+
+
+def submit_night(platform, day, tables=(), **data):
+    job = load_job(create_job(**data) | dict(tables), get_date(day))
+    return asyncio.run(submit_job(Connection(platform), job))
+
+
+def test_repeated_date_does_not_continue_the_chain_that_its_first_run_discarded(
+    run_night, platform
+):
+    run_night(4, **RANGE)
+    asyncio.run(finish_run(submit_night(platform, 5, {"registry": {"warm_start": False}}, **RANGE)))
+    assert run_night(5, **RANGE).base_run_id is None
+
+
+def test_corrected_repetition_replaces_the_first_run_despite_a_late_file(run_night):
+    base = run_night(4, **RANGE)
+    run_night(5, **RANGE)
+    write_rows("logs/late", draw_times(4, 10, seed=1))
+    assert run_night(5, **RANGE, filter="user % 5 > 0").base_run_id == base.run_id
+
+
+def test_named_base_without_a_registry_skips_the_trained_times(run_night, platform):
+    tables = {"registry": None, "warm_start_run": run_night(4, **RANGE).run_id}
+    inputs = submit_night(platform, 5, tables, **RANGE).spec.inputs
+    trained = read_times(msgspec.json.decode(inputs, type=Inputs).train)[0]
+    assert set(map(get_day, trained)) == {4}
+
+
+def test_chain_refuses_another_label(run_night):
+    run_night(4, **RANGE)
+    with pytest.raises(InvalidJobError, match=r"data\.label is 'odd'.*warm_start = false"):
+        run_night(5, **RANGE, label="odd", derived={"odd": "epoch_us(ts) % 4 = 1"})
+
+
+@pytest.mark.parametrize("warm_start", [False, True])
+def test_gate_refuses_the_earlier_run_of_a_date_that_lacks_rows(run_night, platform, warm_start):
+    tables = {"registry": {"warm_start": warm_start}}
+    run_night(4, **RANGE)
+    stale_run = submit_night(platform, 5, tables, **RANGE)
+    write_rows("logs/rest", draw_times(4, seed=1))
+    asyncio.run(finish_run(submit_night(platform, 5, tables, **RANGE)))
+    with pytest.raises(AssertionError, match="rows that this run lacks"):
+        asyncio.run(finish_run(stale_run))
+
+
+def test_gate_accepts_a_night_that_has_the_rows_of_text_without_bounds(platform, monkeypatch):
+    monkeypatch.setattr("scatterfit.data.times.declared.MAX_SCANNED_SIZE", 0)
+    runs = []
+    Path("logs").mkdir()
+    for day in range(3):
+        write_rows("table", draw_times(day))
+        csv.write_csv(parquet.read_table("table"), f"logs/{day}.csv")
+        runs.append(submit_night(platform, day + 1, **RANGE))
+        if not day:
+            asyncio.run(finish_run(runs.pop()))
+    for run in runs:
+        asyncio.run(finish_run(run))
+
+
+def test_gate_accepts_a_run_whose_ancestor_was_promoted_again(run_night, platform):
+    ancestor = run_night(4, **RANGE)
+    run_night(5, **RANGE)
+    run = submit_night(platform, 6, **RANGE)
+    scatterfit.promote("job", ancestor.run_id, platform=platform)
+    asyncio.run(finish_run(run))
 
 
 def test_overwritten_file_with_later_times_continues_a_model_of_its_date(run_night):

@@ -1,6 +1,7 @@
 """Which files of a night have rows that an earlier run has read."""
 
 import datetime
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -44,6 +45,15 @@ def test_range_shares_a_file_under_another_spelling_or_etag(
     base_files = [InputFile(f"{base_directory}/{day}", 9, etag=f"original{day}") for day in (1, 2)]
     files = [InputFile(f"{directory}/{day}", 9, etag=f"{etag}{day}") for day in (2, 3)]
     assert match_shares(base_files, files, patterns=[file.name for file in files]) == {0: expected}
+
+
+def test_local_file_without_a_recorded_digest_is_known_by_its_path_and_size():
+    old_files = [InputFile(f"logs/{name}", 3) for name in ("a", "b", "removed")]
+    Path("logs").mkdir()
+    Path("logs/a").write_text("old")
+    Path("logs/b").write_text("longer")
+    files = [InputFile("logs/a", 3), InputFile("logs/b", 6)]
+    assert match_shares(old_files, files, ["logs"]) == {0: 1, 1: UNKNOWN}
 
 
 def test_object_in_another_bucket_is_known_by_its_etag():

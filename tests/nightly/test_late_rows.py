@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 from pathlib import Path
+from shutil import rmtree
 
 import pytest
 from pyarrow import csv, parquet
@@ -114,7 +115,7 @@ def test_late_row_beside_a_deletion_in_its_hour_is_trained(run_night, deleted_co
 
 
 @pytest.mark.parametrize("policy", ["train", "skip"])
-@pytest.mark.parametrize("cause", ["filter", "time", "no counts"])
+@pytest.mark.parametrize("cause", ["time", "no counts"])
 def test_rewrite_of_uncounted_rows_needs_a_decision(platform, monkeypatch, cause, policy):
     for day, times in enumerate(DAYS):
         write_rows(get_path(day, "part"), times)
@@ -122,8 +123,7 @@ def test_rewrite_of_uncounted_rows_needs_a_decision(platform, monkeypatch, cause
         if cause == "no counts":
             patch.setattr(idle_nights, "count_rows", lambda _: {})
         idle_nights.run_night(platform, 1, time=None if cause == "time" else "ts", **RANGE)
-    data = {"time": "ts", "filter": "user > 0" if cause == "filter" else None}
-    run_night = partial(idle_nights.run_night, platform, **RANGE, **data)
+    run_night = partial(idle_nights.run_night, platform, **RANGE, time="ts")
     assert get_rows(run_night(2)) == DAYS[1]
     recompress_file(get_path(1, "part"))
     assert get_rows(run_night(3)) == DAYS[2]
@@ -141,6 +141,134 @@ def test_late_file_beside_a_compaction_is_trained_exactly(run_night, late_count)
     write_rows(get_path(0, "rest"), list(DAYS[0])[:5])
     write_rows(get_path(0, "late"), late_rows)
     assert get_rows(run_night(2)) == DAYS[1] | late_rows
+    assert get_rows(run_night(3)) == DAYS[2]
+
+
+@pytest.mark.parametrize("part_count", [16, 40])
+def test_late_files_beside_many_rewritten_files_are_trained_exactly(run_night, part_count):
+    get_path(0, "part").unlink()
+    for index in range(part_count):
+        write_rows(get_path(0, f"part-{index}"), sorted(DAYS[0])[index::part_count])
+    late_rows = sorted(draw_times(0, 200, seed=1))
+    for index in range(3):
+        write_rows(get_path(0, f"part-{5 * index}-late"), late_rows[index::3])
+    assert get_rows(run_night(2, late_rows="skip")) == DAYS[1].union(late_rows)
+
+
+def write_hours(day, times, directory="logs"):
+    for hour in {time // MICROSECONDS_PER_HOUR for time in times}:
+        path = f"{directory}/dt={get_date(day)}/hour={hour % 24}/part"
+        write_rows(path, {time for time in times if time // MICROSECONDS_PER_HOUR == hour})
+
+
+@pytest.mark.parametrize("time", ["ts", None])
+def test_hours_and_days_replace_each_other_in_another_path(platform, time):
+    run_night = partial(idle_nights.run_night, platform, train=["logs", "raw"], time=time, **RANGE)
+    sparse_rows = set(sorted(DAYS[0])[::40])
+    write_hours(0, sparse_rows, "raw")
+    for day in (1, 2, 3):
+        write_rows(get_path(day, "part"), DAYS[day])
+    write_hours(8, draw_times(8, 1), "raw")
+    run_night(2)
+    rmtree(f"raw/dt={get_date(0)}")
+    write_rows(get_path(0, "part"), sparse_rows)
+    get_path(1, "part").unlink()
+    write_hours(1, DAYS[1], "raw")
+    assert get_rows(run_night(3)) == DAYS[2]
+    assert get_rows(run_night(4)) == DAYS[3]
+
+
+def test_compaction_of_paths_that_have_left_the_job_is_not_trained_again(platform):
+    train = ["logs/dt={date-3..date-2}", "raw/dt={date-1}"]
+    run_night = partial(idle_nights.run_night, platform, train=train, time="ts", **RANGE)
+    for day, times in enumerate([*DAYS, draw_times(4, 400)]):
+        write_rows(get_path(day, "part"), times)
+        write_hours(day, times, "raw")
+    run_night(3)
+    assert get_rows(run_night(4)) == DAYS[3]
+    write_rows(get_path(3, "part"), DAYS[3] | draw_times(3, 400, seed=1))
+    with pytest.raises(InvalidJobError, match=r"registry\.late_rows"):
+        run_night(5)
+
+
+def test_late_file_of_dated_paths_is_new(platform):
+    run_night = partial(idle_nights.run_night, platform, train="logs/dt={date-1}", time="ts")
+    write_rows(get_path(0, "part"), DAYS[0])
+    write_rows(get_path(1, "part"), DAYS[1] | LATE_ROWS)
+    run_night(1, **RANGE)
+    assert get_rows(run_night(2, **RANGE)) == DAYS[1] | LATE_ROWS
+
+
+@pytest.mark.parametrize("has_range", [False, True])
+def test_moved_text_logs_without_bounds_are_not_trained_again(platform, monkeypatch, has_range):
+    monkeypatch.setattr("scatterfit.data.times.declared.MAX_SCANNED_SIZE", 0)
+    run_night = partial(idle_nights.run_night, platform, time="ts", **RANGE if has_range else {})
+    for day, times in enumerate(DAYS):
+        write_rows("table", times)
+        for root in ("logs", "moved"):
+            Path(root).mkdir(exist_ok=True)
+            table = parquet.read_table("table").sort_by("user" if root == "logs" else "label")
+            csv.write_csv(table, f"{root}/{get_date(day)}.csv")
+    run_night(3, train="logs/{date-3..date-1}.csv", holdout="table")
+    night = run_night(4, train="moved/{date-3..date-1}.csv")
+    assert get_rows(night) == DAYS[3] if has_range else night.base_run_id is None
+
+
+def test_restored_file_has_the_rows_that_its_replacement_was_trained_on(platform):
+    run_night = partial(idle_nights.run_night, platform, time="ts", **RANGE)
+    write_rows("logs/part", set().union(*DAYS))
+    content = Path("logs/part").read_bytes()
+    run_night(1)
+    recompress_file("logs/part")
+    assert get_rows(run_night(2)) == DAYS[1]
+    Path("logs/part").write_bytes(content)
+    assert get_rows(run_night(3)) == DAYS[2]
+
+
+def test_copy_with_late_rows_beside_its_original_needs_a_decision(platform):
+    write_rows("logs/part", set().union(*DAYS))
+    idle_nights.run_night(platform, 1, time="ts", **RANGE)
+    write_rows("logs/copy", DAYS[0] | LATE_ROWS)
+    with pytest.raises(InvalidJobError, match=r"copies of trained rows.* registry\.late_rows"):
+        idle_nights.run_night(platform, 2, time="ts", **RANGE)
+
+
+def test_file_that_a_filter_has_postponed_is_trained(run_night):
+    write_rows(get_path(0, "late"), LATE_ROWS)
+    condition = f"user NOT IN {tuple(LATE_ROWS)}"
+    assert get_rows(run_night(2, filter=condition)) == DAYS[1]
+    replace_day(DAYS[0])
+    assert get_rows(run_night(3)) == DAYS[2] | LATE_ROWS
+    assert get_rows(run_night(4, filter=condition)) == DAYS[3]
+
+
+@pytest.mark.parametrize("policy", ["train", "skip"])
+def test_wider_filter_of_a_trained_file_needs_a_decision_once(run_night, policy):
+    assert get_rows(run_night(2, filter="user % 5 > 0")) == {t for t in DAYS[1] if t % 5}
+    with pytest.raises(InvalidJobError, match=r"data\.filter also selects.* registry\.late_rows"):
+        run_night(3)
+    rows = get_rows(run_night(3, late_rows=policy))
+    dropped_rows = {time for time in DAYS[1] if not time % 5}
+    assert DAYS[2] <= rows <= DAYS[2] | (DAYS[1] if policy == "train" else dropped_rows)
+    assert (dropped_rows <= rows) == (policy == "train")
+    assert get_rows(run_night(4)) == DAYS[3]
+
+
+def test_overlap_of_a_date_filter_is_left_out(platform):
+    condition = "ts >= '{date-2} 02:30:00'::TIMESTAMP + INTERVAL 1 DAY AND ts < '{date} 06:30:00'"
+    for day, times in enumerate(DAYS):
+        write_rows(get_path(day, "part"), times)
+    first, second = (
+        idle_nights.run_night(platform, d, time="ts", filter=condition) for d in (1, 2)
+    )
+    times = sorted(first.trained | first.evaluated) + sorted(get_rows(second))
+    assert times == [time for time in sorted(set().union(*DAYS)) if times[0] <= time <= times[-1]]
+
+
+def test_compaction_after_a_new_feature_needs_no_key(run_night):
+    run_night = partial(run_night, categorical=["user", "ts"])
+    assert get_rows(run_night(2)) == DAYS[1]
+    replace_day(DAYS[0])
     assert get_rows(run_night(3)) == DAYS[2]
 
 

@@ -1,6 +1,7 @@
 """The registry under races and crashes, on an in-memory store."""
 
 import asyncio
+import datetime
 from contextlib import suppress
 from random import Random
 
@@ -219,10 +220,11 @@ def test_rollbacks_undo_promotions_like_a_stack(seed):
                 len(stacks), 3
             )
             assert [entry.date.day for entry in recent] == stacks[-1][-3:]
-            # A run of the served date continues that model, or replaces it.
-            job = replace(run.spec.job, date=recent[-1].date)
-            bases = await list_bases(run.client, ["bucket"], job)
-            assert [base.spec.job.date.day for base in reversed(bases)] == stacks[-1][-2:]
+            # These models have no base, so each is the only one for a run of its date.
+            for day_count, expected in enumerate([stacks[-1][-1:], stacks[-1][-2:-1]]):
+                job = replace(run.spec.job, date=recent[-1].date - datetime.timedelta(day_count))
+                bases = await list_bases(run.client, ["bucket"], job)
+                assert [base.spec.job.date.day for base in bases] == expected
 
     asyncio.run(apply_random_operations())
 

@@ -142,13 +142,13 @@ def test_compaction_repeats_no_row_and_loses_none_silently(has_late_rows):
         assert len(nights[2][name]) > 0.7 * len(nights[1][name])
 
 
-def test_compaction_after_a_changed_filter_needs_a_decision():
+def test_late_rows_in_a_compaction_after_a_changed_filter_need_a_decision():
     platform = ToyPlatform()
     write_streams(9)
     train_night(platform, 9, ["clicked"])
     write_streams(10)
     compact_rows(9)
-    with pytest.raises(InvalidJobError, match=r"no row counts.* registry\.late_rows"):
+    with pytest.raises(InvalidJobError, match=r"rows differ \(\+.* registry\.late_rows"):
         train_night(platform, 10, ["clicked"], filter="ad IS NOT NULL")
 
 

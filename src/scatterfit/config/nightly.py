@@ -167,6 +167,12 @@ def has_date_range(pattern: str) -> bool:
     return any(match["range"] for match in _TEMPLATE.finditer(pattern))
 
 
+def generalize_templates(pattern: str) -> str:
+    """Return a pattern with wildcards that selects what `pattern` selects on any date."""
+    wildcards = _TEMPLATE.sub(lambda match: _DIRECTIVE.sub("\0", match["format"] or "\0"), pattern)
+    return re.sub(r"\*?\0[\0*]*", "*", wildcards)
+
+
 def index_expanded_days(pattern: str, date: RunDate) -> dict[str, datetime.date | None]:
     """Return the day of each expansion of `pattern`, or None if it names no single whole day."""
     matches = {

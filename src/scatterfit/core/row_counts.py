@@ -21,6 +21,11 @@ class RowCount(NamedTuple):
     value_checksum: int = 0
     """Of the rows' times, labels and features."""
 
+    @property
+    def has_checksum(self) -> bool:
+        """Whether more than the number of rows is known."""
+        return bool(self.time_checksum or self.value_checksum)
+
 
 class RowCounts(msgspec.Struct, frozen=True):
     """The rows with a time that a run has read, including those that a fraction holds out."""

@@ -23,7 +23,7 @@ from scatterfit.core.input_files import InputFile, TimeKind
 from scatterfit.core.row_counts import RowCounts
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.labels.maturity import list_closed_times
+from scatterfit.data.labels.maturity import get_leading_index, list_closed_times
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
     Intervals,
@@ -56,7 +56,7 @@ class Reading(msgspec.Struct, frozen=True, omit_defaults=True):
 
     label: str
     row_filter: RowFilter | None = None
-    """None also for `data.train_range`, whose times count as trained whatever the filter keeps."""
+    """Earlier releases have recorded none for a job with `data.train_range`."""
     split_digest: str = ""
     """See `compute_split_digest`."""
     held_out_fraction: float = 0.0
@@ -74,7 +74,8 @@ class TrainedRows(msgspec.Struct, frozen=True, array_like=True):
     intervals: Intervals
     reading_indices: tuple[int, ...]
     is_certain: bool = True
-    """False if the file has replaced trained ones, and no time shows whether it has their rows."""
+    """False if the file has replaced trained ones, and no time shows whether it has their rows.
+    Also False for the rows of a run that has not finished."""
 
 
 class TrainedFile(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -107,6 +108,7 @@ def add_run(
     spec: RunSpec,
     counts: RowCounts | None = None,
     cutoffs: Mapping[str, int] | None = None,
+    is_finished: bool = True,
 ) -> Chain:
     """Return the record of a run, given its base's, and what its tasks and its join have found."""
     inputs = msgspec.json.decode(spec.inputs, type=Inputs)
@@ -117,7 +119,7 @@ def add_run(
     if not any(file.time_kind for file in files):  # As in the specs of earlier releases.
         files = assign_path_times(files)
     readings = {reading: index for index, reading in enumerate(chain.readings)}
-    row_filter = None if config.train_range else describe_row_filter(config)
+    row_filter = describe_row_filter(config)
     held_out_fraction = get_held_out_fraction(spec, train)
 
     @cache
@@ -128,7 +130,8 @@ def add_run(
         for index, name in enumerate(config.label_names):
             reading = Reading(name, row_filter, split_digest, fraction, index)
             intervals = subtract_intervals(closed_times[index], excluded)
-            rows.append(TrainedRows(intervals, (readings.setdefault(reading, len(readings)),)))
+            reading_index = readings.setdefault(reading, len(readings))
+            rows.append(TrainedRows(intervals, (reading_index,), is_finished))
         return rows
 
     added = [
@@ -144,23 +147,45 @@ def add_run(
     }
     merged = merge_files([*chain.files, *added])
     old_count = max(0, len(merged) - len(added) - chain.listed_count - MAX_OLD_FILE_COUNT)
+    listed_files = merge_files([*list_last_files(chain), *added])
+    chain_counts = get_comparable_counts(chain, config)
+    chain_counts = chain_counts.adopt_value_digest(_compute_value_digest(config))
     return Chain(
         readings=tuple(readings),
         files=(*_merge_by_day(merged[:old_count]), *merged[old_count:]),
-        intervals=chain.intervals | intervals,
-        counts=get_comparable_counts(chain, config).add_counts(counts, unite_instants(added)),
+        listed_count=len(listed_files),
+        intervals=chain.intervals | (intervals if is_finished else {}),
+        counts=chain_counts.add_counts(counts, unite_instants(added) if is_finished else ()),
     )
 
 
+def list_last_files(chain: Chain) -> tuple[TrainedFile, ...]:
+    """Return the entries of the files that the last submission has listed."""
+    return chain.files[len(chain.files) - chain.listed_count :]
+
+
 def get_comparable_counts(chain: Chain, config: DataConfig) -> ChainCounts:
-    """Return the counts of `chain`, or none if `config` has another filter or another time."""
+    """Return the counts of `chain`, or none if `config` has another time."""
     steps = list_steps(config, [config.time], False) if config.time in config.derived else []
     time = config.time, [config.derived[step.name] for step in steps if step.name]
     row_filter = describe_row_filter(replace(config, weight=None))
     digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode([row_filter, time]))
-    if digest == chain.counts.selection_digest:
-        return chain.counts
-    return ChainCounts(digest, uncounted_times=unite_instants(chain.files))
+    time_digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode(time))
+    counts = chain.counts
+    if digest != counts.selection_digest and time_digest != counts.time_digest:
+        counts = ChainCounts(uncounted_times=unite_instants(chain.files))
+    return replace(counts, selection_digest=digest, time_digest=time_digest)
+
+
+def _compute_value_digest(config: DataConfig) -> str:
+    """Return a digest that is equal for two runs of a chain if they hash a row equally."""
+    features = get_features(config)
+    fields = sorted(
+        (field.hash_key, field.boundaries, tuple(field.get_bin_indices()), field.cycle_hour_count)
+        for field in features.fields
+    )
+    description = [features.version, fields, features.value_rules]
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(description, order="sorted"))
 
 
 def unite_instants(files: Iterable[TrainedFile]) -> Intervals:
@@ -169,15 +194,15 @@ def unite_instants(files: Iterable[TrainedFile]) -> Intervals:
 
 
 def measure_new_duration(chain: Chain, inputs: Inputs) -> float:
-    """Return the most closed microseconds of `data.train_range` that one head lacks, or else 0."""
+    """Return the closed microseconds of `data.train_range` that the leading head lacks, or 0."""
     config = inputs.train.config
-    closed_times = list_closed_times(config, inputs.estimated_cutoffs)
-    unseen_times = (
-        subtract_intervals(closed, chain.intervals.get(name, ()))
-        for name, closed in zip(config.label_names, closed_times, strict=True)
+    index = get_leading_index(config)
+    closed_times = list_closed_times(config, inputs.estimated_cutoffs)[index]
+    unseen_times = subtract_intervals(
+        closed_times, chain.intervals.get(config.label_names[index], ())
     )
-    heads = (intersect_intervals(_get_range_times(config), times) for times in unseen_times)
-    return float(max(sum(end - start for start, end in times) for times in heads))
+    times = intersect_intervals(_get_range_times(config), unseen_times)
+    return float(sum(end - start for start, end in times))
 
 
 def describe_file(job: Job, file: InputFile, rows: Sequence[TrainedRows]) -> TrainedFile:

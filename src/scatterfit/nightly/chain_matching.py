@@ -3,7 +3,7 @@
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from functools import cache
+from functools import cache, cached_property
 from itertools import accumulate
 from os.path import normpath
 from typing import NamedTuple
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import CATALOG_URL, Job, list_patterns
+from scatterfit.config.nightly import generalize_templates
 from scatterfit.core.input_files import InputFile, TimeKind
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.order.intervals import (
@@ -33,11 +34,15 @@ from scatterfit.nightly.chain import (
     get_comparable_kind,
     get_file_times,
     get_version,
+    list_last_files,
     merge_files,
     merge_rows,
 )
 from scatterfit.nightly.chain_expiry import expire_files, generalize_pattern, may_be_expired_file
 from scatterfit.protocol.inputs import DIGEST_RANGE_SIZE, list_ranges
+
+_Version = tuple[int, str]
+"""The size of a file, and what else identifies its bytes."""
 
 
 class FileMatch(NamedTuple):
@@ -48,6 +53,8 @@ class FileMatch(NamedTuple):
     """Of the file's bytes, those that were read: its start, or an estimate if `is_rewritten`."""
     is_rewritten: bool = False
     """Whether the rows have other bytes, and possibly another order."""
+    unchanged_times: Intervals = ()
+    """If `is_rewritten`, the times at which the chain has also trained on these very bytes."""
 
     @property
     def is_certain(self) -> bool:
@@ -66,8 +73,9 @@ class FileMatch(NamedTuple):
 class ChainMatcher:
     """Compares `files`, which `patterns` of `config` have selected, with a chain's record.
 
-    A file has trained rows if it begins with the bytes of a trained file. Otherwise it has those of
-    each trained file that its path would select but that is gone, as far as their times overlap.
+    A file has trained rows if it begins with the bytes of a trained file. Unless the last
+    submission has listed it, it may also have those of each trained file that is gone, as far as
+    their times overlap. If no counts can confirm that, one path of the job must select both files.
     """
 
     def __init__(
@@ -84,7 +92,8 @@ class ChainMatcher:
         self._digests: dict[int, dict[int, xxhash.xxh3_64]] = {}
         """By file index and prefix size."""
         self._replaced_files: set[TrainedFile] = set()
-        self._present_versions: set[tuple[int, str]] = set()
+        self._present_versions: set[_Version] = set()
+        self._restored_indices: set[int] = set()
         self.matches: dict[int, FileMatch] = {}
         """By index in `files`."""
         self._match_bytes()
@@ -95,7 +104,11 @@ class ChainMatcher:
         timed_files = [file for file in self._chain.files if file.time_kind == "instant"]
         rows = _list_replaced_rows(timed_files, "instant") if copied_times else ()
         for index, times in copied_times.items():
-            self.matches[index] = FileMatch(_select_rows(rows, times), is_rewritten=True)
+            self._add_rewritten_rows(index, _select_rows(rows, times), 1.0)
+
+    def has_new_location(self) -> bool:
+        """Return whether the job's paths select no trained file, on whichever date."""
+        return not any(self._find_series(trained.name) for trained in self._chain.files)
 
     def update_record(self, job: Job) -> Chain:
         """Return the record with the matched files, which take over the rows of replaced ones.
@@ -130,12 +143,13 @@ class ChainMatcher:
         return expire_files(chain, times, find_pattern)
 
     def _match_bytes(self) -> None:
-        rows: dict[tuple[int, str], set[TrainedRows]] = defaultdict(set)
+        rows: dict[_Version, set[TrainedRows]] = defaultdict(set)
         namesakes = defaultdict(list)
         for trained in self._chain.files:
-            rows[trained.size, trained.version].update(trained.rows)
+            rows[_get_version_key(trained)].update(trained.rows)
             namesakes[trained.name].append(trained)
         sizes = {size for size, _ in rows}
+        listed_versions = set(map(_get_version_key, list_last_files(self._chain)))
         merge_versions = cache(
             lambda *keys: merge_rows(frozenset().union(*(rows[k] for k in keys)))
         )
@@ -144,9 +158,13 @@ class ChainMatcher:
             if not get_version(file):
                 prefix_sizes.update(self._list_prefix_sizes(file, namesakes[normpath(file.name)]))
             keys = [(size, self._get_version(index, size)) for size in sorted(prefix_sizes)]
+            if not get_version(file):
+                keys += _list_undigested_versions(file, namesakes[normpath(file.name)])
             if keys := [key for key in keys if key in rows]:
                 self._present_versions.update(keys)
                 self.matches[index] = FileMatch(merge_versions(*keys), keys[-1][0] / file.size)
+                if keys[-1][0] == file.size and keys[-1] not in listed_versions:
+                    self._restored_indices.add(index)
 
     def _list_prefix_sizes(self, file: InputFile, namesakes: list[TrainedFile]) -> Iterator[int]:
         """With `data.time`, the times tell the rows of an appended file apart instead."""
@@ -165,34 +183,59 @@ class ChainMatcher:
             digests[end].update(LocalStorage().read_file(self._files[index], start, end))
         return digests[size].hexdigest()
 
+    @cached_property
+    def _find_series(self) -> Callable[[str], str | None]:
+        """Like the result of `_create_source_finder`, for the job's paths on any date."""
+        templates = self._config.path_templates
+        patterns = (
+            generalize_templates(templates[p][0]) if p in templates else p for p in self._patterns
+        )
+        return _create_source_finder(dict.fromkeys(patterns), self._files)
+
     def _match_replacements(self, patterns: Sequence[str]) -> None:
         config = self._config
-        find_source = _create_source_finder(patterns, self._files)
-        added = defaultdict(list)
-        for index, file in enumerate(self._files):
-            if file.size and index not in self.matches:
-                added[find_source(normpath(file.name))].append(index)
+        files = self._files
+        added = [i for i, file in enumerate(files) if file.size and i not in self.matches]
+        if not (added or self._restored_indices):
+            return
+        find_source = _create_source_finder(patterns, files)
         # Such a job names its whole log, which may have been moved or converted.
-        partial_paths = {*config.path_templates, *list_patterns(config.holdout)}
-        is_whole_log = config.train_range and partial_paths.isdisjoint(patterns)
+        is_whole_log = config.train_range and set(patterns).isdisjoint(
+            list_patterns(config.holdout)
+        )
         removed = defaultdict(list)
-        moved = []
-        for trained in self._chain.files if added else ():
-            if trained.intervals and (trained.size, trained.version) not in self._present_versions:
+        timed = []
+        for trained in self._chain.files:
+            if trained.intervals and _get_version_key(trained) not in self._present_versions:
                 if source := find_source(trained.name):
                     removed[source].append(trained)
-                elif is_whole_log and trained.time_kind == "instant":
-                    moved.append(trained)
+                is_counted = trained.time_kind == "instant" and (config.time or config.train_range)
+                if is_counted and (
+                    source or (is_whole_log and not self._find_series(trained.name))
+                ):
+                    timed.append(trained)
+        groups = defaultdict(list)
+        for index in added:
+            source = find_source(normpath(files[index].name))
+            has_instants = get_comparable_kind(config, files[index]) == "instant"
+            groups[source if source in removed else "", has_instants].append(index)
         expired = [trained for trained in self._chain.files if trained.expired_pattern]
-        for source, indices in added.items():
+        for (source, has_instants), indices in groups.items():
             replaced = removed.get(source or "", [])
-            files = [self._files[index] for index in indices]
             relisted = [
                 trained
                 for trained in expired
-                if any(may_be_expired_file(config, file, trained, bool(replaced)) for file in files)
+                if any(
+                    may_be_expired_file(config, files[i], trained, bool(replaced)) for i in indices
+                )
             ]
-            self._match_source([*replaced, *moved, *relisted], indices)
+            candidates = dict.fromkeys([*replaced, *(timed if has_instants else ()), *relisted])
+            self._match_source(list(candidates), indices)
+        restored = self._restored_indices
+        self._match_source(
+            timed,
+            [i for i in sorted(restored) if get_comparable_kind(config, files[i]) == "instant"],
+        )
 
     def _match_source(self, removed: list[TrainedFile], indices: list[int]) -> None:
         list_rows = cache(lambda kind: _list_replaced_rows(removed, kind))
@@ -209,7 +252,33 @@ class ChainMatcher:
         self._replaced_files.update(replaced)
         size = sum({file.name: file.size for file in replaced or removed}.values())
         share = min(1, size / max(1, sum(file.size for file in files)))
-        self.matches |= {index: FileMatch(rows, share, True) for index, rows in matched.items()}
+        for index, rows in matched.items():
+            self._add_rewritten_rows(index, rows, share)
+
+    def _add_rewritten_rows(self, index: int, rows: tuple[TrainedRows, ...], share: float) -> None:
+        if self._config.train_range and self._config.time is None:  # No time divides the file.
+            times = get_file_times(self._config, self._files[index])
+            rows = merge_rows(frozenset(replace(part, intervals=times) for part in rows))
+        if (match := self.matches.get(index)) is None:
+            self.matches[index] = FileMatch(rows, share, True)
+            return
+        own_times = merge_intervals(*(part.intervals for part in match.rows))
+        self.matches[index] = FileMatch(
+            merge_rows(frozenset([*match.rows, *rows])),
+            match.share,
+            True,
+            match.unchanged_times if match.is_rewritten else own_times,
+        )
+
+
+def _list_undigested_versions(file: InputFile, namesakes: list[TrainedFile]) -> list[_Version]:
+    """Earlier releases have recorded only the path and the size of a local file."""
+    trained_files = (trained for trained in namesakes if trained.size == file.size)
+    return [_get_version_key(f) for f in trained_files if not (f.version or f.expired_pattern)]
+
+
+def _get_version_key(trained: TrainedFile) -> _Version:
+    return trained.size, trained.version or f"{trained.name} {trained.expired_pattern}"
 
 
 def select_matches(

@@ -5,6 +5,7 @@ import logging
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from scatterfit.core.row_counts import PROFILE_KEY, RowCounts
 from scatterfit.errors import CorruptObjectError, InvalidJobError
@@ -15,29 +16,40 @@ from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.model_copies import open_model, read_model
 from scatterfit.protocol.outcome import read_evaluation, read_revision
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.spec import RunSpec
 
 _logger = logging.getLogger(__name__)
 
 
-async def read_chain(model: Run) -> Chain:
+async def read_chain(model: Run, is_finished: bool = True) -> Chain:
     """Return what `model` and its ancestors have trained on.
 
     If the record is damaged, or of an earlier release and thus absent, it is derived from the specs
     of the ancestors. The next warm start stores the result.
     """
-    runs = [(model.spec, await read_row_counts(model), await _read_cutoffs(model))]
+    runs = [await _describe_run(model, is_finished)]
     chain = None
     while (run_id := model.spec.job.warm_start_run) and not (chain := await _read_record(model)):
+        is_finished = model.spec.job.warm_start_version is None
         try:
             model = await open_model(model.client, model.spec.buckets, run_id)
         except (CorruptObjectError, InvalidJobError) as error:
             _logger.warning("note: the training rows of ancestor %s are unknown: %s", run_id, error)
             break
-        runs.append((model.spec, await read_row_counts(model), await _read_cutoffs(model)))
-    chain = chain or Chain()
-    for spec, counts, cutoffs in reversed(runs):
-        chain = await asyncio.to_thread(add_run, chain, spec, counts, cutoffs)
+        runs.append(await _describe_run(model, is_finished))
+    chain = await asyncio.to_thread(add_run, chain or Chain(), *runs.pop())
+    for run in reversed(runs):
+        chain = await asyncio.to_thread(add_run, replace(chain, listed_count=0), *run)
     return chain
+
+
+async def _describe_run(
+    model: Run, is_finished: bool
+) -> tuple[RunSpec, RowCounts | None, dict[str, int] | None, bool]:
+    """Return the arguments of `add_run`."""
+    if not is_finished:
+        return model.spec, None, None, False
+    return model.spec, await read_row_counts(model), await _read_cutoffs(model), True
 
 
 async def read_row_counts(model: Run) -> RowCounts | None:

@@ -1,25 +1,39 @@
-"""Keeps a warm start from dropping the rows of a model that was promoted while it trained."""
+"""Keeps a run from dropping the rows of a model that was promoted while it trained."""
 
 import asyncio
 from collections import defaultdict
 from contextlib import suppress
 
+import msgspec
+
 from scatterfit.config.job import has_same_date, list_patterns
 from scatterfit.config.nightly import format_date
-from scatterfit.data.order.intervals import intersect_intervals, subtract_intervals
+from scatterfit.core.row_counts import RowCounts
+from scatterfit.data.order.intervals import (
+    ALL_TIMES,
+    Intervals,
+    intersect_intervals,
+    subtract_intervals,
+)
 from scatterfit.data.order.times import merge_intervals
 from scatterfit.errors import CorruptObjectError, InvalidJobError
-from scatterfit.nightly.chain import Chain, add_run, describe_row_filter
+from scatterfit.nightly.chain import Chain, RowFilter, add_run, describe_row_filter
+from scatterfit.nightly.chain_counts import convert_hours
+from scatterfit.nightly.chain_storage import read_chain, read_row_counts
 from scatterfit.nightly.registry import Registry
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_promoted_model
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 
 
 async def list_overlap_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
-    """Check the incumbent and its ancestors that the submission of `run` has not seen."""
+    """Check the incumbent and its ancestors that the submission of `run` has not seen.
+
+    A run from scratch drops the earlier dates on purpose, so only the models of its date count.
+    """
     spec = run.spec
-    if spec.job.warm_start_run is None or spec.last_model_number in (None, last_number):
+    if spec.last_model_number in (None, last_number):
         return []
     ancestor_id = None
     date = spec.job.run_date and format_date(spec.job.run_date)
@@ -30,8 +44,14 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
                 break
             if run_id is None or ancestor_id not in (None, run_id):
                 continue  # A later entry has replaced this model.
-            other = (await open_promoted_model(run.client, spec.buckets, run_id)).spec
-            if not await asyncio.to_thread(_can_replace, spec, other):
+            model = await open_promoted_model(run.client, spec.buckets, run_id)
+            other = model.spec
+            if spec.job.warm_start_run is None and not has_same_date(spec.job, other.job):
+                break
+            if not (
+                await asyncio.to_thread(_is_later_repetition, spec, other)
+                or await _has_all_rows(run, model)
+            ):
                 return [
                     f"model {entry.number} was promoted after this run chose its base, and has "
                     f"trained on rows that this run lacks: train {date} again"
@@ -41,23 +61,57 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
     return []
 
 
-def _can_replace(spec: RunSpec, other: RunSpec) -> bool:
-    """Return whether `spec` has all rows of `other`, or is a later repetition of its input."""
+async def _has_all_rows(run: Run, other: Run) -> bool:
+    """Return whether the chain of `run` has the rows that `other` has added to its own."""
+    chain = await read_chain(run)
+    counts = await read_row_counts(other)
+    own_counts = await read_row_counts(run)
+    has_equal_counts = (
+        counts is not None
+        and own_counts is not None
+        and len(run.spec.job.data.label_names) == 1  # Only one head's rows are counted.
+        and all(own_counts.hours.get(hour) == count for hour, count in counts.hours.items())
+    )
+    return has_equal_counts or await asyncio.to_thread(_has_all_files, chain, other.spec, counts)
+
+
+def _has_all_files(chain: Chain, other: RunSpec, counts: RowCounts | None) -> bool:
+    """Return whether `chain` has read the bytes that `other` has, with the same filter or none."""
+    filters: tuple[RowFilter | None, ...] = (None, describe_row_filter(other.job.data))
+    times_by_version: dict[str, list[Intervals]] = defaultdict(list)
+    for file in chain.files:
+        for part in file.rows:
+            if any(chain.readings[index].row_filter in filters for index in part.reading_indices):
+                times_by_version[file.version].append(part.intervals)
+    row_times = _list_row_times(other, counts)
+    return not any(
+        subtract_intervals(
+            intersect_intervals(file.intervals, row_times),
+            merge_intervals(*times_by_version[file.version]),
+        )
+        for file in add_run(Chain(), other).files
+    )
+
+
+def _list_row_times(spec: RunSpec, counts: RowCounts | None) -> Intervals:
+    """Return when a run can have had rows. A file without bounds has its whole range otherwise."""
+    train = msgspec.json.decode(spec.inputs, type=Inputs).train
+    if counts is None or train.config.time is None:
+        return ALL_TIMES
+    uncounted_times = (times for file in train.files for times in file.trained_intervals)
+    return merge_intervals(convert_hours(counts.hours), *uncounted_times)
+
+
+def _is_later_repetition(spec: RunSpec, other: RunSpec) -> bool:
+    """Return whether `spec` has listed the input of `other` again, as after a correction."""
     config, other_config = spec.job.data, other.job.data
-    if describe_row_filter(config) not in (None, describe_row_filter(other_config)):
-        return False
-    files, other_files = (add_run(Chain(), run_spec).files for run_spec in (spec, other))
-    times_by_version = defaultdict(list)
-    for file in files:
-        times_by_version[file.version].append(file.intervals)
-    if not any(
-        subtract_intervals(file.intervals, merge_intervals(*times_by_version[file.version]))
-        for file in other_files
-    ):
-        return True
-    times = (merge_intervals(*(file.intervals for file in group)) for group in (files, other_files))
+    times = (
+        merge_intervals(*(file.intervals for file in add_run(Chain(), run_spec).files))
+        for run_spec in (spec, other)
+    )
     return (
         has_same_date(spec.job, other.job)
+        and describe_row_filter(config) in (None, describe_row_filter(other_config))
         and (spec.listing_time or 0) > (other.listing_time or 0)
         and set(list_patterns(other_config.train)) <= set(list_patterns(config.train))
         and config.train_range == other_config.train_range

@@ -8,8 +8,9 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import asdict, replace
 
+from scatterfit.config.data import DataConfig
 from scatterfit.config.features import Field
-from scatterfit.config.job import Job, apply_tuned_settings
+from scatterfit.config.job import Job, apply_tuned_settings, has_same_date
 from scatterfit.config.nightly import get_instant
 from scatterfit.core.rows import InputSummary
 from scatterfit.core.versions import KERNEL_VERSION
@@ -41,7 +42,8 @@ def may_warm_start(job: Job) -> bool:
 async def list_bases(client: StoreClient, buckets: Sequence[str], job: Job) -> list[Run]:
     """Return the runs that `job` may continue from, in order of preference.
 
-    Those of a registry are its models of the job's date, and then the last one of an earlier date.
+    Those of a registry are its last model that has no later date, and while that has the job's
+    date, its base.
     """
     if job.warm_start_run is not None:
         return [await _open_named_base(client, buckets, job, job.warm_start_run)]
@@ -49,8 +51,6 @@ async def list_bases(client: StoreClient, buckets: Sequence[str], job: Job) -> l
         raise InvalidJobError("warm_start_version needs warm_start_run")
     if not may_warm_start(job) or job.run_date is None:
         return []
-    instant = get_instant(job.run_date)
-    bases: list[Run] = []
     registry = Registry(client, buckets, job.name)
     async for entry in registry.iterate_lineage(await registry.find_last_number()):
         if isinstance(entry, DamagedEntry):
@@ -58,12 +58,18 @@ async def list_bases(client: StoreClient, buckets: Sequence[str], job: Job) -> l
                 f"cannot warm start from model {entry.number}: {entry.error}. "
                 "To train from the beginning, set registry.warm_start = false"
             )
-        is_replaced = bases and bases[-1].spec.job.warm_start_run != entry.run_id
-        entry_instant = get_instant(entry.run_date)
-        if entry_instant < instant or (entry_instant == instant and not is_replaced):
-            bases.append(await open_model(client, buckets, entry.run_id))
-        if entry_instant < instant:
-            break
+        if get_instant(entry.run_date) <= get_instant(job.run_date):
+            return await _list_date_ancestors(await open_model(client, buckets, entry.run_id), job)
+    return []
+
+
+async def _list_date_ancestors(model: Run, job: Job) -> list[Run]:
+    """Return `model` and its ancestors, up to the first one that lacks the date of `job`."""
+    bases = [model]
+    while has_same_date(bases[-1].spec.job, job) and (run_id := model.spec.job.warm_start_run):
+        is_finished = model.spec.job.warm_start_version is None
+        model = await open_model(model.client, model.spec.buckets, run_id)
+        bases += [model] * is_finished
     return bases
 
 
@@ -226,7 +232,7 @@ def _adopt_layout(job: Job, base: Run) -> Job:
         training=_fill_open_settings(job.training, base_job.training, LAYOUT_KEYS),
     )
     conflicts = _list_feature_conflicts(job, base_job)
-    if max(len(job.data.label_names), len(base_job.data.label_names)) > 1:
+    if _describe_heads(job.data) != _describe_heads(base_job.data):
         conflicts += _list_differences("data", job.data, base_job.data, HEAD_KEYS)
     conflicts += _list_differences("model", job.model, base_job.model, model_keys)
     conflicts += _list_differences("training", job.training, base_job.training, LAYOUT_KEYS)
@@ -235,6 +241,12 @@ def _adopt_layout(job: Job, base: Run) -> Job:
     if conflicts:
         raise create_warm_start_error(original_job, base, "; ".join(conflicts))
     return job
+
+
+def _describe_heads(config: DataConfig) -> list[tuple[str, str]]:
+    """Return each label with its condition, as the readers compare column names."""
+    conditions = config.conditional_labels
+    return [(fold_name(name), fold_name(conditions.get(name, ""))) for name in config.label_names]
 
 
 def _fill_open_settings(table: Settings, base: Settings, keys: Sequence[str]) -> Settings:

@@ -4,20 +4,23 @@ import logging
 from collections.abc import Sequence
 from pathlib import PurePath
 
+import msgspec
+
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, has_same_date, list_patterns
 from scatterfit.config.nightly import has_date_range
 from scatterfit.core.input_files import FileSource
 from scatterfit.nightly.chain import Chain, add_run, describe_row_filter, get_comparable_kind
 from scatterfit.nightly.warm_start import create_warm_start_error
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
-from scatterfit.service.submission.continuation import (
-    Continuation,
+from scatterfit.service.submission.base_errors import (
     LateRowsError,
     NoUnseenRowsError,
     ReplacedFilesError,
     UnusableBaseError,
 )
+from scatterfit.service.submission.continuation import MAX_REPEATED_SHARE, Continuation
 from scatterfit.service.submission.frames import FRAME_PREFIX
 from scatterfit.service.submission.selection import Selection
 
@@ -52,15 +55,23 @@ def reject_base(job: Job, selection: Selection, base: Run, error: UnusableBaseEr
 
 
 def repeats_run(job: Job, selection: Selection, run: Run, source: FileSource) -> bool:
-    """Return whether `job` names the input of `run` again, which may have been corrected since."""
+    """Return whether `job` names the input of `run` again, which may have been corrected since.
+
+    Another `data.train_range` or filter does so if it selects enough of the rows of `run`.
+    """
     config = job.data
     other = run.spec.job.data
-    return (
+    if (
         _list_sources(other) <= _list_sources(config)
         and describe_row_filter(other) == describe_row_filter(config)
         and other.train_range == config.train_range
-        and (config.time is None or _shares_rows(job, selection, run, source))
-    )
+    ):
+        return config.time is None or _shares_rows(job, selection, run, source)
+    if not config.train_range:  # `Continuation.select_unseen_rows` measures the repetition.
+        return False
+    continuation = Continuation(job, selection, add_run(Chain(), run.spec), source)
+    row_count = msgspec.json.decode(run.spec.inputs, type=Inputs).train.summary.row_count
+    return continuation.estimate_trained_row_count() > MAX_REPEATED_SHARE * row_count
 
 
 def check_replaced_runs(

@@ -2,32 +2,31 @@
 
 import logging
 import math
-from collections.abc import Collection, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Mapping, Sequence
 from functools import cache, reduce
 
-import msgspec
 from msgspec.structs import replace
 
+from scatterfit.config.data import TimeRange
 from scatterfit.config.job import Job
-from scatterfit.config.times import format_time, parse_time_range
 from scatterfit.core.input_files import FileSource, InputFile, TimeKind
 from scatterfit.core.row_counts import RowCount
 from scatterfit.data.dataset import Dataset, describe_files
-from scatterfit.data.order.intervals import Intervals, intersect_intervals, subtract_intervals
+from scatterfit.data.order.intervals import (
+    ALL_TIMES,
+    Intervals,
+    intersect_intervals,
+    subtract_intervals,
+)
 from scatterfit.data.order.times import exclude_times, merge_intervals
-from scatterfit.errors import InvalidInputError
 from scatterfit.nightly.chain import (
     Chain,
     Reading,
     compute_split_digest,
-    describe_row_filter,
-    get_comparable_counts,
     get_comparable_kind,
     get_file_times,
     unite_instants,
 )
-from scatterfit.nightly.chain_counts import widen_to_hours
 from scatterfit.nightly.chain_matching import (
     ChainMatcher,
     FileMatch,
@@ -35,11 +34,20 @@ from scatterfit.nightly.chain_matching import (
     select_matches,
     select_readings,
 )
-from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.service.submission.recounting import FileTimes, LateRows, Recounter
+from scatterfit.service.submission.base_errors import (
+    NoUnseenRowsError,
+    ReplacedFilesError,
+    UnusableBaseError,
+)
+from scatterfit.service.submission.copied_files import match_copies
+from scatterfit.service.submission.file_scans import (
+    FileTimes,
+)
+from scatterfit.service.submission.recounting import Copies, Recounter
 from scatterfit.service.submission.selection import Selection
 from scatterfit.service.submission.trained_rows import TrainedRowMeter
+from scatterfit.service.submission.trained_times import TrainedTimes
 
 MAX_REPEATED_SHARE = 0.25
 """A range of two days repeats about half of its rows. A small fixed file beside the logs does not
@@ -48,45 +56,12 @@ justify the loss of all earlier nights."""
 _logger = logging.getLogger(__name__)
 
 
-class UnusableBaseError(Exception):
-    """The job cannot continue a chain. The message is the cause."""
-
-
-class ReplacedFilesError(UnusableBaseError):
-    """Only `data.time` could show whether the job can continue the chain."""
-
-    def __init__(self, files: Sequence[InputFile], matches: Mapping[int, FileMatch]) -> None:
-        names = describe_files([files[i] for i in sorted(matches) if not matches[i].is_certain])
-        super().__init__(
-            f"{names} replaced files that its chain has trained on, and no time shows whether "
-            "their rows are new"
-        )
-
-
-class NoUnseenRowsError(UnusableBaseError):
-    """The chain has trained on all of `data.train_range`, whose new logs may still arrive."""
-
-
-class LateRowsError(UnusableBaseError):
-    """Only `registry.late_rows` decides between repeating trained rows and losing late ones."""
-
-    def __init__(self, files: Sequence[InputFile], times: FileTimes, cause: str) -> None:
-        names = describe_files([files[index] for index in sorted(times)])
-        start_time = format_time(min(intervals[0][0] for intervals in times.values()))
-        super().__init__(
-            f"{names} replaced files that its chain has trained on, and may have late rows among "
-            f"the trained ones since {start_time}, because {cause}: set registry.late_rows to "
-            '"train" to train on the affected hours again, or to "skip" to leave late rows out'
-        )
-
-
 class Continuation:
     """A job, its listed files and the record of its base. The methods block."""
 
     def __init__(self, job: Job, selection: Selection, chain: Chain, source: FileSource) -> None:
         self._job = job
         self._config = replace(job.data, table_schemas=selection.table_schemas)
-        self._row_filter = describe_row_filter(self._config)
         self._selection = selection
         self._chain = chain
         self._source = source
@@ -107,18 +82,37 @@ class Continuation:
         """Return whether the chain may have trained on a row of `data.train`."""
         return any(self._create_meter(self._selection.train).measure_shares(self._matches).values())
 
+    def estimate_trained_row_count(self) -> float:
+        """Return about how many rows of `data.train` the chain has trained on or held out."""
+        files: list[InputFile] = []
+        matches = {}
+        for index, match in self._matches.items():
+            times = merge_intervals(*(part.intervals for part in match.rows if part.is_certain))
+            file = self._selection.train[index]
+            if kept := times and exclude_times(file, subtract_intervals(ALL_TIMES, times)):
+                matches[len(files)] = match
+                files.append(kept)
+        if not files:
+            return 0.0
+        meter = self._create_meter(files)
+        return sum(meter.measure_shares(matches, True).values()) * meter.estimate_row_count()
+
     def select_unseen_rows(self, base: RunSpec) -> Selection:
-        """Return the job's files, with a registry without the times that were trained on."""
+        """Return the job's files, with a range or a registry without the trained times."""
         config = self._config
         files = self._selection.train
-        copies = self._match_copies(base, self._matcher, files)
+        copies = self._match_copies(base, self._matcher, files, config.train_range)
         self._matches = select_matches(config, files, self._matcher.matches)
         if not config.train_range:
             self._check_repeated_share()
-        if self._job.registry and (config.time or config.train_range):
-            repeated_times = self._select_late_rows(base, copies)
+        if config.train_range or (self._job.registry and config.time):
+            trained = TrainedTimes(self._chain, config, base, files, self._matches, self._source)
+            policy = self._job.registry.late_rows if self._job.registry else None
+            repeated_times = trained.select_late_rows(copies, policy)
+            self._matches = trained.matches
+            self._trained_counts = trained.trained_counts
             self._prefer_trained_records()
-            self._exclude_trained_times(repeated_times)
+            self._exclude_trained_times(trained, repeated_times)
             if not repeated_times:
                 self._check_repeated_share()
         self._check_holdout(base)
@@ -211,89 +205,14 @@ class Continuation:
             raise ReplacedFilesError(files, self._matches)
 
     def _match_copies(
-        self, base: RunSpec, matcher: ChainMatcher, files: Sequence[InputFile]
-    ) -> Collection[int]:
-        """Add the re-encoded copies among `files` to `matcher`, and return their indices.
-
-        A file that also has new times is usually the next log, so only a new input's are read.
-        """
-        trained_times = unite_instants(self._chain.files)
-        is_new_input = not (matcher.matches or self._config.path_templates)
-        candidates = {}
-        for index, file in enumerate(files):
-            if file.size and file.time_kind == "instant" and index not in matcher.matches:
-                times = get_file_times(self._config, file)
-                shared_times = intersect_intervals(times, trained_times)
-                if shared_times and (is_new_input or shared_times == times):
-                    candidates[index] = shared_times
-        copies = {}
-        if candidates:
-            with suppress(InvalidInputError):  # A file that lacks the base's columns is no copy.
-                copies = self._create_recounter(base, files).find_copies(candidates)
-        matcher.add_copies(copies)
-        return copies.keys()
-
-    def _select_late_rows(self, base: RunSpec, copies: Collection[int]) -> FileTimes:
-        """Remove the late rows from the matches, and return the times to train on again."""
-        policy = self._job.registry and self._job.registry.late_rows
-        files = self._selection.train
-        times = {i: self._get_trained_times(i) for i in self._matches if i not in copies}
-        rewritten = {i: times.pop(i) for i in list(times) if self._matches[i].is_rewritten}
-        if not any(rewritten.values()):
-            return {}
-        recounter = self._create_recounter(base, files)
-        late_rows = self._compare_whole_hours(base, rewritten, times, policy == "skip")
-        hour_times = recounter.convert_file_hours(late_rows.mixed_indices)
-        mixed = {i: intersect_intervals(hour_times[i], rewritten[i]) for i in hour_times}
-        mixed = {index: intervals for index, intervals in mixed.items() if intervals}
-        uncounted = recounter.select_uncounted_times(rewritten)
-        if mixed and not policy:
-            cause = f"the rows differ ({late_rows.row_count_change:+,} in number)"
-            raise LateRowsError(files, mixed, cause)
-        if uncounted and not policy:
-            cause = "the chain has no row counts of that time with this data.filter and data.time"
-            raise LateRowsError(files, uncounted, cause)
-        late_times = recounter.convert_file_hours(late_rows.new_indices)
-        for index, new_times in late_times.items():
-            self._matches[index] = self._matches[index].remove_times(new_times)
-        if self._config.row_id:  # Only `_prefer_trained_records` needs this read.
-            remaining_times = {index: self._get_trained_times(index) for index in late_times}
-            for index in recounter.find_empty_files(remaining_times):
-                del self._matches[index]
-        self._trained_counts = late_rows.trained_counts
-        indices = mixed.keys() | uncounted.keys() if policy == "train" else ()
-        return {i: merge_intervals(mixed.get(i, ()), uncounted.get(i, ())) for i in indices}
-
-    def _compare_whole_hours(
-        self, base: RunSpec, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool
-    ) -> LateRows:
-        """If `data.train_range` starts within an hour, that hour's earlier rows are counted too."""
-        bounds = tuple(filter(None, [parse_time_range(self._config.train_range)]))
-        margin = intersect_intervals(
-            subtract_intervals(widen_to_hours(bounds), bounds),
-            merge_intervals(*self._chain.intervals.values()),
-        )
-        files = [_include_times(file, margin) for file in self._selection.train]
-
-        def add_margin(times: FileTimes) -> FileTimes:
-            return {i: merge_intervals(part, margin) for i, part in times.items() if part}
-
-        recounter = self._create_recounter(base, files)
-        return recounter.find_late_rows(add_margin(rewritten), add_margin(unchanged), is_skipping)
-
-    def _get_trained_times(self, index: int, label_index: int | None = None) -> Intervals:
-        """Return the times at which a head, or any, has trained on all selected rows of a file."""
-        match = self._matches[index]
-        is_whole = match.is_rewritten or match.share == 1
-        if self._selection.train[index].time_kind != "instant" or not is_whole:
-            return ()
-        filters = (None, self._row_filter)
-        rows = select_readings(
-            self._chain,
-            match.rows,
-            lambda r: r.row_filter in filters and label_index in (None, r.label_index),
-        )
-        return merge_intervals(*(part.intervals for part in rows if part.is_certain))
+        self,
+        base: RunSpec,
+        matcher: ChainMatcher,
+        files: Sequence[InputFile],
+        time_range: TimeRange | None,
+    ) -> Copies:
+        recounter = Recounter(self._chain, self._config, base, files, self._source)
+        return match_copies(self._chain, self._config, files, recounter, matcher, time_range)
 
     def _prefer_trained_records(self) -> None:
         """A late record with a trained id must be the duplicate, whatever its time and its name."""
@@ -306,7 +225,7 @@ class Continuation:
             trained_end_time=int(min(times[-1][1] if times else math.inf, 2**62)),
         )
 
-    def _exclude_trained_times(self, repeated_times: FileTimes) -> None:
+    def _exclude_trained_times(self, trained: TrainedTimes, repeated_times: FileTimes) -> None:
         files: list[InputFile] = []
         matches = {}
         for index, file in enumerate(self._selection.train):
@@ -314,7 +233,7 @@ class Continuation:
                 files.append(file)
                 continue
             head_times = tuple(
-                subtract_intervals(self._get_trained_times(index, i), repeated_times.get(index, ()))
+                subtract_intervals(trained.get_times(index, i), repeated_times.get(index, ()))
                 for i in range(len(self._config.label_names))
             )
             if len(set(head_times)) > 1:
@@ -334,7 +253,7 @@ class Continuation:
         if not (files := self._selection.holdout):
             return
         matcher = ChainMatcher(self._chain, config, config.holdout or config.train, files)
-        self._match_copies(base, matcher, files)
+        self._match_copies(base, matcher, files, None)
         # Files without rows are equal too.
         matches = self._confirm_matches(
             files, select_matches(self._config, files, matcher.matches), must_sample=True
@@ -357,20 +276,3 @@ class Continuation:
 
     def _create_meter(self, files: Sequence[InputFile]) -> TrainedRowMeter:
         return TrainedRowMeter(self._chain, self._config, files, self._source)
-
-    def _create_recounter(self, base: RunSpec, files: Sequence[InputFile]) -> Recounter:
-        counts = get_comparable_counts(self._chain, self._config)
-        base_train = msgspec.json.decode(base.inputs, type=Inputs).train
-        return Recounter(counts, self._config, base_train, files, self._source)
-
-
-def _include_times(file: InputFile, times: Intervals) -> InputFile:
-    """Undo `exclude_times` for `times`."""
-    if not (included := intersect_intervals(file.excluded_intervals, times)):
-        return file
-    bounds = file.time_range
-    return replace(
-        file,
-        excluded_intervals=subtract_intervals(file.excluded_intervals, included),
-        time_range=bounds and (min(bounds[0], included[0][0]), max(bounds[1], included[-1][1])),
-    )

@@ -32,8 +32,9 @@ from scatterfit.service.submission.base_choice import (
     reject_base,
     repeats_run,
 )
+from scatterfit.service.submission.base_errors import UnusableBaseError
 from scatterfit.service.submission.compilation import wait_for_imports
-from scatterfit.service.submission.continuation import Continuation, UnusableBaseError
+from scatterfit.service.submission.continuation import Continuation
 from scatterfit.service.submission.inputs import (
     ClientStorage,
     inspect_inputs,
@@ -63,7 +64,8 @@ async def freeze_job(job: Job, connection: Connection | None) -> FrozenJob:
     frozen = frozen or FrozenJob(*await _inspect_job(job, client, selection, None))
     duration = measure_new_duration(frozen.base_chain or Chain(), frozen.inputs)
     train = frozen.inputs.train
-    has_row_counts = job.registry is not None and get_time_kind(train.files) == "instant"
+    may_be_continued = job.registry is not None or job.data.train_range is not None
+    has_row_counts = may_be_continued and get_time_kind(train.files) == "instant"
     train = replace(train, has_row_counts=has_row_counts)
     inputs = replace(frozen.inputs, train=train, new_duration=duration)
     return frozen._replace(inputs=add_serving_day(inputs, frozen.job))
@@ -99,7 +101,7 @@ async def _continue_chain(
     job: Job, selection: Selection, base: Run, source: FileSource
 ) -> FrozenJob:
     check_date_range(job, base.spec.job)
-    chain = await read_chain(base)
+    chain = await read_chain(base, is_finished=job.warm_start_version is None)
     continuation = await asyncio.to_thread(Continuation, job, selection, chain, source)
     selection = await asyncio.to_thread(continuation.select_unseen_rows, base.spec)
     summary = await read_base_summary(job, base)

@@ -1,40 +1,45 @@
 """Counts the rows that listed files have at trained times, and compares them with the chain's."""
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+from functools import cache, cached_property
+from typing import TYPE_CHECKING, NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.input_files import FileRange, FileSource, InputFile
+from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.row_counts import RowCount, merge_counts, subtract_count, sum_counts
-from scatterfit.data.dataset import Dataset
-from scatterfit.data.features.columns import get_columns, remove_fields
-from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
     Intervals,
     intersect_intervals,
     subtract_intervals,
 )
-from scatterfit.data.order.times import exclude_times
-from scatterfit.data.reader import RangeReader
-from scatterfit.data.sources.reading import map_ahead
-from scatterfit.nightly.chain_counts import (
-    ChainCounts,
-    convert_hours,
-    iterate_exact_subsets,
-    widen_to_hours,
-)
-from scatterfit.service.submission.compilation import wait_for_imports
+from scatterfit.errors import InvalidInputError
+from scatterfit.nightly.chain import Chain, describe_row_filter, get_comparable_counts
+from scatterfit.nightly.chain_counts import convert_hours, widen_to_hours
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.spec import RunSpec
+from scatterfit.service.submission.file_scans import FileScanner, FileTimes, replace_filter
 
-CONCURRENCY = 8
+if TYPE_CHECKING:
+    from scatterfit.nightly.chain_subsets import SubsetIndex
+
 FORMAT_KEYS = ("format", "column_names", "delimiter", "quoting", "table_schemas")
 
-FileTimes = Mapping[int, Intervals]
 FileCounts = dict[int, dict[int, RowCount]]
 """By file index and hour."""
+
+
+class Copies(NamedTuple):
+    exact_times: dict[int, Intervals]
+    """By file index, the times at which it repeats all rows of trained files or hours."""
+    possible_times: dict[int, Intervals]
+    """By file index, the times at which it may mix copies of trained rows with other rows."""
 
 
 class LateRows(NamedTuple):
@@ -60,53 +65,56 @@ class _Difference(NamedTuple):
 
     @property
     def is_coarse(self) -> bool:
+        """Whether the values are needed: to decide, or for the new count of a mixed hour."""
         has_only_dates = self.expected.row_count > 0 and not self.expected.time_checksum
-        return has_only_dates or len(self.subsets) > 1
-
-
-def _compare_counts(counts: dict[int, RowCount], expected: RowCount) -> _Difference:
-    if sum_counts(counts.values()) == expected:
-        return _Difference(counts, expected, [set(counts)])
-    return _Difference(counts, expected, list(iterate_exact_subsets(counts, expected)))
+        return has_only_dates or len(self.subsets) != 1
 
 
 class Recounter:
-    """Reads `files` of the job with the table `config`, with the columns of its base."""
+    """Reads the rows that the table `config` selects from `files`, with the columns of its base."""
 
     def __init__(
         self,
-        counts: ChainCounts,
+        chain: Chain,
         config: DataConfig,
-        base: Dataset,
+        base: RunSpec,
         files: Sequence[InputFile],
         source: FileSource,
     ) -> None:
-        keys = {key: getattr(config, key) for key in FORMAT_KEYS}
-        self._config = replace(base.config, holdout_fraction=None, label_cutoff=None, **keys)
-        self._job_config = replace(config, holdout_fraction=None, label_cutoff=None)
-        self._options = base.options
-        self._counts = counts
+        self._job_config = config
+        self._base = msgspec.json.decode(base.inputs, type=Inputs).train
+        self._counts = counts = get_comparable_counts(chain, config)
         self._counted_times = subtract_intervals(ALL_TIMES, widen_to_hours(counts.uncounted_times))
-        self._files = files
-        self._source = source
+        self._scanner = FileScanner(files, source, self._base.options)
 
-    def find_copies(self, times: FileTimes) -> dict[int, Intervals]:
-        """Return the times at which files repeat all rows of a trained file or a trained hour."""
-        for has_values in (False, True):  # Equal times alone may be a coincidence.
-            counts = self._count_files(times, has_values)
-            file_counts = {_select_checksums(count, has_values) for count in self._counts.files}
-            copied_hours = {
-                hour
-                for hour, count in merge_counts(counts.values()).items()
-                if count == self._get_trained_count(hour, has_values)
+    def find_copies(self, times: FileTimes, unlisted_times: Intervals = ()) -> Copies:
+        """Compare the rows of new files at `times` with whole trained files and hours.
+
+        No listed file has the trained rows at `unlisted_times`, so those may have been moved.
+        """
+        with suppress(InvalidInputError):  # A file that lacks the base's columns is no copy.
+            return self._compare_copies(times, unlisted_times)
+        return Copies({}, {})
+
+    def _compare_copies(self, times: FileTimes, unlisted_times: Intervals) -> Copies:
+        counts = self._count_files(times, has_values=False)
+        moved = {i for i, hours in counts.items() if self._has_all_rows(hours, unlisted_times)}
+        # Equal times alone may be a coincidence, and dates identify no row.
+        indices = self._find_copied_hours(counts, has_values=False).keys() | {
+            index for index, hours in counts.items() if not sum_counts(hours.values()).has_checksum
+        }
+        value_counts = self._count_files({i: times[i] for i in sorted(indices)}, has_values=True)
+        copied_hours = self._find_copied_hours(value_counts, has_values=True)
+        copies = Copies({}, {})
+        for index in sorted(moved | copied_hours.keys()):
+            exact = {h for h in copied_hours.get(index, ()) if value_counts[index][h].has_checksum}
+            others = {
+                h for h in counts[index].keys() - exact if self._get_trained_count(h, False)[0]
             }
-            times = {
-                index: intersect_intervals(times[index], self._convert_hours(hours))
-                for index, file in counts.items()
-                for is_copy in [sum_counts(file.values()) in file_counts]
-                if (hours := file.keys() if is_copy else file.keys() & copied_hours)
-            }
-        return dict(times)
+            for result, hours in zip(copies, (exact, others), strict=True):
+                if hours:
+                    result[index] = intersect_intervals(times[index], self._convert_hours(hours))
+        return copies
 
     def find_late_rows(
         self, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool
@@ -115,10 +123,11 @@ class Recounter:
 
         With `is_skipping`, the rows of mixed files count as trained from now on.
         """
+        if self._job_config.time is None:
+            return self._describe_late_rows(self._compare_days(rewritten, unchanged), is_skipping)
         differences: dict[int, _Difference] = {}
-        # Dates identify no row, so the values must agree too.
-        for has_values in (False, True) if self._config.time else (True,):
-            differences |= self._list_differences(rewritten, unchanged, has_values)
+        for has_values in (False, True):  # Dates identify no row, so the values must agree too.
+            differences |= self._compare_hours(rewritten, unchanged, has_values)
             hours = [hour for hour, difference in differences.items() if difference.is_coarse]
             rewritten = _select_hours(rewritten, hours)
         return self._describe_late_rows(differences, is_skipping)
@@ -128,13 +137,7 @@ class Recounter:
         times = _select_times(times, subtract_intervals(ALL_TIMES, self._counted_times))
         if not (times and self._job_config.filter):
             return times
-        wait_for_imports()
-        from scatterfit.data.sampling.features import inspect_features
-        from scatterfit.data.sampling.sampler import Sampler
-
-        sampler = Sampler(self._files, self._source)
-        config = inspect_features(sampler, self._job_config, self._options, None)[0]
-        counts = self._count_times(times, config, has_values=False)
+        counts = self._scanner.count_hours(times, self._scanner.inspect_config(self._job_config))
         return {index: part for index, part in times.items() if counts.get(index)}
 
     def find_empty_files(self, times: FileTimes) -> set[int]:
@@ -143,7 +146,7 @@ class Recounter:
         indices = (i for i in times if not subtract_intervals(times[i], self._counted_times))
         return {index for index in indices if not counts.get(index)}
 
-    def convert_file_hours(self, indices: Mapping[int, Collection[int]]) -> FileTimes:
+    def convert_file_hours(self, indices: Mapping[int, Collection[int]]) -> dict[int, Intervals]:
         """Return the times of each file, given the file `indices` of each hour."""
         file_hours = defaultdict(list)
         for hour, hour_indices in indices.items():
@@ -151,9 +154,44 @@ class Recounter:
                 file_hours[index].append(hour)
         return {index: self._convert_hours(hours) for index, hours in file_hours.items()}
 
+    @cached_property
+    def _config(self) -> DataConfig:
+        """The table of the base, with the format and the filter of the job."""
+        job = self._job_config
+        config = replace(self._base.config, **{key: getattr(job, key) for key in FORMAT_KEYS})
+        old, new = (describe_row_filter(replace(table, weight=None)) for table in (config, job))
+        return config if old == new else self._scanner.inspect_types(replace_filter(config, new))
+
     def _convert_hours(self, hours: Collection[int]) -> Intervals:
         """Without `data.time`, all rows of a file count in the first hour that its path states."""
-        return convert_hours(hours) if self._config.time else ALL_TIMES
+        return convert_hours(hours) if self._job_config.time else ALL_TIMES
+
+    def _has_all_rows(self, counts: Mapping[int, RowCount], times: Intervals) -> bool:
+        """Return whether `counts` has as many rows as the chain in each of its hours in `times`."""
+        pairs = [
+            (count.row_count, self._get_trained_count(hour, False).row_count)
+            for hour, count in counts.items()
+            if not subtract_intervals(convert_hours([hour]), times)
+        ]
+        return any(trained for _, trained in pairs) and all(a >= b for a, b in pairs)
+
+    def _find_copied_hours(self, counts: FileCounts, has_values: bool) -> dict[int, set[int]]:
+        @cache
+        def index_files(is_comparable: bool) -> "SubsetIndex":
+            files = (_select_checksums(count, is_comparable) for count in self._counts.files)
+            return _index_subsets(dict(enumerate(files)))
+
+        copied_hours = defaultdict(set)
+        for hour, hour_counts in _group_by_hour(counts).items():
+            difference = _compare_counts(hour_counts, self._get_trained_count(hour, has_values))
+            for index in set().union(*difference.subsets):
+                copied_hours[index].add(hour)
+        for index, hours in counts.items():
+            is_comparable = has_values and all(map(self._has_comparable_values, hours))
+            total = _select_checksums(sum_counts(hours.values()), is_comparable)
+            if total.has_checksum and index_files(is_comparable).find_subsets(total):
+                copied_hours[index].update(hours)
+        return copied_hours
 
     def _describe_late_rows(
         self, differences: Mapping[int, _Difference], is_skipping: bool
@@ -170,64 +208,105 @@ class Recounter:
             unchanged = subtract_count(self._get_trained_count(hour, True), expected)
             trained_counts[hour] = sum_counts([unchanged, observed]) if is_skipping else unchanged
             mixed_indices[hour] = set(counts)
-            row_count_change += observed.row_count - max(0, expected.row_count)
+            row_count_change += observed.row_count - expected.row_count
         return LateRows(new_indices, mixed_indices, row_count_change, trained_counts)
 
-    def _list_differences(
+    def _compare_hours(
         self, rewritten: FileTimes, unchanged: FileTimes, has_values: bool
     ) -> dict[int, _Difference]:
-        file_counts = self._count_files(rewritten, has_values)
-        hours: dict[int, dict[int, RowCount]] = defaultdict(dict)
-        # The output of a compaction has more rows at trained times than a late file.
-        for index in sorted(file_counts, key=lambda i: -sum_counts(file_counts[i].values())[0]):
-            for hour, count in file_counts[index].items():
-                hours[hour][index] = count
-        totals = {hour: sum_counts(counts.values()) for hour, counts in hours.items()}
-        expected = {hour: self._get_trained_count(hour, has_values) for hour in hours}
-        unchanged = _select_hours(unchanged, [h for h in hours if totals[h] != expected[h]])
-        for hour, count in merge_counts(self._count_files(unchanged, has_values).values()).items():
-            expected[hour] = subtract_count(expected[hour], count)
+        hours = _group_by_hour(self._count_files(rewritten, has_values))
+        differing_hours = [
+            hour
+            for hour, counts in hours.items()
+            if sum_counts(counts.values()) != self._get_trained_count(hour, has_values)
+        ]
+        expected = self._count_missing_rows(
+            hours, _select_hours(unchanged, differing_hours), has_values
+        )
         return {hour: _compare_counts(hours[hour], expected[hour]) for hour in sorted(hours)}
 
+    def _compare_days(self, rewritten: FileTimes, unchanged: FileTimes) -> dict[int, _Difference]:
+        """The paths of the same rows can state an hour in one night, and only a day in another."""
+        counts = _group_by_hour(self._count_files(rewritten, has_values=True))
+        differences = {}
+        for day in sorted({hour // 24 for hour in counts}):
+            hours = self._list_compared_hours(day)
+            files = {i: count for hour in hours for i, count in counts.get(hour, {}).items()}
+            trained = sum_counts(self._get_trained_count(hour, True) for hour in hours)
+            others = {} if sum_counts(files.values()) == trained else unchanged
+            expected = self._count_missing_rows(hours, _select_hours(others, hours), True)
+            if (difference := _compare_counts(files, sum_counts(expected.values()))).subsets:
+                differences[hours[0]] = difference
+                continue
+            by_hour = {
+                hour: _compare_counts(counts.get(hour, {}), expected[hour]) for hour in hours
+            }
+            # The trained rows of a file may have counted in another hour, so that none is expected.
+            mixed = {h: d._replace(subsets=[]) for h, d in by_hour.items() if not any(d.subsets)}
+            differences |= {hour: by_hour[hour] for hour in hours if hour not in mixed}
+            differences |= mixed if any(part.counts for part in mixed.values()) else {}
+        return differences
+
+    def _list_compared_hours(self, day: int) -> Sequence[int]:
+        """Return the hours of `day` in `data.train_range`, or all if those have no trained row."""
+        hours = range(24 * day, 24 * (day + 1))
+        start, end = parse_time_range(self._job_config.train_range) or ALL_TIMES[0]
+        selected = [hour for hour in hours if start <= hour * MICROSECONDS_PER_HOUR < end]
+        return selected if any(hour in self._counts.hours for hour in selected) else hours
+
+    def _count_missing_rows(
+        self, hours: Iterable[int], unchanged: FileTimes, has_values: bool
+    ) -> dict[int, RowCount]:
+        """Return the trained rows of each of `hours` that the `unchanged` files lack."""
+        counts = merge_counts(self._count_files(unchanged, has_values).values())
+        return {
+            h: subtract_count(self._get_trained_count(h, has_values), counts.get(h, RowCount()))
+            for h in hours
+        }
+
+    def _has_comparable_values(self, hour: int) -> bool:
+        hours = [hour] if self._job_config.time else range(hour - hour % 24, hour - hour % 24 + 24)
+        return not intersect_intervals(convert_hours(hours), self._counts.rehashed_times)
+
     def _get_trained_count(self, hour: int, has_values: bool) -> RowCount:
-        return _select_checksums(self._counts.hours.get(hour, RowCount()), has_values)
+        count = self._counts.hours.get(hour, RowCount())
+        return _select_checksums(count, has_values and self._has_comparable_values(hour))
 
     def _count_files(self, times: FileTimes, has_values: bool) -> FileCounts:
-        times = _select_times(times, self._counted_times)
-        return self._count_times(times, self._config, has_values)
+        if not (times := _select_times(times, self._counted_times)):
+            return {}
+        return {
+            index: {
+                hour: _select_checksums(count, has_values and self._has_comparable_values(hour))
+                for hour, count in counts.items()
+            }
+            for index, counts in self._scanner.count_hours(times, self._config, has_values).items()
+        }
 
-    def _count_times(self, times: FileTimes, config: DataConfig, has_values: bool) -> FileCounts:
-        files = {}
-        for index, intervals in times.items():
-            if file := exclude_times(self._files[index], subtract_intervals(ALL_TIMES, intervals)):
-                files[index] = file
-        if files:
-            wait_for_imports()
-        counts = map_ahead(
-            lambda f: self._count_file(f, config, has_values), [*files.values()], CONCURRENCY
-        )
-        return dict(zip(files, counts, strict=True))
 
-    def _count_file(
-        self, file: InputFile, config: DataConfig, has_values: bool
-    ) -> dict[int, RowCount]:
-        from scatterfit.data.profile.row_counts import count_hours
+def _index_subsets(counts: Mapping[int, RowCount]) -> "SubsetIndex":
+    from scatterfit.nightly.chain_subsets import SubsetIndex  # Imports NumPy.
 
-        # The tasks have not counted a row with a malformed feature. Criteo text has no names.
-        needs_fields = has_values or config.max_skipped_row_count or not config.has_column_names
-        config = config if needs_fields else remove_fields(config)
-        columns = get_columns(config, self._options)._replace(has_times=True)
-        reader = RangeReader([file], RowRequest(config, columns), self._source)
-        batches = reader.open_cursor(FileRange(0, 0, file.size)).read_rows(0, file.size)
-        counts = merge_counts(count_hours(batch, columns.features) for batch in batches)
-        return {hour: _select_checksums(count, has_values) for hour, count in counts.items()}
+    return SubsetIndex(counts)
+
+
+def _compare_counts(counts: dict[int, RowCount], expected: RowCount) -> _Difference:
+    return _Difference(counts, expected, _index_subsets(counts).find_subsets(expected))
+
+
+def _group_by_hour(counts: FileCounts) -> dict[int, dict[int, RowCount]]:
+    hours: dict[int, dict[int, RowCount]] = defaultdict(dict)
+    for index, file_counts in counts.items():
+        for hour, count in file_counts.items():
+            hours[hour][index] = count
+    return dict(hours)
 
 
 def _select_checksums(count: RowCount, has_values: bool) -> RowCount:
     return count if has_values else count._replace(value_checksum=0)
 
 
-def _select_hours(times: FileTimes, hours: Collection[int]) -> FileTimes:
+def _select_hours(times: FileTimes, hours: Iterable[int]) -> FileTimes:
     return _select_times(times, convert_hours(hours))
 
 

@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.sql.program import Step, list_steps
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import RowBatch, RowOptions
@@ -17,12 +16,10 @@ from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.nightly.chain import Chain, RowFilter, TrainedRows, describe_row_filter
 from scatterfit.nightly.chain_matching import FileMatch
 from scatterfit.service.submission.compilation import wait_for_imports
+from scatterfit.service.submission.file_scans import mark_rows
 
 if TYPE_CHECKING:
     from scatterfit.data.sampling.sample_scales import RowSample
-
-CHAIN_PREFIX = "warm_start_chain_"
-"""Of the derived columns that evaluate the chain's filters."""
 
 
 class TrainedRowMeter:
@@ -50,12 +47,16 @@ class TrainedRowMeter:
         size = sum(file.size for file in self._files)
         return {i: match.share * self._files[i].size / size for i, match in matches.items()}
 
+    def estimate_row_count(self) -> float:
+        """Return about how many rows the job selects."""
+        return sum(sample.scale * sample.rows.row_count for sample in self._samples)
+
     @cached_property
     def _samples(self) -> "list[RowSample]":
         return _sample_rows(self._config, self._files, self._source)
 
     def _sample_shares(self, matches: Mapping[int, FileMatch]) -> dict[int, float]:
-        total_count = sum(sample.scale * sample.rows.row_count for sample in self._samples)
+        total_count = self.estimate_row_count()
         samples = [s for s in self._samples if s.file_index in matches and s.rows.row_count]
         indices = sorted({sample.file_index for sample in samples})
         filters = self._list_filters(part for index in indices for part in matches[index].rows)
@@ -64,7 +65,7 @@ class TrainedRowMeter:
             samples = [
                 sample._replace(file_index=indices[sample.file_index])
                 for sample in _sample_rows(
-                    _mark_rows(self._config, filters), prefixes.files, prefixes
+                    mark_rows(self._config, filters), prefixes.files, prefixes
                 )
             ]
         shares = dict.fromkeys(indices, 0.0)
@@ -119,42 +120,3 @@ def _sample_rows(
     if config.time is None:
         return samples
     return sampler.read_samples(RowRequest(config, get_columns(config)._replace(has_times=True)))
-
-
-def _mark_rows(config: DataConfig, filters: Sequence[RowFilter]) -> DataConfig:
-    """Give a row the weight 2 if one of `filters` keeps it, and otherwise 1."""
-    from scatterfit.config.sql.syntax import MAX_EXPRESSION_LENGTH
-
-    derived = {}
-    types = config.column_types
-    union = "false"
-    for index, row_filter in enumerate(filters):
-        prefix = f"{CHAIN_PREFIX}{index}_"
-        other = DataConfig(train=(), filter=row_filter.condition, derived=dict(row_filter.derived))
-        for step in list_steps(other, (), has_filter=True):
-            derived[prefix + (step.name or "")] = _prefix_derived_names(step, other, prefix)
-        types = dict(row_filter.column_types) | types
-        # Each derived column is a query of its own, so conditions share one while they fit.
-        if len(union + derived[prefix]) < MAX_EXPRESSION_LENGTH // 2:
-            union += f" OR ({derived.pop(prefix)}\n)"
-        else:
-            derived[f"_{prefix}"] = f"{union} OR {prefix}"
-            union = f"_{prefix}"
-    derived[CHAIN_PREFIX] = f"CASE WHEN {union} THEN 2 ELSE 1 END"
-    derived |= config.derived
-    return replace(config, derived=derived, weight=CHAIN_PREFIX, column_types=types, features=None)
-
-
-def _prefix_derived_names(step: Step, config: DataConfig, prefix: str) -> str:
-    """The job may define the same names differently, such as with another date."""
-    from scatterfit.config.sql.trees import format_tree, iterate_nodes, parse_tree
-
-    text = config.derived[step.name] if step.name else str(config.filter)
-    names = {name.casefold() for name in step.derived_names if name}
-    if not names:
-        return text
-    root = parse_tree(text)
-    for node in iterate_nodes(root):
-        if node["class"] == "COLUMN_REF" and ".".join(node["column_names"]).casefold() in names:
-            node["column_names"][0] = prefix + node["column_names"][0]
-    return format_tree(root)
