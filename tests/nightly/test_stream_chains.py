@@ -50,8 +50,8 @@ def write_streams(day):
         events[events.ts < START + day * DAY].to_parquet(name)
 
 
-def create_job(day, labels, registry=(), **keys):
-    keys |= {"train_range": ["{date-15}", "{date-1}"], "holdout_range": ["{date-1}", "{date}"]}
+def create_job(day, labels, registry=(), first_day="{date-15}", **keys):
+    keys |= {"train_range": [first_day, "{date-1}"], "holdout_range": ["{date-1}", "{date}"]}
     keys["conditional_labels"] = {"converted": "clicked"} if len(labels) > 1 else {}
     return {
         "date": (START + day * DAY).date(),
