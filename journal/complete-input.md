@@ -31,7 +31,8 @@ that never share a time are periods, and those that each last for one run are id
 A bare number after a date, as in `2026/03/01/07/`, tells partitions apart, but gives the rows no hour. It may be a shard's number,
 and an hour would change the order and the record of existing chains.
 
-A first run compares with what the last dates would have selected. Logs without dated paths have no partitions. With
+A first run compares with what the last dates would have selected. That does not show how late the logs usually are, so the
+date after one that has waited in vain does not wait. Logs without dated paths have no partitions. With
 `data.train_range`, the next run trains the files that such a run has missed.
 
 ## Hourly dates

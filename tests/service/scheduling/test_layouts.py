@@ -146,6 +146,16 @@ def test_accepted_gap_at_the_end_of_a_day_is_not_awaited_again():
     scheduled.run_date(get_date(4))
 
 
+def test_logs_that_are_always_a_day_late_delay_only_the_first_date():
+    scheduled = ScheduledJob(train_range=["{date-9}", "{date}"])
+    write_hours(range(0, 72, 12))
+    with pytest.raises(InvalidInputError, match="waiting for 2 missing"):
+        scheduled.submit_date(get_date(4))
+    for day in (3, 4):
+        write_hours(range(24 * day, 24 * day + 24, 12))
+        scheduled.run_date(get_date(day + 2))
+
+
 def test_hours_after_the_due_time_are_not_awaited():
     scheduled = ScheduledJob(train="logs/dt={date-1..date}")
     scheduled.job["registry"]["warm_start"] = False

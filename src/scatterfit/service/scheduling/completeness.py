@@ -22,6 +22,7 @@ from scatterfit.nightly.partitions import (
     list_sparse_series,
 )
 from scatterfit.nightly.registry import RECENT_MODEL_COUNT, Registry, StoredPartitions
+from scatterfit.nightly.schedules import SubmissionKeys
 from scatterfit.nightly.stored_partitions import (
     compute_selection_digest,
     decode_partitions,
@@ -49,7 +50,10 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
     listing = await _list_partitions(connection.client, list_input_patterns(job.data))
     if config.wait_for_partitions:
         earlier = await _read_earlier_runs(connection, template, job)
-        earlier = earlier or await _list_earlier_dates(connection.client, template, date, listing)
+        keys = SubmissionKeys(connection.buckets[0], job.name, date - config.interval)
+        # Only runs show how late the logs usually are, so at most one date waits without them.
+        if not (earlier or await connection.client.head(keys.error)):
+            earlier = await _list_earlier_dates(connection.client, template, date, listing)
         _check_partitions(template, job, listing, earlier)
     if config.wait_for:
         files = [file for pattern in listing for file, _ in _select_files(job, pattern, listing)]
