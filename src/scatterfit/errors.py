@@ -70,7 +70,7 @@ class DamagedVersionError(CorruptObjectError):
     def __str__(self) -> str:
         return (
             f"version {self.version} of run {self.run_id} is damaged: {self.cause}; "
-            "`scatterfit resume` of that run repairs its latest version"
+            "`scatterfit resume` of that run repairs it"
         )
 
 

@@ -1,11 +1,15 @@
 """A run whose training has restarted serves every reader like any other run."""
 
+from contextlib import contextmanager
+
 import numpy as np
 import pandas as pd
 import pytest
 
 import scatterfit
+from scatterfit.storage.interface import Location
 from tests.jobs import INSTANT_EMULATOR
+from tests.platforms.test_toy_platform import ToyPlatform
 
 
 def create_job(path, date):
@@ -25,7 +29,7 @@ def generate_rows(seed, row_count):
     return pd.DataFrame({"label": (random.random(row_count) < ads / 70).astype(int), "ad": ads})
 
 
-def test_it_is_read_promoted_exported_and_continued(monkeypatch, caplog):
+def write_logs():
     rows = generate_rows(0, 30_000)
     positions = np.random.default_rng(1).random(len(rows))
     is_moved = (rows.label == 1) & (np.arange(len(rows)) % 25 > 0)
@@ -33,10 +37,47 @@ def test_it_is_read_promoted_exported_and_continued(monkeypatch, caplog):
     rows.iloc[np.argsort(positions, kind="stable")].to_csv("first.csv", index=False)
     generate_rows(2, 30_000).to_csv("second.csv", index=False)
     generate_rows(3, 10_000).to_csv("holdout.csv", index=False)
-    job = create_job("first.csv", "2026-03-01")
-    with monkeypatch.context() as patch:
+    return rows
+
+
+@contextmanager
+def limit_sample():
+    with pytest.MonkeyPatch.context() as patch:
         for name, value in {"SMALL_INPUT_SIZE": 0, "SAMPLE_COUNT": 1, "MAX_EFFORT": 1}.items():
             patch.setattr(f"scatterfit.data.sampling.sampler.{name}", value)
+        yield
+
+
+def test_version_has_one_digest_before_and_after_the_restart():
+    write_logs()
+    platform = ToyPlatform()
+    with limit_sample():
+        job = create_job("first.csv", "2026-03-01")
+        run_id = scatterfit.train(job, platform=platform).run_id
+    versions, expected = [], []
+    for version in scatterfit.iterate_versions(run_id, platform=platform):
+        versions.append(version)
+        expected.append(version.compute_digest())
+    assert [version.number for version in versions] == [1, 2, 3, 5, 6, 7]
+    assert [version.compute_digest() for version in versions] == expected
+
+
+def test_wall_seconds_end_at_the_second_evaluation():
+    write_logs()
+    platform = ToyPlatform()
+    with limit_sample():
+        result = scatterfit.train(create_job("first.csv", "2026-03-01"), platform=platform)
+    location = Location("toy", f"runs/{result.run_id}/result.json")  # The first evaluation.
+    data, info = platform.store.objects[location]
+    platform.store.objects[location] = data, info._replace(modified_time=info.modified_time - 1e4)
+    status = scatterfit.get_status(result.run_id, platform=platform)
+    assert 0 < status.wall_seconds == result.wall_seconds
+
+
+def test_it_is_read_promoted_exported_and_continued(caplog):
+    rows = write_logs()
+    job = create_job("first.csv", "2026-03-01")
+    with limit_sample():
         expected = scatterfit.train_reference(job)
         result = scatterfit.train(job, output_directory="model")
     for name in ("model_digest", "version", "round_count", "row_count", "progressive_losses"):

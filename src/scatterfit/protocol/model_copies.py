@@ -53,7 +53,7 @@ MAX_LOCALLY_CHECKED_BYTES = 2**30
 _logger = logging.getLogger(__name__)
 
 
-class _AnyRecord(msgspec.Struct):
+class AnyRecord(msgspec.Struct):
     """Records are copied as bytes, because other objects name them by their checksums."""
 
 
@@ -94,7 +94,7 @@ async def copy_model(run: Run, slice_indices: Sequence[int] | None = None) -> No
         run, run.list_unconfirmed_slices() if slice_indices is None else slice_indices
     )
     for holder in runs:  # Only some runs have this record.
-        if chain := await find_intact_copy(run.client, holder.keys.chain_copies, _AnyRecord):
+        if chain := await find_intact_copy(run.client, holder.keys.chain_copies, AnyRecord):
             await _create_records(targets, lambda target: target.keys.chain_copies, chain.data)
             break
     if run.spec.is_restarted:  # The copy lacks the commit that has revised the stored spec.
@@ -142,10 +142,10 @@ async def _copy_record(run: Run, get_copies: Callable[[Run], RecordCopies]) -> N
 
 async def _read_any_copy(
     client: StoreClient, sources: Sequence[RecordCopies]
-) -> StoredRecord[_AnyRecord]:
-    async def read_once() -> StoredRecord[_AnyRecord] | None:
+) -> StoredRecord[AnyRecord]:
+    async def read_once() -> StoredRecord[AnyRecord] | None:
         for copies in sources:
-            if stored := await find_intact_copy(client, copies, _AnyRecord):
+            if stored := await find_intact_copy(client, copies, AnyRecord):
                 return stored
         return None
 
@@ -158,7 +158,7 @@ async def _create_records(
     targets: Sequence[Run], get_copies: Callable[[Run], RecordCopies], data: bytes
 ) -> None:
     await gather(
-        create_missing_copies(target.client, get_copies(target), _AnyRecord, data)
+        create_missing_copies(target.client, get_copies(target), AnyRecord, data)
         for target in targets
     )
 

@@ -80,7 +80,7 @@ async def read_own_index(
     if (info := await client.head_confirmed(location)) is None or not info.size:
         return None
     content = await client.get_confirmed(location, range(info.size))
-    with suppress(msgspec.DecodeError):
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
         index = msgspec.json.decode(content or b"", type=OutputIndex)
         return index if index.run_id == run_id else None
     return None

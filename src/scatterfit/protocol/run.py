@@ -95,6 +95,12 @@ class Run:
             return self._inputs
         return replace(self._inputs, train=revise_dataset(self._inputs.train, revision))
 
+    def select_stage(self, round_index: int) -> "Run":
+        """Return a view whose `spec` has the inputs of a round's stage, whatever follows that."""
+        inputs = self.get_inputs(self.topology.get_stage(round_index))
+        spec = replace(self.spec, inputs=msgspec.Raw(msgspec.json.encode(inputs)))
+        return Run(self.client, spec, self.spec_digest)
+
     def get_manifest_copies(self, round_index: int) -> RecordCopies:
         """The first evaluation has the key of the result, also if it restarts the training."""
         is_result = round_index == self._first_result_index

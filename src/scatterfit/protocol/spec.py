@@ -58,6 +58,11 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
         """Whether the run's release mirrors a promoted model and its entry in other buckets."""
         return self.kernel_version >= 6
 
+    @property
+    def has_chain_record(self) -> bool:
+        """Whether the submission has stored what the run's ancestors have trained on."""
+        return self.kernel_version >= 6 and self.job.warm_start_run is not None
+
 
 def describe_layout_conflict(spec: RunSpec) -> str | None:
     """Return why this release cannot interpret the slices of a run, or None if it can."""

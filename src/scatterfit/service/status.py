@@ -256,7 +256,8 @@ async def correct_wall_seconds(run: Run, result: RunResult) -> RunResult:
     """Keep the clock of the worker that committed the result from distorting `wall_seconds`."""
     if result.state != "succeeded" or run.latest is None or not await has_original_times(run):
         return result
-    end_time = await read_write_time(run, run.keys.result, run.latest.manifest.commit_time)
+    location = run.get_manifest_location(run.latest.round_index)
+    end_time = await read_write_time(run, location, run.latest.manifest.commit_time)
     return msgspec.structs.replace(result, wall_seconds=round(end_time - run.spec.submit_time, 3))
 
 

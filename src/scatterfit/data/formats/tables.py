@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from scatterfit.config.data import DataConfig, Format
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
-from scatterfit.data.arrow.columns import ColumnTypeError
+from scatterfit.data.arrow.columns import ColumnTypeError, replace_views
 from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.observations import (
     observe_categories,
@@ -43,7 +43,7 @@ from scatterfit.data.formats.frames.conversion import (
 from scatterfit.data.formats.frames.lossy_types import check_lossy_types
 from scatterfit.data.formats.frames.readings import check_readings, has_readings
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
-from scatterfit.data.schema import list_job_steps, list_source_names
+from scatterfit.data.schema import ColumnFinder, list_job_steps, list_source_names
 from scatterfit.errors import InvalidInputError
 
 BATCH_VALUE_COUNT = 1 << 20
@@ -85,6 +85,8 @@ class TableConverter:
         self._config = config
         self._format = file_format
         selected = [key for key in list_source_names(config, has_label) if key not in hashed_names]
+        self._replaced_names = _list_replaced_kept_names(names, name, config, selected)
+        selected += [key for key in self._replaced_names if key not in selected]
         self.selector = ColumnSelector(names, name, config, selected)
         features = columns.declared_features or get_features(config)
         cache = EntryCache(is_sample=features.is_provisional)
@@ -138,6 +140,7 @@ class TableConverter:
         offset = 0
         failures: list[RowFailure] = []
         selections = self._select_rows(batch, failures)
+        stored = self.selector.select_columns(batch) if self._replaced_names else {}
         for arrays, source_rows in starmap(self._apply_time_ranges, selections):
             row_count = len(source_rows) - 1
             check_list_columns(arrays, self._context)
@@ -156,7 +159,11 @@ class TableConverter:
                 observed += observe_categories(part, features, converted.value_samples)
                 observed += observe_spellings(part, features, self._spellings)
                 if names := features.kept_names:
-                    observed.append(pa.record_batch({name: part[name] for name in names}))
+                    kept = part | {
+                        name: replace_views(stored[name]).take(indices)
+                        for name in self._replaced_names
+                    }
+                    observed.append(pa.record_batch({name: kept[name] for name in names}))
                 yield replace(
                     converted,
                     skipped_row_count=skipped_count,
@@ -228,6 +235,19 @@ class TableConverter:
         except ColumnTypeError as error:
             column = self.selector.describe_column(name)
             raise InvalidInputError(f"{self._name}: {column} {error}") from None
+
+
+def _list_replaced_kept_names(
+    names: Sequence[str], file_name: str, config: DataConfig, source_names: Sequence[str]
+) -> list[str]:
+    """Return the kept columns of the input that derived columns replace for the model."""
+    kept_names = config.features.kept_names if config.features else ()
+    return [
+        name
+        for name in kept_names
+        if name in config.derived
+        and (name in source_names or ColumnFinder(names, file_name).find_index(name) is not None)
+    ]
 
 
 def _count_malformed_rows(failures: list[RowFailure], start: int, end: int, max_count: int) -> int:

@@ -13,6 +13,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.serving.export import ModelDescription, TrainedModel, predict_batches
+from scatterfit.models.serving.part_checksums import BLANK_CHECKSUM, CHECKSUM_KEY, fill_checksum
 
 GROUPS_PER_PART = 8
 
@@ -62,7 +63,11 @@ def iterate_parts(
             for group in chain([first_group], islice(groups, GROUPS_PER_PART - 1)):
                 writer.write_table(group.combine_chunks())
                 row_count += len(group)
-        yield memoryview(sink.getvalue()).cast("B"), row_count
+            writer.add_key_value_metadata({CHECKSUM_KEY: BLANK_CHECKSUM})
+        content = memoryview(sink.getvalue()).cast("B")
+        fill_checksum(content)
+        yield content, row_count
+        del content
 
 
 def _open_writer(

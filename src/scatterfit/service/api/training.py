@@ -20,10 +20,15 @@ from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.base_version import open_base_version
 from scatterfit.protocol.control import find_last_control_record
+from scatterfit.protocol.outcome import accepts_result
 from scatterfit.protocol.run import Run
 from scatterfit.service.api.finishing import finish_run
 from scatterfit.service.connection import Connection, open_connection
-from scatterfit.service.maintenance.repair import restore_registry_copies
+from scatterfit.service.maintenance.repair import (
+    restore_chain_record,
+    restore_registry_after_failure,
+    restore_registry_copies,
+)
 from scatterfit.service.operations import operate_on_run, read_billed_status
 from scatterfit.service.outputs import check_local_output, check_store_output, open_output
 from scatterfit.service.runs.follow import (
@@ -148,14 +153,19 @@ def resume(
             is_alive = fleet.is_alive(control.launch_time, launcher.get_wall_time())
         watcher = DeathWatcher(launcher, partial(find_dead_launch, connection.platform))
         invoke = None if detach else watcher.invoke
-        control = await resume_run(
-            launcher, run, changes, is_alive, invoke, partial(restore_inputs, connection)
-        )
-        if not detach or control.state != "running":
-            try:
-                await follow_replay(launcher, run, control)
-            except StoreError as error:
-                return describe_store_failure(run, control, launcher.get_wall_time(), error)
+        restore = partial(restore_inputs, connection)
+        async with restore_registry_after_failure(run):
+            control = await resume_run(
+                launcher, run, changes, is_alive, invoke, restore, checks_all_versions=True
+            )
+            if is_followed := not detach or control.state != "running":
+                try:
+                    await follow_replay(launcher, run, control)
+                except StoreError as error:
+                    return describe_store_failure(run, control, launcher.get_wall_time(), error)
+            if is_followed and accepts_result(control):
+                await restore_chain_record(run)
+        if is_followed:
             await restore_registry_copies(run)
         if detach:
             return await read_billed_status(connection, run)

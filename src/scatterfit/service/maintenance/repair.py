@@ -1,43 +1,73 @@
-"""What `resume` checks: the records, the final version and the registry's copy."""
+"""What `resume` checks: the records, the versions and the registry's copy."""
 
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.versions import KERNEL_VERSION
-from scatterfit.errors import CorruptObjectError, RepairError, StoreError
+from scatterfit.errors import (
+    CorruptObjectError,
+    InvalidJobError,
+    RepairError,
+    StoreError,
+    VersionPrunedError,
+)
 from scatterfit.nightly.missing_entries import restore_run_entry
-from scatterfit.nightly.verdicts import Promotion, open_registry
-from scatterfit.protocol.backups import restore_copies
+from scatterfit.nightly.verdicts import open_registry
+from scatterfit.protocol.backups import (
+    create_missing_copies,
+    find_intact_copy,
+    recreate_record,
+    restore_copies,
+)
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.manifest import Manifest
-from scatterfit.protocol.model_copies import copy_model
+from scatterfit.protocol.model_copies import (
+    AnyRecord,
+    copy_model,
+    list_model_copies,
+    open_model,
+    read_model,
+)
 from scatterfit.protocol.outcome import accepts_result
 from scatterfit.protocol.replay import Replay, confirm_recomputed_manifest, plan_replay
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.spec import RunSpec
+from scatterfit.protocol.stages import StageKind
 from scatterfit.protocol.versions import open_version
+from scatterfit.service.maintenance.records import list_records
 from scatterfit.service.maintenance.verification import (
     RESUME_REMEDY,
     Verification,
     find_last_round_index,
     has_model_copy,
+    lacks_index_marker,
+    open_copied_model,
+    verify_answers,
     verify_model_copy,
     verify_version,
 )
 
 
-async def prepare_repair(run: Run, control: Control) -> Replay | None:
+async def prepare_repair(
+    run: Run, control: Control, checks_all_versions: bool = False
+) -> Replay | None:
     """Restore every record that has an intact copy, and return the replay that the rest needs.
 
-    Of the versions, this reads only the final one. The workers repair any other that they need.
+    Until the final version, the workers repair the versions that they need. `checks_all_versions`
+    adds those that nothing but a reader needs, if the run has succeeded.
     """
     last_index = await find_last_round_index(run, control)
     damaged_indices = await _restore_records(run, control, last_index)
-    final_version = run.spec.round_count
-    has_final_version = last_index >= final_version and run.topology.has_version(final_version)
-    if has_final_version and not {final_version - 1, final_version} & damaged_indices:
-        problems = await verify_version(run, await open_version(run, final_version))
-        damaged_indices |= {final_version} if problems else set()
+    follows_success = last_index == run.topology.result_round_index and accepts_result(control)
+    versions = run.topology.list_versions(last_index + 1)
+    if not (checks_all_versions and follows_success):
+        versions = [version for version in versions if version == run.spec.round_count]
+    for version in [v for v in versions if not {v - 1, v} & damaged_indices]:
+        with suppress(VersionPrunedError):
+            if await verify_version(run, await open_version(run, version)):
+                damaged_indices.add(version)
+    if follows_success and 0 not in damaged_indices and await has_damaged_answers(run):
+        damaged_indices.add(0)
     if damaged_indices and run.spec.kernel_version != KERNEL_VERSION:
         raise RepairError(
             f"cannot repair round {min(damaged_indices)} of run {run.spec.run_id}: it was computed "
@@ -49,7 +79,6 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
         await _recreate_first_manifest(run)
     if not damaged_indices:
         return None
-    follows_success = last_index == run.topology.result_round_index and accepts_result(control)
     replay = Replay(
         first_round_index=min(damaged_indices),
         last_round_index=max(damaged_indices),
@@ -59,15 +88,61 @@ async def prepare_repair(run: Run, control: Control) -> Replay | None:
     return await plan_replay(run, replay)
 
 
+async def has_damaged_answers(run: Run) -> bool:
+    """Return whether a finished run lacks an answer of its label join, which the gate reads."""
+    if run.topology.stages[0].kind is not StageKind.KEYED_EXCHANGE:
+        return False
+    return bool(await verify_answers(await open_version(run, 0)))
+
+
+async def restore_chain_record(run: Run) -> None:
+    """Copy a chain's record without an intact copy from the registry, or derive it from the base.
+
+    Raises `RepairError` if neither exists.
+    """
+    client = run.client
+    copies = run.keys.chain_copies
+    base_run_id = run.spec.job.warm_start_run
+    if base_run_id is None or not run.spec.has_chain_record:
+        return
+    for holder in (run, *list_model_copies(run)):
+        if stored := await find_intact_copy(client, holder.keys.chain_copies, AnyRecord):
+            await create_missing_copies(client, copies, AnyRecord, stored.data)
+            return
+    from scatterfit.nightly.chain_storage import read_chain  # The other repairs need no chain.
+
+    try:
+        chain = await read_chain(await open_model(client, run.spec.buckets, base_run_id))
+    except (CorruptObjectError, InvalidJobError) as error:
+        raise RepairError(
+            f"cannot repair {copies.primary.key}, which has no intact copy: {error}"
+        ) from None
+    await recreate_record(client, copies, chain)
+
+
 async def restore_registry_copies(run: Run) -> None:
     """Restore the registry's copy of the model from `run`, and the entries that name it."""
     if run.is_copy or await has_model_copy(run):
-        await copy_model(run)
+        if (model := await open_copied_model(run)) is run:
+            await copy_model(run)
+        else:
+            await read_model(model, copy_model, [])
         registry = open_registry(run)
         if not run.is_copy:
             await restore_run_entry(run)
         for number in await registry.list_run_numbers(run.spec.run_id):
             await registry.restore_entry(number)
+
+
+@asynccontextmanager
+async def restore_registry_after_failure(run: Run) -> AsyncIterator[None]:
+    """The registry's copies restore each other, also if `run` cannot be repaired."""
+    try:
+        yield
+    except RepairError:
+        with suppress(CorruptObjectError, StoreError):
+            await restore_registry_copies(run)
+        raise
 
 
 async def verify_and_restore_copy(copy: Run) -> Verification:
@@ -88,13 +163,12 @@ async def verify_and_restore_copy(copy: Run) -> Verification:
 async def _restore_records(run: Run, control: Control, last_index: int) -> set[int]:
     """Return the rounds whose manifest has no intact copy."""
     client = run.client
-    await restore_copies(client, run.keys.spec_copies, RunSpec)
-    if run.spec.job.registry is not None:
-        await restore_copies(client, run.keys.promotion_copies, Promotion)
     await map_concurrently(
-        lambda epoch: restore_copies(client, run.keys.get_control_copies(epoch), Control),
-        range(control.epoch + 1),
+        lambda record: restore_copies(client, record.copies, record.record_type),
+        await list_records(run, control),
     )
+    if await lacks_index_marker(run, control):
+        await client.create(run.keys.index_marker, b"")
     manifests = await map_concurrently(
         lambda index: restore_copies(client, run.get_manifest_copies(index), Manifest),
         range(last_index + 1),

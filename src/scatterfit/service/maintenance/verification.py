@@ -1,7 +1,6 @@
 """Checks the committed versions of a run, from the store alone."""
 
 import logging
-from contextlib import suppress
 
 import msgspec
 
@@ -14,8 +13,9 @@ from scatterfit.errors import (
     VersionPrunedError,
 )
 from scatterfit.nightly.registry import DamagedEntry, RegistryEntry
+from scatterfit.nightly.registry_keys import list_registry_keys
 from scatterfit.nightly.verdicts import (
-    Promotion,
+    find_model_number,
     open_registry,
     read_stored_promotion,
     read_unregistered_promotion,
@@ -30,15 +30,17 @@ from scatterfit.protocol.control import Control, find_last_control_record
 from scatterfit.protocol.coverage import check_complete
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.manifest import Commit, Manifest, create_commit
-from scatterfit.protocol.model_copies import get_slice_concurrency, list_model_copies
+from scatterfit.protocol.model_copies import get_slice_concurrency, list_model_copies, open_model
 from scatterfit.protocol.records import Record
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.sections import Header, Payloads, Section
-from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.versions import Version, open_version
+from scatterfit.service.maintenance.records import list_records
+from scatterfit.service.maintenance.staged_scores import verify_staged_output
 from scatterfit.storage.interface import Location
 
+ANSWER_CONCURRENCY = 16
 RESUME_REMEDY = "; `resume` restores it from its other copy"
 
 _logger = logging.getLogger(__name__)
@@ -70,6 +72,8 @@ async def verify_run(run: Run) -> Verification:
             result.manifest_count += 1
             if parent is not None or round_index == 0:
                 _check_manifest(run, round_index, parent, commit.manifest)
+            if commit.manifest.answer_digests:
+                result.problems += await verify_answers(Version(run, None, commit))
             if parent is not None and run.topology.has_version(round_index):
                 problems = await verify_version(run, Version(run, parent, commit))
                 result.problems += problems
@@ -81,9 +85,13 @@ async def verify_run(run: Run) -> Verification:
         except CorruptObjectError as error:
             result.problems.append(f"round {round_index}: {error}")
         parent = commit
-    result.problems += await _verify_other_records(run, control)
+    await _verify_records(run, control, result.problems)
+    if not result.problems:  # The result confirms the scores.
+        result.problems += await verify_staged_output(run)
+    if await lacks_index_marker(run, control):
+        result.problems.append(f"{run.keys.index_marker.key} is missing; `resume` creates it again")
     if await has_model_copy(run):
-        result.problems += (await verify_model_copy(run)).problems
+        result.problems += (await verify_model_copy(await open_copied_model(run))).problems
     if outcome := await read_unregistered_promotion(run):
         result.problems.append(
             f"the run was promoted as model {outcome.model_number}, but no entry of the registry "
@@ -96,12 +104,26 @@ async def verify_run(run: Run) -> Verification:
 async def has_model_copy(run: Run) -> bool:
     """Return whether the registry has made a copy of the model, which may be damaged since."""
     registry = run.spec.job.registry
-    if registry is None or (outcome := await read_stored_promotion(run)) is None:
+    if registry is None:
         return False
+    if (outcome := await read_stored_promotion(run)) is None:
+        return await find_model_number(run) is not None  # The first bucket may be older.
     if not outcome.is_promoted and (outcome.failures or not registry.promote):
         return False
     prefix = Location(run.spec.buckets[0], list_model_copies(run)[0].keys.prefix)
     return run.spec.has_all_copies or bool(await run.client.list_objects(prefix))
+
+
+async def open_copied_model(run: Run) -> Run:
+    """Return `run`, or a copy of its model if the run may lack its last rounds."""
+    if run.is_copy or await read_stored_promotion(run):
+        return run
+    return await open_model(run.client, run.spec.buckets, run.spec.run_id)
+
+
+async def lacks_index_marker(run: Run, control: Control) -> bool:
+    """Return whether `list` omits `run`. The marker may follow the first control record."""
+    return control.epoch > 0 and await run.client.head(run.keys.index_marker) is None
 
 
 async def verify_model_copy(run: Run) -> Verification:
@@ -115,7 +137,16 @@ async def verify_model_copy(run: Run) -> Verification:
             await _verify_copy(mirror, "the registry's mirror", mirror_result)
             result.problems += mirror_result.problems
     registry = open_registry(run)
-    for number in await registry.list_run_numbers(run.spec.run_id):
+    numbers = await registry.list_run_numbers(run.spec.run_id)
+    for keys in list_registry_keys(run.spec.buckets, run.spec.job.name):
+        if run.spec.has_mirrors and numbers:
+            markers = await keys.list_markers(run.client)
+            result.problems += (
+                f"the marker of model {number} is missing in bucket {keys.bucket}{RESUME_REMEDY}"
+                for number in numbers
+                if number not in markers
+            )
+    for number in numbers:
         if isinstance(entry := await registry.read_entry(number), DamagedEntry):
             result.problems.append(f"the entry of model {number} is damaged: {entry.error}")
             continue
@@ -130,8 +161,10 @@ async def verify_model_copy(run: Run) -> Verification:
 
 async def _verify_copy(copy: Run, description: str, result: Verification) -> None:
     version = copy.spec.round_count
+    record_problems: list[str] = []
+    await _verify_records(copy, None, record_problems)
+    result.problems += (f"{description}: {problem}" for problem in record_problems)
     try:
-        await _read_record(copy, copy.keys.spec_copies, RunSpec, result.problems)
         for round_index in range(version - 1, copy.topology.result_round_index + 1):
             await _read_commit(copy, round_index, result.problems)
             result.manifest_count += 1
@@ -158,20 +191,13 @@ async def _read_commit(run: Run, round_index: int, problems: list[str]) -> Commi
     return create_commit(stored.record, stored.checksum)
 
 
-async def _verify_other_records(run: Run, control: Control) -> list[str]:
-    """Return the problems of the spec, the control records and the promotion outcome."""
-    problems: list[str] = []
-    await _read_record(run, run.keys.spec_copies, RunSpec, problems)
-    for epoch in range(control.epoch + 1):
-        with suppress(CorruptObjectError):  # No version depends on a control record.
-            await _read_record(run, run.keys.get_control_copies(epoch), Control, problems)
-    copies = run.keys.promotion_copies
-    if any(await map_concurrently(run.client.head, copies)):
+async def _verify_records(holder: Run, control: Control | None, problems: list[str]) -> None:
+    for copies, record_type, remedy in await list_records(holder, control):
         try:
-            await _read_record(run, copies, Promotion, problems)
+            await _read_record(holder, copies, record_type, problems)
         except CorruptObjectError as error:
-            problems.append(f"{error}; `resume` derives it from the gate's verdicts")
-    return problems
+            if remedy is not None:
+                problems.append(f"{error}{remedy}")
 
 
 async def _read_record(
@@ -222,6 +248,20 @@ def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest:
         raise CorruptObjectError("the manifest's history differs from that of its parent")
     if is_version and len(manifest.slice_digests) != run.spec.shard_count:
         raise CorruptObjectError(f"the manifest names {len(manifest.slice_digests)} slices")
+
+
+async def verify_answers(version: Version) -> list[str]:
+    """Return a problem for each answer of a label join, in version 0, with no intact copy."""
+
+    async def verify_answer(index: int) -> str | None:
+        try:
+            await version.read_slice(index)
+        except DamagedVersionError as error:
+            return f"version 0, {Step.ANSWER} {index}: {error.cause}"
+        return None
+
+    indices = range(len(version.manifest.answer_digests))
+    return list(filter(None, await map_concurrently(verify_answer, indices, ANSWER_CONCURRENCY)))
 
 
 async def verify_version(run: Run, version: Version) -> list[str]:

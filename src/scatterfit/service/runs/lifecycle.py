@@ -90,6 +90,7 @@ async def resume_run(
     is_fleet_alive: bool | None = None,
     invoke: Invoke | None = None,
     restore_inputs: Callable[[Run, Replay | None], Awaitable[None]] | None = None,
+    checks_all_versions: bool = False,
 ) -> Control:
     """Make sure that `run` has workers with the requested settings, and return the last record.
 
@@ -98,11 +99,12 @@ async def resume_run(
     platform reports. With None, the store is observed for up to the inactivity timeout.
     `invoke` replaces `launcher.invoke`, unless the fleet has to replay a round.
     `restore_inputs` is called before new workers start, and if the gate has to run again.
+    See `prepare_repair` for `checks_all_versions`.
     """
     control = await find_last_control_record(run)
     if control.state == "failed" and not control.follows_success:
         return control
-    replay = await prepare_repair(run, control)
+    replay = await prepare_repair(run, control, checks_all_versions)
     view = await read_replay_view(run, replay)
     if view.is_finished():
         verdict = await read_latest_verdict(view)
@@ -125,7 +127,13 @@ async def resume_run(
         return control
     # A rival took the epoch. If its record says running, it has workers.
     return await resume_run(
-        launcher, run, changes, is_fleet_alive=True, invoke=invoke, restore_inputs=restore_inputs
+        launcher,
+        run,
+        changes,
+        is_fleet_alive=True,
+        invoke=invoke,
+        restore_inputs=restore_inputs,
+        checks_all_versions=checks_all_versions,
     )
 
 

@@ -16,6 +16,7 @@ from scatterfit.nightly.verdicts import (
 from scatterfit.platforms.interface import Platform
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.run import Run
+from scatterfit.service.maintenance.repair import has_damaged_answers
 from scatterfit.service.runs.comparison import compare_runs
 from scatterfit.service.runs.follow import follow_replay
 from scatterfit.service.runs.lifecycle import resume_run
@@ -43,7 +44,9 @@ async def _repair_and_decide(
     if await read_stored_promotion(run) is None:
         await restore_missing_entries(run.client, run.spec.buckets, run.spec.job.name)
     try:
-        return await promote_run(run, compare_runs, time.time(), must_decide, delegate_checks)
+        verdict = await promote_run(run, compare_runs, time.time(), must_decide, delegate_checks)
+        if verdict.is_final or not await has_damaged_answers(run):
+            return verdict
     except CorruptObjectError as error:
         verdict = await write_open_cause(run, str(error), time.time())
     if not must_decide and (await find_latest_control(run)).state == "cancelled":

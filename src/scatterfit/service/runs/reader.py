@@ -7,8 +7,6 @@ from functools import cache, partial
 from itertools import count, takewhile
 from typing import TypeVar
 
-import msgspec
-
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.intercept import InterceptFit
@@ -48,7 +46,8 @@ class ModelVersion:
         """Return the digest of the parameter values. For the last version it is `model_digest`."""
         from scatterfit.service.runs.replicas import create_replica  # Reading needs no kernel.
 
-        return create_replica(self.run, self.slices, self.intercept).compute_digest()
+        run = self.run.select_stage(self.number)
+        return create_replica(run, self.slices, self.intercept).compute_digest()
 
 
 class VersionReader:
@@ -92,10 +91,7 @@ class VersionReader:
         """Return the model of a training stage. Only a version between checkpoints needs it."""
         from scatterfit.service.runs.replicas import get_model_factory  # Loads the kernels.
 
-        run = self.run
-        inputs = run.get_inputs(run.topology.get_stage(base_round_index + 1))
-        spec = msgspec.structs.replace(run.spec, inputs=msgspec.Raw(msgspec.json.encode(inputs)))
-        return get_model_factory(Run(run.client, spec, run.spec_digest))()
+        return get_model_factory(self.run.select_stage(base_round_index + 1))()
 
 
 async def read_version(run: Run, number: int) -> ModelVersion:

@@ -12,11 +12,9 @@ import msgspec
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.directory_locks import lock_directory
-from scatterfit.core.input_files import InputFile
 from scatterfit.core.output_paths import OutputPath, parse_output_url
 from scatterfit.errors import InvalidJobError
 from scatterfit.protocol.control import find_last_control_record
-from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.output_owner import read_own_index, reserve_output
 from scatterfit.protocol.run import Run
@@ -27,11 +25,14 @@ from scatterfit.protocol.scoring import (
     list_output,
 )
 from scatterfit.protocol.visibility import wait_briefly
+from scatterfit.service.maintenance.staged_scores import (
+    DOWNLOAD_CONCURRENCY,
+    read_staged_index,
+    read_staged_part,
+)
 from scatterfit.service.outputs import translate_output_errors
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
-
-DOWNLOAD_CONCURRENCY = 8
 
 
 def locate_output(output: OutputPath) -> Location | None:
@@ -86,7 +87,7 @@ async def finish_output(run: Run, scoring: ScoringSpec, directory: OutputPath | 
         path.mkdir(parents=True, exist_ok=True)
         with lock_directory(path):
             if _read_run_id(path) != run.spec.run_id:
-                await _download_parts(client, scoring, path)
+                await _download_parts(run, scoring, path)
     await client.delete(map(scoring.locate_file, await list_output(client, scoring.prefix)))
 
 
@@ -103,36 +104,25 @@ async def _check_complete_output(client: StoreClient, scoring: ScoringSpec, run_
         )
 
 
-async def _download_parts(client: StoreClient, scoring: ScoringSpec, directory: Path) -> None:
+async def _download_parts(run: Run, scoring: ScoringSpec, directory: Path) -> None:
     """The files have hidden names until all are on disk."""
-
-    async def read_file(name: str) -> Buffer:
-        if (content := await _read_object(client, scoring.locate_file(name))) is None:
-            raise InvalidJobError(
-                f"the store no longer has {name}: the scores were deleted, or already moved to a "
-                "directory"
-            )
-        return content
 
     async def download_file(name: str) -> Path:
         path = directory / f".{name}.tmp"
-        await asyncio.to_thread(_write_file, path, await read_file(name))
+        content: Buffer
+        if name == SUCCESS_NAME:
+            content = msgspec.json.encode(index)
+        else:
+            content = await read_staged_part(run.client, scoring, name)
+        await asyncio.to_thread(_write_file, path, content)
         return path
 
-    names = list(msgspec.json.decode(await read_file(SUCCESS_NAME), type=OutputIndex).files)
-    _check_empty(directory, _list_visible_names(directory).difference(names))
-    names.append(SUCCESS_NAME)
+    index = await read_staged_index(run, scoring)
+    _check_empty(directory, _list_visible_names(directory).difference(index.files))
+    names = [*index.files, SUCCESS_NAME]
     paths = await map_concurrently(download_file, names, DOWNLOAD_CONCURRENCY)
     for path, name in zip(paths, names, strict=True):
         path.replace(directory / name)
-
-
-async def _read_object(client: StoreClient, location: Location) -> Buffer | None:
-    if (info := await wait_briefly(lambda: client.head_confirmed(location))) is None:
-        return None
-    name = f"s3://{location.bucket}/{location.key}"
-    file = InputFile(name, info.size, location.bucket, etag=info.etag)
-    return await read_input_range(client, file, 0, file.size) if file.size else b""
 
 
 def _write_file(path: Path, content: Buffer) -> None:
