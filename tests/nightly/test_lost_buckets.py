@@ -17,6 +17,7 @@ from scatterfit.nightly.registry import Registry
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.model_copies import open_promoted_model
 from scatterfit.protocol.outcome import read_evaluation, record_success
+from scatterfit.protocol.run import open_run
 from scatterfit.service.runs.reader import read_version
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.memory import MemoryStore
@@ -220,3 +221,33 @@ def test_every_new_entry_restores_the_redundancy_of_the_last_models(prepare_prom
                     await deployment.assert_model_is_readable(entry)
 
     asyncio.run(empty_each_pair_of_buckets())
+
+
+@pytest.mark.parametrize("initial_count", [1, 2])
+@pytest.mark.parametrize("is_manual", [False, True])
+def test_models_of_a_single_bucket_are_mirrored_in_an_added_one(initial_count, is_manual):
+    deployment = Deployment(initial_count)
+    store = deployment.store
+
+    async def add_buckets_and_empty_each():
+        for _ in range(2):
+            await deployment.promote_night()
+        pending = await deployment.finish_night(require_approval=True)
+        outcome = await promote_run(pending, compare_stored_metrics, 0.0)
+        deployment.buckets = Deployment(3).buckets
+        if is_manual:
+            run = await open_run(deployment.client, deployment.buckets, pending.spec.run_id)
+            await promote_manually(run, outcome, 0.0)
+        else:
+            await deployment.promote_night()
+        expected = await deployment.list_entries()
+        assert len(expected) == 3
+        promoted_objects = dict(store.objects)
+        for bucket in deployment.buckets:
+            store.objects = dict(promoted_objects)
+            store.restore_bucket(bucket, {})
+            assert await deployment.list_entries() == expected
+            for entry in expected:
+                await deployment.assert_model_is_readable(entry)
+
+    asyncio.run(add_buckets_and_empty_each())

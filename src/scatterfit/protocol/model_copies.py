@@ -33,7 +33,7 @@ from scatterfit.protocol.backups import (
 from scatterfit.protocol.keys import MODEL_ROOT, KeyLayout, RecordCopies
 from scatterfit.protocol.outputs import check_digest
 from scatterfit.protocol.records import encode_record
-from scatterfit.protocol.relocation import relocate_spec
+from scatterfit.protocol.relocation import relocate_spec, remove_added_bucket
 from scatterfit.protocol.run import Run, open_run, read_run
 from scatterfit.protocol.sections import Payloads, encode_object
 from scatterfit.protocol.spec import RunSpec
@@ -66,7 +66,7 @@ def list_model_copies(run: Run) -> list[Run]:
     copies = []
     for offset in range(min(2, len(spec.buckets))):
         copy = Run(run.client, spec, run.spec_digest, MODEL_ROOT)
-        buckets = spec.buckets[offset:] + spec.buckets[:offset]
+        buckets = spec.list_model_buckets(offset)
         copy.keys = KeyLayout(spec.run_id, buckets, spec.shard_count, MODEL_ROOT)
         copies.append(copy)
     return copies
@@ -98,7 +98,8 @@ async def copy_model(run: Run, slice_indices: Sequence[int] | None = None) -> No
             await _create_records(targets, lambda target: target.keys.chain_copies, chain.data)
             break
     if run.spec.is_restarted:  # The copy lacks the commit that has revised the stored spec.
-        await _create_records(targets, lambda copy: copy.keys.spec_copies, encode_record(run.spec))
+        data = encode_record(remove_added_bucket(run.spec))
+        await _create_records(targets, lambda copy: copy.keys.spec_copies, data)
     else:
         await _copy_record(run, lambda holder: holder.keys.spec_copies)
 
@@ -165,7 +166,8 @@ async def _create_records(
 
 async def _list_missing_slices(versions: Sequence[Version]) -> list[int]:
     copy = versions[0].outputs.run
-    prefixes = copy.keys.list_striped_prefixes("versions")
+    layouts = (version.outputs.run.keys for version in versions)
+    prefixes = sorted({p for keys in layouts for p in keys.list_striped_prefixes("versions")})
     listings = await map_concurrently(copy.client.list_objects, prefixes)
     locations = {
         Location(prefix.bucket, info.key)

@@ -1,4 +1,4 @@
-"""Opens a run in a copy of its store, whose buckets have other names than those in its spec."""
+"""Opens a run in a copy of its store, or in one that has other buckets than its spec names."""
 
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -28,6 +28,7 @@ async def relocate_spec(
 
     The buckets of a copy correspond to those of the original by their indices. If the first bucket
     has kept its name, another name may also be a new bucket, which earlier runs do not use.
+    Only a run of one bucket gains a second, for its mirror.
     """
     new_names = dict(zip(spec.buckets, buckets, strict=False))
     if buckets[0] == spec.buckets[0]:
@@ -43,7 +44,19 @@ async def relocate_spec(
             f"run {spec.run_id} was written to {len(spec.buckets)} buckets, and store.buckets has "
             f"{len(buckets)}: list a copy of each of {', '.join(spec.buckets)}, in that order"
         )
-    return _rename_buckets(spec, new_names) if new_names else spec
+    spec = _rename_buckets(spec, new_names) if new_names else spec
+    if len(spec.buckets) == 1 < len(buckets):  # The registry's mirrors need the second bucket.
+        return replace(
+            spec, buckets=tuple(buckets[:2]), striped_bucket_count=1, has_added_bucket=True
+        )
+    return spec
+
+
+def remove_added_bucket(spec: RunSpec) -> RunSpec:
+    """Return a result of `relocate_spec` in the form that may be stored."""
+    if not spec.has_added_bucket:
+        return spec
+    return replace(spec, buckets=spec.buckets[:1], has_added_bucket=False)
 
 
 async def _is_copy(client: StoreClient, old: str, new: str, prefixes: Sequence[str]) -> bool:

@@ -53,7 +53,8 @@ class Run:
         self.spec = spec
         """The stored spec, with the restart and the revision of the commits that were read."""
         self.spec_digest = spec_digest
-        buckets = spec.buckets if root == MODEL_ROOT else spec.buckets[: spec.striped_bucket_count]
+        run_buckets = spec.buckets[: spec.striped_bucket_count]
+        buckets = spec.list_model_buckets() if root == MODEL_ROOT else run_buckets
         self.keys = KeyLayout(spec.run_id, buckets, spec.shard_count, root)
         self.is_copy = root == MODEL_ROOT
         """Whether this is the registry's copy of the final model: see model_copies.py."""

@@ -19,6 +19,8 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     buckets: tuple[str, ...]
     striped_bucket_count: int | None = None
     """How many of the first `buckets` hold the run's objects. None means all."""
+    has_added_bucket: bool = False
+    """Never stored. Whether the run had one bucket, and the second of `buckets` is a later one."""
     job: PlannedJob
     """The job with every default filled in."""
     shard_count: int
@@ -42,6 +44,11 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_stages(self) -> tuple[StageSpec, ...]:
         return self.stages or list_training_stages(self.round_count)
+
+    def list_model_buckets(self, copy_index: int = 0) -> tuple[str, ...]:
+        """Return the buckets of the registry's copy of the model, or for index 1 of its mirror."""
+        buckets = self.buckets[copy_index:] + self.buckets[:copy_index]
+        return buckets[:1] if self.has_added_bucket else buckets
 
     @property
     def is_restarted(self) -> bool:
