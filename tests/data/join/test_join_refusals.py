@@ -1,5 +1,8 @@
 """Streams that do not fit together are refused with the cause, and ordinary ones are not."""
 
+import gzip
+from contextlib import nullcontext
+from functools import reduce
 from pathlib import Path
 
 import numpy as np
@@ -16,9 +19,11 @@ TIMES = START_TIME + IDS * HOUR // 100
 HOURS = IDS // 100
 
 
-def join_events(is_kept=True, ids=IDS, times=TIMES + 10**6, name="clicked", table=(), **keys):
+def join_events(
+    is_kept=True, ids=IDS, times=TIMES + 10**6, name="clicked", table=(), row_ids=IDS, **keys
+):
     """Every second row has an event."""
-    rows = pa.table({"id": IDS, "time": TIMES, "serial": IDS, "site": IDS % 7})
+    rows = pa.table({"id": row_ids, "time": TIMES, "serial": IDS, "site": IDS % 7})
     events = pa.table({"id": ids, "time": times}).filter((IDS % 2 == 0) & is_kept)
     write_streams(StreamSettings(0, len(IDS)), {"rows": rows, name: events})
     events = {name: create_data_table("", [name])["events"][name] | dict(table)}
@@ -30,13 +35,29 @@ def join_events(is_kept=True, ids=IDS, times=TIMES + 10**6, name="clicked", tabl
     [
         ({"ids": IDS + 10**6}, "clicked.key 'id' matches almost nothing.* only 0 of 7,200"),
         ({"ids": IDS + 7196}, "matches almost nothing.* only 2 of 7,200"),
+        ({"ids": IDS + 7196, "filter": "serial % 50 != 1"}, "matches almost nothing.* only 2 of"),
+        ({"ids": np.where(HOURS == 30, None, IDS)}, "missing the events from 2026-03-02T05:59"),
+        (
+            {
+                "row_ids": np.where(HOURS == 30, None, IDS),
+                "name": "converted",
+                "times": TIMES + IDS % 22 * HOUR,
+            },
+            "data.row_id 'id' is missing in the rows from 2026-03-02T06",
+        ),
         ({"times": TIMES + 2 * HOUR}, "2.0 hours after its row.* time zones"),
         ({"times": TIMES + (IDS % 14 - 5) * HOUR, "name": "converted"}, "time zones"),
         ({"times": TIMES // 1000}, "different units"),
-        ({"is_kept": HOURS != 30}, "missing the hour from 2026-03-02T06:00:00Z: it has 0 events"),
-        ({"is_kept": (HOURS // 24 != 1) | (IDS % 100 == 0)}, "2026-03-02, like 23 other hours"),
-        ({"is_kept": HOURS >= 48}, "missing the hour from 2026-03-01T01"),
-        ({"is_kept": HOURS < 70, "label_cutoff": "2026-03-05"}, "hour from 2026-03-03T22"),
+        ({"is_kept": HOURS != 30}, "from 2026-03-02T05:59:00Z to 2026-03-02T07:00:00Z: 0 match"),
+        (
+            {"is_kept": (HOURS // 24 != 1) | (IDS % 100 == 0)},
+            "from 2026-03-02T00:01:00Z to 2026-03-03: 23 match",
+        ),
+        ({"is_kept": HOURS >= 48}, "missing the events from 2026-03-01 to 2026-03-03"),
+        (
+            {"is_kept": HOURS < 70, "label_cutoff": "2026-03-05"},
+            "from 2026-03-03T2[12].* to 2026-03-04",
+        ),
         ({"label_cutoff": "2026-03-01T00:30:00Z"}, "no label is complete"),
         ({"table": {"filter": "id < 0"}}, "no event .* that data.events.clicked.filter keeps"),
         ({"table": {"key": "click_id"}}, "data.events.clicked: .*'click_id'"),
@@ -66,8 +87,33 @@ def test_ordinary_streams_are_joined(arguments, unmatched_count):
     assert join_events(**arguments).unmatched_event_count == unmatched_count
 
 
-def test_an_empty_file_declares_an_hour_without_events():
+@pytest.mark.parametrize("data", [b"", b"id,time\n", gzip.compress(b"", mtime=0)])
+def test_only_an_empty_file_declares_an_hour_without_events(data):
     path = Path("clicked/dt=2026-03-02/hour=06/part-0.csv")
     path.parent.mkdir(parents=True)
-    path.touch()
+    path.write_bytes(data)
     assert join_events(HOURS != 30).event_count == 3550
+    path.write_text("id,time\n3000,1970-01-21\n")
+    with pytest.raises(InvalidInputError, match="is missing the events"):
+        join_events(HOURS != 30)
+
+
+@pytest.mark.parametrize(
+    ("row_types", "event_types", "message"),
+    [
+        ("u8", "i8", "mix signed and unsigned"),
+        ("i8", "u8", "mix signed and unsigned"),
+        ("i8", "f8 i8", "key 'id' has lost digits"),
+        ("f8 i8", "i8", "row_id 'id' has lost digits"),
+        ("i8", "i8", None),
+        ("u8", "u8", None),
+    ],
+)
+def test_keys_that_partly_differ_are_refused(row_types, event_types, message):
+    """A tenth of the events of unchanged keys have the placeholder -1."""
+    limit = 2**56 if "f8" in row_types + event_types else 2**64
+    ids = np.random.default_rng(0).integers(limit, size=len(IDS), dtype=np.uint64)
+    row_ids, event_ids = (reduce(np.astype, t.split(), ids) for t in (row_types, event_types))
+    event_ids = np.where((IDS % 20 == 0) & (message is None), "-1", event_ids.astype(str))
+    with pytest.raises(InvalidInputError, match=message) if message else nullcontext():
+        assert join_events(ids=event_ids, row_ids=row_ids).unmatched_event_count == 360

@@ -1,5 +1,6 @@
 """Every row's labels and all counts equal those of a join in DuckDB."""
 
+import zlib
 from fractions import Fraction
 from itertools import pairwise
 from random import Random
@@ -14,6 +15,7 @@ from scatterfit.core.rows import RowOptions
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.join.exchange import JoinTasks
+from scatterfit.data.join.reading import iterate_source_keys
 from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import RowOrder
 from simulation.streams import (
@@ -144,3 +146,15 @@ def test_the_events_of_a_hot_key_take_few_bytes_and_are_counted_exactly(key, mon
     expected_count = len(join_in_duckdb(tables).sql("FROM clicked_events WHERE NOT is_matched"))
     assert counts.unmatched_event_count == expected_count
     assert max(sizes) < (3.5 if key else 1.5) * len(times)
+
+
+def test_the_answers_of_a_join_without_details_have_their_released_bytes():
+    """A repair must reproduce the digests in the manifest. This one is from 785eb06d."""
+    write_streams(StreamSettings(0, 3000))
+    config, files, source = join_streams(shard_count=1)
+    join = replace(source._join, has_details=False)
+    tasks = JoinTasks(join, config, files, 1)
+    parts = tasks.split_rows(0, iterate_source_keys(join, 0, 1, source.inner_source))
+    summary, _ = tasks.combine_replies(0, tasks.reply_to_sources(0, list(parts)))
+    assert tasks.count_results([summary]) == source.counts
+    assert zlib.crc32(summary) == 2468234976

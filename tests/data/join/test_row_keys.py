@@ -42,7 +42,8 @@ def test_a_uuid_has_one_hash_in_every_notation(key):
 
 
 def test_similar_keys_differ_in_every_part_of_the_hash():
-    texts = {"007", "07", "7", "-7", "7.00", "7.5", "-", str(2**64), str(2**64 + 7), "0", "a\0"}
+    texts = {"007", "07", "7", "-7", "7.00", "7.5", "-", str(2**64), str(2**64 + 7), "0", "a\0b"}
+    texts |= {"1e3", "1000", "12.5e3", "1.5e-3", "1.2.3"}
     for base in (str(uuid.UUID(int=0)), "2" * 32, "x" * 7, "x" * 16, "x" * 17, "x" * 40):
         for index in range(len(base)):
             texts |= {base[:index] + symbol + base[index + 1 :] for symbol in "19afgG/:@`-\x10p"}
@@ -69,6 +70,35 @@ def test_a_missing_key_is_zero(kind):
 def test_other_values_are_refused(value):
     with pytest.raises(ColumnTypeError, match="has type"):
         hash_value(value)
+
+
+@pytest.mark.parametrize(
+    "text", ["1.0130562344596651e+17", "-9.1E15", "1e+17", "1.25e1", "1.0e999"]
+)
+def test_text_of_a_float_that_is_no_exact_integer_is_refused(text):
+    with pytest.raises(ColumnTypeError, match="no exact integer"):
+        hash_keys(pa.array(["1", text, None]).dictionary_encode())
+
+
+@pytest.mark.parametrize("text", ["1.0000001E7", "-1.5e+03", "1e+15", "9.007199254740991E15"])
+def test_an_exact_float_with_an_exponent_is_its_integer(text):
+    assert hash_value(text) == hash_value(text.encode()) == hash_value(int(float(text)))
+
+
+@pytest.mark.parametrize("text", ["i12345", "12345", "é1", ""])
+@pytest.mark.parametrize("size", [8, 12])
+def test_padding_is_ignored_in_text_and_in_bytes(text, size):
+    values = [text.encode().ljust(size, padding) for padding in (b" ", b"\0")[: 1 + bool(text)]]
+    assert {*map(hash_value, values), *(hash_value(v.decode()) for v in values)} == {
+        hash_value(text)
+    }
+
+
+def test_the_last_bytes_of_a_uuid_are_no_padding():
+    for ending in (b" ", b"\0", bytes(7)):
+        key = uuid.UUID(bytes=b"abcdefgh\x80ijklmno"[: -len(ending)] + ending)
+        assert hash_value(key.bytes) == hash_value(str(key))
+    assert hash_value(b"i12345".ljust(16, b"\0"), pa.binary(16)) == hash_value("i12345")
 
 
 @settings(derandomize=True, deadline=None)

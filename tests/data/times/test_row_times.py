@@ -93,6 +93,20 @@ def test_text_without_a_date_is_no_instant(text):
     assert is_valid.tolist() == [False, True, True]
 
 
+def test_a_renamed_json_key_of_the_time_is_refused_unless_it_is_read_or_filtered():
+    rows = generate_rows()
+    write_file(rows[:2500], "first", "jsonl")
+    write_file(rows[2500:].rename(columns={"instant": "ts"}), "second", "jsonl")
+    Path("logs").write_text(Path("first.jsonl").read_text() + Path("second.jsonl").read_text())
+    keys = FEATURES | {"time": "instant", "label_delay_seconds": 1, "label_cutoff": "2026-03-09"}
+    with pytest.raises(InvalidInputError, match=r"the key 'instant'.* consecutive rows lack it"):
+        inspect_job("logs", **keys)
+    assert inspect_job("logs", **keys, filter="serial < 2500").train.summary.row_count == 2500
+    keys |= {"time": "time", "derived": {"time": "coalesce(instant, ts)"}}
+    times = read_times(inspect_job("logs", **keys, optional_columns=["ts"]).train)
+    assert np.array_equal(times, count_microseconds(rows["instant"]))
+
+
 def test_dated_entries_of_a_list_are_sorted_together():
     rows = generate_rows()
     for region in ("eu", "us"):

@@ -10,11 +10,15 @@ from scatterfit.data.arrow.columns import (
     STRING_TYPES,
     ColumnTypeError,
     get_strings,
+    replace_views,
     view_numbers,
 )
 from scatterfit.data.features.key_kernels import hash_integer_keys, hash_text_keys
 
 Keys = NDArray[np.uint64]
+
+_EXPONENT_PATTERN = r"^ *(-?[1-9](?:\.[0-9]+[eE]\+?|[eE]\+)[0-9]{1,3}) *$"
+"""How programs print a large float. Without a point or a plus, the text may be hexadecimal."""
 
 
 def hash_keys(array: pa.Array) -> Keys:
@@ -32,7 +36,7 @@ def _hash_entries(entries: pa.Array, indices: NDArray[np.int64]) -> Keys:
         entries = pc.replace_substring_regex(entries.cast(pa.string()), r"\.0*$|^(0)E-\d+$", r"\1")
     is_binary = kind in BINARY_TYPES or pa.types.is_fixed_size_binary(entries.type)
     if is_binary or entries.type in STRING_TYPES or pa.types.is_null(kind):
-        return hash_text_keys(*get_strings(entries), indices, is_binary)
+        return _hash_text(entries, indices, is_binary)
     if pa.types.is_floating(kind):
         entries = _convert_floats(entries)
     if not pa.types.is_integer(entries.type):
@@ -44,12 +48,37 @@ def _hash_entries(entries: pa.Array, indices: NDArray[np.int64]) -> Keys:
     return keys
 
 
+def _hash_text(entries: pa.Array, indices: NDArray[np.int64], is_binary: bool) -> Keys:
+    """A float with an exponent is the same key as in a column of floats."""
+    offsets, data = get_strings(entries)
+    keys = hash_text_keys(offsets, data, indices, is_binary)
+    heads = data[offsets[indices, None] + np.arange(1, 3)]
+    rows = np.flatnonzero(np.isin(heads, list(b".+")).any(axis=1) & (indices >= 0))
+    if len(rows):
+        texts = replace_views(entries).take(indices[rows]).cast(pa.large_binary())
+        is_float = pc.match_substring_regex(texts, _EXPONENT_PATTERN).fill_null(False)
+        floats = pc.ascii_trim(texts.filter(is_float).cast(pa.string()), " ").cast(pa.float64())
+        if not _is_exact(values := view_numbers(floats)).all():
+            raise ColumnTypeError(
+                f"has the value {values[~_is_exact(values)][0]}, a float that is no exact integer; "
+                "write the key as integers or strings"
+            )
+        rows = rows[is_float.to_numpy(zero_copy_only=False)]
+        keys[rows] = hash_integer_keys(values.astype(np.int64), True)
+    return keys
+
+
+def _is_exact(values: NDArray[np.floating]) -> NDArray[np.bool_]:
+    max_value = 2 ** (np.finfo(values.dtype).nmant + 1)
+    return np.asarray((np.abs(values) < max_value) & (values == np.floor(values)))
+
+
 def _convert_floats(array: pa.Array) -> pa.Array:
     """pandas stores an integer column with nulls as floats."""
     values = array.to_numpy(zero_copy_only=False)
     is_missing = np.isnan(values)
     values = np.where(is_missing, 0, values)
-    if ((np.abs(values) >= 2 ** (np.finfo(values.dtype).nmant + 1)) | (values % 1 != 0)).any():
+    if not _is_exact(values).all():
         raise ColumnTypeError(
             f"has type {array.type} and values that are no exact integers; store the key as "
             "integers or strings"

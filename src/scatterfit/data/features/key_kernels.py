@@ -15,7 +15,8 @@ from scatterfit.kernels.intrinsics import load_byte, load_uint32, load_word
 
 Words = tuple[uint64, uint64]
 
-_MINUS, _POINT, _ZERO = b"-.0"
+_SPACE, _MINUS, _POINT, _ZERO = b" -.0"
+_UUID_SIZE = 16
 _NULL_WORDS = np.frombuffer(b"".join(m.ljust(8, b"\0") for m in MISSING_NOTATIONS), uint64)
 _ONES = uint64(0x0101010101010101)
 _INTEGER_SIZE = -2
@@ -120,6 +121,22 @@ def _is_missing(start: int, size: int) -> bool:
 
 
 @inline_kernel
+def _trim_padding(start: int, end: int, is_binary: bool) -> tuple[int, int]:
+    """Remove the trailing NULs of text, or else its spaces. A UUID or other bytes have none."""
+    text_end = end
+    while text_end > start and load_byte(text_end - 1) == 0:
+        text_end -= 1
+    text_start, text_end = (start, text_end) if text_end < end else trim_spaces(start, end)
+    if text_end - text_start == end - start or not (is_binary or load_byte(end - 1) == 0):
+        return text_start, text_end
+    max_byte = 0x7E if end - start == _UUID_SIZE else 0xFF
+    is_text = text_start < text_end or load_byte(start) == _SPACE
+    for address in range(text_start, text_end):
+        is_text &= _SPACE <= load_byte(address) <= max_byte
+    return (text_start, text_end) if is_text else (start, end)
+
+
+@inline_kernel
 def _hash_text(start: int, end: int) -> Words:
     size = end - start
     is_negative = size > 0 and load_byte(start) == _MINUS
@@ -151,8 +168,7 @@ def hash_text_keys(
         for row in range(len(block)):
             start = base + offsets[uint64(max(block[row], 0))]
             end = base + offsets[uint64(block[row] + 1)]
-            if not is_binary:
-                start, end = trim_spaces(start, end)
+            start, end = _trim_padding(start, end, is_binary)
             bounds[row, 0], bounds[row, 1] = start, end
             digits = _load_uuid_digits(start, end - start)
             for index in range(4):
@@ -174,3 +190,18 @@ def hash_integer_keys(values: NDArray[np.int64], is_signed: bool) -> NDArray[uin
         magnitude = uint64(-values[row] if is_negative else values[row])
         keys[row, 0], keys[row, 1] = _hash_integer(magnitude, is_negative)
     return keys
+
+
+@kernel
+def recover_integers(keys: NDArray[uint64]) -> tuple[NDArray[uint64], NDArray[np.bool_]]:
+    """Invert `_hash_integer`: return each key's magnitude, which is 0 for text, and its sign."""
+    magnitudes = np.empty(len(keys), uint64)
+    signs = np.empty(len(keys), np.bool_)
+    for row in range(len(keys)):
+        right = keys[row, 1] - mix_bits(~keys[row, 0])
+        left = keys[row, 0] - mix_bits(right + SPLITMIX_INCREMENT)
+        right -= mix_bits(left)
+        signs[row] = right == _create_state(_INTEGER_SIZE + 1)[1]
+        state = _create_state(_INTEGER_SIZE + signs[row])
+        magnitudes[row] = left ^ state[0] if right == state[1] else uint64(0)
+    return magnitudes, signs

@@ -10,14 +10,11 @@ import pyarrow as pa
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_steps
-from scatterfit.config.times import MICROSECONDS_PER_HOUR
+from scatterfit.config.times import MAX_ZONE_DIFFERENCE
 from scatterfit.core.input_files import TimeInterval, TimeKind
 from scatterfit.data.arrow.columns import STRING_TYPES
 from scatterfit.data.arrow.row_times import convert_times, is_instant_type
 from scatterfit.data.sources.snapshots import ColumnBounds
-
-MAX_ZONE_DIFFERENCE = 26 * MICROSECONDS_PER_HOUR
-"""Strings are ordered by their local time, so their bounds are widened by this much."""
 
 _MONOTONIC_SQL = re.compile(
     r"c0|CAST\(c0 AS (DATE|TIMESTAMP)\)"
@@ -62,7 +59,7 @@ def convert_bounds(
         pairs = convert_times(array, kind)[0].reshape(-1, 2).tolist()
         for (index, item), (lower, upper) in zip(items.items(), pairs, strict=True):
             has_clock = is_text and max(len(item.lower), len(item.upper)) > _DATE_LENGTH
-            margin = has_clock * MAX_ZONE_DIFFERENCE
+            margin = has_clock * MAX_ZONE_DIFFERENCE  # Strings are ordered by their local time.
             if not np.isnan(lower + upper):
                 results[index] = TimeBounds((lower - margin, upper + margin), kind, item.has_nulls)
     return results

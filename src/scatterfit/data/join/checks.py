@@ -19,6 +19,9 @@ MIN_MATCHED_ROW_SHARE = 0.001
 MIN_JUDGED_ROW_COUNT = 20
 MIN_WINDOW_SHARE = 0.02
 MAX_EARLY_SHARE = 0.25
+MAX_SHIFTED_SHARES = (0.005, 0.05)
+"""Another time zone moves at least the prompt events before their rows, whereas wrong clocks move
+few. The limit is therefore half of the prompt rows' share, within these bounds."""
 MIN_UNIT_DIFFERENCE = 3 * 365 * 24 * HOUR
 
 
@@ -36,6 +39,7 @@ def check_keys(
     parts: Sequence[LabelSummary],
     rows: HourCounts,
     events: HourCounts,
+    excluded_row_count: int,
 ) -> None:
     """Refuse a key that matches almost no row, although events occur in the rows' hours."""
     table = config.events[name]
@@ -46,9 +50,10 @@ def check_keys(
         )
     matched_count = sum(part.matched_row_count for part in parts)
     row_count = int(rows.counts.sum())
-    concurrent_count = int(events.counts[np.isin(events.hours, rows.hours)].sum())
+    kept_share = row_count / (row_count + excluded_row_count) if config.filter else 1
+    concurrent_count = kept_share * events.counts[np.isin(events.hours, rows.hours)].sum()
     min_count = min(MIN_MATCHED_EVENT_SHARE * concurrent_count, MIN_MATCHED_ROW_SHARE * row_count)
-    if not matched_count or (matched_count < min_count and config.filter is None):
+    if not matched_count or matched_count < min_count:
         raise InvalidInputError(
             f"data.events.{name}.key {table.key!r} matches almost nothing: {event_count:,} events "
             f"have the data.row_id {config.row_id!r} of only {matched_count:,} of {row_count:,} "
@@ -63,9 +68,16 @@ def check_delays(config: DataConfig, name: str, parts: Sequence[LabelSummary]) -
     window_count = sum(part.window_row_count for part in parts)
     early_count = sum(part.early_row_count for part in parts)
     is_early = early_count >= max(MIN_JUDGED_ROW_COUNT, MAX_EARLY_SHARE * matched_count)
+    table = config.events[name]
+    if table.window_microseconds[0] > -HOUR:  # Otherwise the job expects events before their row.
+        times = [part.times for part in parts if part.times]
+        prompt_count = sum(part.prompt_row_count for part in times)
+        limit = matched_count * np.clip(prompt_count / matched_count / 2, *MAX_SHIFTED_SHARES)
+        is_early |= sum(part.shifted_row_count for part in times) >= max(
+            MIN_JUDGED_ROW_COUNT, limit
+        )
     if window_count >= MIN_WINDOW_SHARE * matched_count and not is_early:
         return
-    table = config.events[name]
     delay = statistics.median_low(delay for part in parts for delay in part.sampled_delays)
     cause = "Check the window and the time zones: a time without a zone is taken as UTC"
     if abs(delay) > MIN_UNIT_DIFFERENCE:

@@ -3,18 +3,22 @@
 from collections.abc import Sequence
 from itertools import accumulate
 
+import numpy as np
+
 from scatterfit.config.data import DataConfig
 from scatterfit.core.join_counts import EventCounts, JoinCounts
 from scatterfit.data.join import checks
 from scatterfit.data.join.cutoffs import locate_cutoff
+from scatterfit.data.join.key_classes import KeyClasses, check_key_classes
+from scatterfit.data.join.lost_events import check_lost_events, list_empty_hours
 from scatterfit.data.join.messages import (
     HourCounts,
     LabelSummary,
     OwnerSummary,
+    StreamDetails,
     join_integers,
     sum_hour_counts,
 )
-from scatterfit.data.join.missing_hours import check_missing_hours
 from scatterfit.data.join.owner_kernels import MINUTE
 from scatterfit.data.join.spec import LabelJoin
 
@@ -26,15 +30,22 @@ def count_results(
     sources = [summary.source for summary in summaries]
     streams = zip(*(source.hour_counts for source in sources), strict=True)
     row_hours, *event_hours = map(sum_hour_counts, streams)
+    details = list(zip(*(source.details or () for source in sources), strict=True))
+    excluded_count = sum(part.excluded_count for stream in details[:1] for part in stream)
     labels = {}
     for index, (name, hours) in enumerate(zip(join.events, event_hours, strict=True), 1):
         checks.check_skipped_events(config, name, sum(s.skipped_counts[index] for s in sources))
         parts = [summary.labels[name] for summary in summaries]
         labels[name] = _count_label(config, hours, parts)
-        if len(row_hours.hours):  # Otherwise the training reports that no row is selected.
-            checks.check_keys(config, name, parts, row_hours, hours)
-            checks.check_delays(config, name, parts)
-            check_missing_hours(config, name, join, row_hours, hours, labels[name].cutoff)
+        if not len(row_hours.hours):  # The training reports that no row is selected.
+            continue
+        checks.check_keys(config, name, parts, row_hours, hours, excluded_count)
+        checks.check_delays(config, name, parts)
+        if join.has_details:
+            check_key_classes(config, name, *(_sum_key_classes(details[i]) for i in (0, index)))
+            filled_indices = {i for part in details[index] for i in part.file_indices}
+            empty_hours = list_empty_hours(join.events[name].files, filled_indices)
+            check_lost_events(config, name, parts, labels[name].cutoff, empty_hours)
     checks.check_closed_rows(config, labels, min(s.first_training_time for s in sources))
     return JoinCounts(
         row_count=sum(summary.row_count for summary in summaries),
@@ -42,6 +53,10 @@ def count_results(
         labels=labels,
         source_ends=tuple(accumulate((source.end_position for source in sources), max)),
     )
+
+
+def _sum_key_classes(parts: Sequence[StreamDetails]) -> KeyClasses:
+    return KeyClasses(*np.sum([part.key_class_counts for part in parts], axis=0).tolist())
 
 
 def _count_label(config: DataConfig, hours: HourCounts, parts: list[LabelSummary]) -> EventCounts:

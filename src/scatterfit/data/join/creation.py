@@ -69,7 +69,7 @@ def create_join(
             raise InvalidInputError(f"data.events.{name}: {error}") from None
 
     rows, *events = map_ahead(create_stream, [None, *config.events], 3)
-    return LabelJoin(rows, dict(zip(config.events, events, strict=True)))
+    return LabelJoin(rows, dict(zip(config.events, events, strict=True)), has_details=True)
 
 
 def _isolate_keys(config: DataConfig) -> DataConfig:

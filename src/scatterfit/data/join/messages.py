@@ -5,9 +5,21 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import astuple
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.data.join.record_kernels import Integers
+
+
+class StreamDetails(msgspec.Struct, array_like=True):
+    """What a source has found in one stream."""
+
+    excluded_count: int
+    """The records that a filter or a range has dropped."""
+    file_indices: list[int]
+    """The files with any record. Empty for the rows."""
+    key_class_counts: list[int]
+    """The fields of `KeyClasses`."""
 
 
 class SourceSummary(msgspec.Struct, array_like=True):
@@ -17,6 +29,7 @@ class SourceSummary(msgspec.Struct, array_like=True):
     hour_counts: list[memoryview]
     """For each stream, an encoded `HourCounts`."""
     skipped_counts: list[int]
+    details: list[StreamDetails] | None = None
 
 
 class KeyPart(msgspec.Struct, array_like=True):
@@ -28,6 +41,25 @@ class KeyPart(msgspec.Struct, array_like=True):
     """Of all events of the source, so that each owner knows the hour of the default cutoff."""
     summary: SourceSummary | None
     """Only for the owner with the source's index."""
+
+
+class EventTimes(msgspec.Struct, array_like=True, kw_only=True):
+    """When an owner's rows and events occur. A `memoryview` is an encoded `BinCounter`."""
+
+    bin_size: int
+    rows: memoryview
+    """Without the duplicates."""
+    keyless_rows: memoryview
+    events: memoryview
+    """Those that have a key."""
+    matches: memoryview
+    """The first event in each row's window, unless it follows the cutoff."""
+    delays: memoryview
+    """The bins of those events minus those of their rows."""
+    shifted_row_count: int
+    """The rows of `LabelSummary.early_row_count` for which a time zone can explain the event."""
+    prompt_row_count: int
+    """The rows whose first event is at most `MIN_ZONE_OFFSET` after them."""
 
 
 class LabelSummary(msgspec.Struct, array_like=True, kw_only=True):
@@ -47,6 +79,7 @@ class LabelSummary(msgspec.Struct, array_like=True, kw_only=True):
     closed_row_counts: list[int]
     """By the minutes after `CutoffHour.start_time` at which their windows have ended."""
     closed_positive_counts: list[int]
+    times: EventTimes | None = None
 
 
 class OwnerSummary(msgspec.Struct, array_like=True):
@@ -54,6 +87,14 @@ class OwnerSummary(msgspec.Struct, array_like=True):
     row_count: int
     duplicate_row_count: int
     labels: dict[str, LabelSummary]
+
+    def encode_summary(self, has_details: bool) -> bytes:
+        """Without `LabelJoin.has_details`, the source and the labels lack their last field."""
+        if has_details:
+            return msgspec.msgpack.encode(self)
+        source, *counts, _ = astuple(self)
+        labels = {name: astuple(label)[:-1] for name, label in self.labels.items()}
+        return msgspec.msgpack.encode([astuple(source)[:-1], *counts, labels])
 
 
 class Reply(msgspec.Struct, array_like=True):

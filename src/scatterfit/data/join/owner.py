@@ -31,9 +31,17 @@ from scatterfit.data.join.owner_kernels import (
     LabelRule,
     count_minutes,
 )
-from scatterfit.data.join.record_kernels import ENTRY, LOW_KEY, TIME, Integers, decode_records
+from scatterfit.data.join.record_kernels import (
+    ENTRY,
+    LOW_KEY,
+    MISSING_TIME,
+    TIME,
+    Integers,
+    decode_records,
+)
 from scatterfit.data.join.source import count_sent_flags
 from scatterfit.data.join.spec import LabelJoin
+from scatterfit.data.join.time_counts import EventTimeCounter
 from scatterfit.kernels.arrays import view_read_only
 
 BLOCK_RECORD_COUNT = 1 << 14
@@ -57,10 +65,13 @@ class Owner:
         self._stream_indices = {name: index for index, name in enumerate(join.events, 1)}
         self._rules = {name: _create_rule(config, name) for name in join.events}
         hour_counts = zip(*(part.event_hour_counts for part in self._parts), strict=True)
-        self._cutoff_hours = {
-            name: locate_cutoff(config, sum_hour_counts(counts))
-            for name, counts in zip(join.events, hour_counts, strict=True)
+        hours = dict(zip(join.events, map(sum_hour_counts, hour_counts), strict=True))
+        self._cutoff_hours = {name: locate_cutoff(config, hours[name]) for name in hours}
+        self._time_counters = {
+            name: EventTimeCounter(hours[name], self._rules[name], self._cutoff_hours[name])
+            for name in hours
         }
+        self._has_details = join.has_details
         self._record_counts = np.sum([part.record_counts for part in self._parts], axis=0).tolist()
         row_count = self._record_counts[0]
         self._candidates = Candidates(
@@ -83,7 +94,8 @@ class Owner:
         source = self._parts[owner_index].summary
         assert source is not None
         row_count = self._training_count - int(np.count_nonzero(duplicates & TRAINING_FLAG))
-        summary = msgspec.msgpack.encode(OwnerSummary(source, row_count, len(duplicates), labels))
+        counts = OwnerSummary(source, row_count, len(duplicates), labels)
+        summary = counts.encode_summary(self._has_details)
         return [
             msgspec.msgpack.encode(
                 Reply(entries.data, memoryview(summary * (index == owner_index)))
@@ -122,6 +134,7 @@ class Owner:
                 )
                 duplicates.append(entries)
                 for name, rule in self._rules.items():
+                    self._time_counters[name].add_rows(records, records[:, ENTRY] != 0)
                     if not rule.event_condition:
                         self._count_closed_rows(name, records, self._closed_counts[name])
             self._source_ends.append(end_position)
@@ -140,12 +153,18 @@ class Owner:
         labelling_count = 0
         delays: list[int] = []
         newest_times = np.empty(0, np.int64)
+        rows = self._candidates.records
+        nearest_delays = np.full(len(rows), -MISSING_TIME)
+        time_counter = self._time_counters[name]
+        time_counter.add_rows(rows, slice(None))
         for events in self._iterate_records(self._stream_indices[name], self._parts):
-            count, first_delays = owner_kernels.match_events(self._candidates, rule, events)
+            count, first_delays = owner_kernels.match_events(
+                self._candidates, rule, events, nearest_delays
+            )
+            time_counter.add_events(events)
             labelling_count += count
             delays += first_delays[: SAMPLED_DELAY_COUNT - len(delays)].tolist()
             newest_times = cutoff_hour.select_newest(np.append(newest_times, events[:, TIME]))
-        rows = self._candidates.records
         flags = rows[:, LOW_KEY].copy()
 
         def count_rows(flag: int, counts: Integers) -> list[int]:
@@ -164,6 +183,7 @@ class Owner:
             newest_times=newest_times.data,
             closed_row_counts=count_rows(rule.event_condition, self._closed_counts[name]),
             closed_positive_counts=count_rows(rule.flag, np.zeros(_MINUTE_COUNT, np.int64)),
+            times=time_counter.summarize_times(rows[:, TIME], nearest_delays),
         )
 
     def _split_entries(self, duplicates: Integers) -> list[Integers]:

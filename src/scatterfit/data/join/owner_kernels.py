@@ -149,9 +149,14 @@ class LabelRule(NamedTuple):
 
 
 @kernel
-def match_events(candidates: Candidates, rule: LabelRule, events: Integers) -> tuple[int, Integers]:
+def match_events(
+    candidates: Candidates, rule: LabelRule, events: Integers, nearest_delays: Integers
+) -> tuple[int, Integers]:
     """Set the candidates' flags. Returns the number of events that label a row, and for each row
-    that had no event of the stream yet, the delay of the first one."""
+    that had no event of the stream yet, the delay of the first one.
+
+    Updates each candidate's lowest delay within the window, or else its highest one before it.
+    """
     _, slots, rows = candidates
     delays = np.empty(len(events), np.int64)
     matched_count = delay_count = 0
@@ -168,6 +173,11 @@ def match_events(candidates: Candidates, rule: LabelRule, events: Integers) -> t
             delay_count += 1
         unmet = rule.event_condition & ~(flags >> LABEL_SHIFT)
         unmet |= rule.column_condition & ~rows[row, ENTRY]
+        if flags & rule.flag << WINDOW_SHIFT:
+            if rule.lower <= delay < nearest_delays[row]:
+                nearest_delays[row] = delay
+        elif nearest_delays[row] < delay <= rule.upper:
+            nearest_delays[row] = delay
         if rule.lower <= delay <= rule.upper:
             flags |= rule.flag << WINDOW_SHIFT | (0 if unmet else rule.flag << LABEL_SHIFT)
             matched_count += not unmet

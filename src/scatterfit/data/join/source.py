@@ -9,7 +9,14 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.join.entries import FLAG_BIT_COUNT, TRAINING_FLAG, get_label_flag
-from scatterfit.data.join.messages import HourCounts, KeyPart, SourceSummary, sum_hour_counts
+from scatterfit.data.join.key_classes import KeyClasses, count_key_classes
+from scatterfit.data.join.messages import (
+    HourCounts,
+    KeyPart,
+    SourceSummary,
+    StreamDetails,
+    sum_hour_counts,
+)
 from scatterfit.data.join.owner_kernels import count_hours
 from scatterfit.data.join.reading import KeyOrigin
 from scatterfit.data.join.record_kernels import (
@@ -64,6 +71,16 @@ def convert_times(batch: RowBatch, file: InputFile) -> Integers:
     return times
 
 
+def _add_details(details: StreamDetails, batch: RowBatch, origin: KeyOrigin) -> None:
+    details.excluded_count += batch.excluded_row_count
+    has_records = batch.row_count or batch.excluded_row_count or batch.skipped_row_count
+    if origin.stream_index and has_records and origin.file_index not in details.file_indices[-1:]:
+        details.file_indices.append(origin.file_index)
+    if batch.row_keys is not None:
+        counts = count_key_classes(batch.row_keys)
+        details.key_class_counts = np.add(details.key_class_counts, counts).tolist()
+
+
 def count_sent_flags(join: LabelJoin) -> int:
     """Return the low bits of an entry that a source sets. The others would only take space."""
     return FLAG_BIT_COUNT if join.rows.config.label_columns else 1
@@ -84,6 +101,7 @@ class Source:
         self._train_files = {file.name: file for file in train_files}
         self._owner_count = owner_count
         self._writers = [RecordWriter(owner_count) for _ in join.list_inputs()]
+        self._details = [StreamDetails(0, [], [0] * len(KeyClasses._fields)) for _ in self._writers]
         self._end_position = 0
         self._first_training_time = MISSING_TIME
 
@@ -95,7 +113,11 @@ class Source:
         hour_counts = [sum_hour_counts(writer.hour_counts).encode_counts() for writer in writers]
         skipped_counts = [writer.skipped_count for writer in writers]
         summary = SourceSummary(
-            self._end_position, self._first_training_time, hour_counts, skipped_counts
+            self._end_position,
+            self._first_training_time,
+            hour_counts,
+            skipped_counts,
+            self._details,
         )
 
         def encode_part(index: int) -> bytes:
@@ -111,6 +133,8 @@ class Source:
         assert isinstance(origin, KeyOrigin)
         writer = self._writers[origin.stream_index]
         writer.skipped_count += batch.skipped_row_count
+        if self._join.events:
+            _add_details(self._details[origin.stream_index], batch, origin)
         if not batch.row_count:
             return
         times = convert_times(batch, origin.file)

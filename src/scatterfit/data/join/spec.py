@@ -57,6 +57,9 @@ class LabelJoin(msgspec.Struct, frozen=True):
     trained_end_time: int = 2**62
     """A chain has trained on the records before this time in that many first files, so those
     supersede the records of later files."""
+    has_details: bool = False
+    """Whether the summaries have the counts that find lost events and changed keys. The answers of
+    an earlier release lack them, and a repair must reproduce their bytes."""
 
     def list_inputs(self) -> list[KeyInput]:
         """Return the streams by their index, of which 0 is the rows."""

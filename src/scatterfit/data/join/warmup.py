@@ -5,6 +5,7 @@ import pyarrow as pa
 
 from scatterfit.data.arrow.row_keys import hash_keys
 from scatterfit.data.arrow.row_times import convert_times
+from scatterfit.data.features.key_kernels import recover_integers
 from scatterfit.data.join import owner_kernels, record_kernels
 
 
@@ -12,6 +13,7 @@ def compile_join_kernels() -> None:
     convert_times(pa.array(["2026-03-01"]), "instant")
     hash_keys(pa.array([1]))
     keys = hash_keys(pa.array(["a"])).view(np.int64)
+    recover_integers(keys.view(np.uint64))
     values = np.zeros(1, np.int64)
     records = np.zeros((1, 4), np.int64)
     data = np.frombuffer(b"", np.uint8)
@@ -23,6 +25,7 @@ def compile_join_kernels() -> None:
     candidates = owner_kernels.Candidates(values.copy(), np.zeros(2, np.uint32), records)
     owner_kernels.mark_keys(candidates.words, records)
     owner_kernels.insert_rows(candidates, 0, records, 0, 0)
-    owner_kernels.match_events(candidates, owner_kernels.LabelRule(2, 0, 0, 0, 0), records)
+    rule = owner_kernels.LabelRule(2, 0, 0, 0, 0)
+    owner_kernels.match_events(candidates, rule, records, values.copy())
     owner_kernels.count_hours(values)
     owner_kernels.count_minutes(records, 1, 0, values)

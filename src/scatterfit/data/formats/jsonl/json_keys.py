@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names, list_steps
+from scatterfit.core.rows import Columns
 from scatterfit.data.json_paths import add_paths, list_paths
 from scatterfit.data.schema import (
     Schema,
@@ -113,6 +114,18 @@ def list_weight_keys(config: DataConfig) -> list[str]:
     if config.weight in config.derived:
         return list_input_names(list_steps(config, [config.weight], has_filter=False))
     return [] if config.weight is None else [config.weight]
+
+
+def list_watched_time_keys(config: DataConfig, columns: Columns) -> list[str]:
+    """Return the keys that a row needs if its time is read.
+
+    Without a range, a time may choose among its keys, because events have no optional columns.
+    """
+    if columns.time_kind is None or columns.allows_time_gaps:
+        return []
+    steps = list_steps(config, [str(config.time)], has_filter=False)
+    has_choice = any("COALESCE(" in step.expression.sql for step in steps)
+    return [] if has_choice and not columns.excluded_intervals else list_time_sources(config)
 
 
 def iterate_records(text: str) -> Iterator[dict[str, object]]:

@@ -24,7 +24,11 @@ from scatterfit.data.formats.delimited.parser import (
     TextParser,
     create_tokenizer,
 )
-from scatterfit.data.formats.jsonl.json_keys import has_new_key, list_weight_keys
+from scatterfit.data.formats.jsonl.json_keys import (
+    has_new_key,
+    list_watched_time_keys,
+    list_weight_keys,
+)
 from scatterfit.data.formats.jsonl.json_lines import JsonDecoder, find_lines_end
 from scatterfit.data.formats.jsonl.key_presence import (
     MAX_GAP_ROW_COUNT,
@@ -41,7 +45,6 @@ from scatterfit.data.schema import (
     find_default_values,
     list_job_steps,
     list_source_names,
-    list_time_sources,
     resolve_columns,
 )
 
@@ -83,8 +86,7 @@ class TableParser(Parser):
         self._has_json_lines = is_json and not schema.is_sequential
         self._name = name
         self._schema = schema
-        time_keys = list_time_sources(config) if columns.excluded_intervals else []
-        self._row_keys = list_weight_keys(config) + time_keys
+        self._row_keys = list_weight_keys(config) + list_watched_time_keys(config, columns)
         """The keys that every row needs which the filter keeps."""
         self._gaps = dict.fromkeys(schema.usual_keys, Gap())
         """By JSON key, the gap in which the parsed rows end."""

@@ -1,0 +1,206 @@
+"""One rule accepts complete streams, and refuses them once an interval has lost its events."""
+
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig, EventsConfig
+from scatterfit.core.input_files import InputFile
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.features.key_kernels import hash_integer_keys
+from scatterfit.data.join.exchange import JoinTasks
+from scatterfit.data.join.reading import KeyOrigin
+from scatterfit.data.join.spec import KeyInput, LabelJoin
+from scatterfit.errors import InvalidInputError
+from simulation.streams import START_TIME
+
+DAY = 86_400
+LOST_COUNT = 100
+
+
+class Streams(NamedTuple):
+    """Times are seconds after `START_TIME`, and a row's id is its index."""
+
+    row_times: np.ndarray
+    is_selected: np.ndarray
+    event_ids: np.ndarray
+    event_times: np.ndarray
+    window: float
+    end_time: float
+
+
+def draw_cycle(random, times):
+    """Return a factor of at most 1 with a daily and a weekly cycle."""
+    depth = random.choice([0, 0.5, 0.9])
+    daily = 1 - depth * (1 + np.sin(2 * np.pi * (times / DAY + random.random()))) / 2
+    return daily * np.where((times // DAY + random.integers(7)) % 7 < 2, random.uniform(0.4, 1), 1)
+
+
+def generate_streams(seed):
+    random = np.random.default_rng(seed)
+    day_count = random.choice([1, 3, 8, 15, 30])
+    end_time = day_count * DAY
+    times = random.uniform(0, end_time, 60_000)
+    times = times[random.random(len(times)) < draw_cycle(random, times)]
+    rates = np.ones(len(times))
+    for _ in range(random.integers(4)):  # Campaigns, each with its own rate.
+        length = end_time * random.uniform(0.02, 0.3)
+        added = random.uniform(0, end_time - length) + random.uniform(0, length, 6000)
+        times = np.append(times, added)
+        rates = np.append(rates, np.full(len(added), random.uniform(0.5, 2)))
+    late_times = -random.exponential(DAY, random.choice([0, 100]))
+    times, rates = np.append(times, late_times), np.append(rates, np.ones(len(late_times)))
+    rates *= random.choice([600, 2000, 6000]) / rates.sum()
+    ids = np.flatnonzero(random.random(len(times)) < rates)
+    window = random.choice([3600, max(3600, end_time // 2)])
+    delays = random.choice([random.exponential(1, len(ids)), random.lognormal(-1, 1.5, len(ids))])
+    event_times = times[ids] + delays * window * random.choice([0.01, 0.2])
+    if window > DAY and random.random() < 0.5:  # Such events occur in the daytime.
+        event_times += (event_times % DAY < DAY / 4) * random.uniform(0.25, 0.75, len(ids)) * DAY
+    repeated = np.flatnonzero(random.random(len(ids)) < 0.05)
+    ids = np.append(ids, ids[repeated])
+    event_times = np.append(event_times, event_times[repeated] + 5)
+    order = np.flatnonzero(event_times < end_time)
+    order = order[event_times[order].argsort()]
+    return Streams(
+        times, np.ones(len(times), bool), ids[order], event_times[order], window, end_time
+    )
+
+
+def join_streams(streams, shard_count=1):
+    """Run the join's tasks on arrays. A negative id of an event is missing."""
+    events = EventsConfig(input=(), key="id", time="time", window_seconds=(-300, streams.window))
+    config = DataConfig(train=(), time="time", row_id="id", label="y", events={"y": events})
+    cutoff = np.datetime64(START_TIME + 10**6 * int(streams.end_time), "us")
+    config = replace(config, label_cutoff=str(cutoff), filter="is_selected")
+    file = InputFile("file", 1, time_kind="instant")
+    stream = KeyInput(files=(file,), config=config, requires_times=True)
+    tasks = JoinTasks(
+        LabelJoin(stream, {"y": stream}, has_details=True), config, [file], shard_count
+    )
+
+    def create_batch(stream_index, ids, seconds, excluded_count=0):
+        return RowBatch(
+            labels=np.zeros(len(ids), np.float32),
+            hashes=np.zeros((len(ids), 0), np.uint32),
+            times=np.floor(START_TIME + 1e6 * seconds),
+            row_keys=hash_integer_keys(ids, True) * (ids >= 0)[:, None].astype(np.uint64),
+            positions=np.arange(len(ids)),
+            excluded_row_count=excluded_count,
+            observations=(KeyOrigin(stream_index, 0, file),),
+        )
+
+    ids = np.flatnonzero(streams.is_selected)
+    batches = [
+        create_batch(0, ids, streams.row_times[ids], len(streams.row_times) - len(ids)),
+        create_batch(1, streams.event_ids, streams.event_times),
+    ]
+    shards = range(shard_count)
+    parts = zip(*(tasks.split_rows(i, batches * (i == 0)) for i in shards), strict=True)
+    replies = zip(*map(tasks.reply_to_sources, shards, parts), strict=True)
+    return tasks.count_results([a.summary for a in map(tasks.combine_replies, shards, replies)])
+
+
+def lose_events(streams, start, end, kind):
+    ids, times = streams.event_ids.copy(), streams.event_times.copy()
+    is_lost = (start <= times) & (times < end)
+    if kind == "removed":
+        ids, times = ids[~is_lost], times[~is_lost]
+    elif kind == "unit":
+        times[is_lost] = (times[is_lost] + START_TIME / 1e6) / 1000 - START_TIME / 1e6
+    else:
+        ids[is_lost] = -1 if kind == "null" else ids[is_lost] + 10**9
+    return streams._replace(event_ids=ids, event_times=times)
+
+
+def list_errors(seed):
+    """Return the wrong decisions for one complete stream and for three losses."""
+    streams = generate_streams(seed)
+    try:
+        join_streams(streams, 1 + seed % 2)
+    except InvalidInputError as error:
+        return [f"{seed}: {error}"]
+    random = np.random.default_rng(seed)
+    times = np.append(streams.event_times, streams.end_time)
+    errors = []
+    max_index = len(times) - 1 - LOST_COUNT
+    for index in (0, random.integers(max_index), max_index):
+        kind = random.choice(["removed", "unit", "null", "changed"])
+        start, end = times[[index, index + LOST_COUNT]]
+        try:
+            join_streams(lose_events(streams, start, max(end, start + 600), kind))
+            errors.append(f"{seed}: {kind} from {start / 3600:.2f} to {end / 3600:.2f} hours")
+        except InvalidInputError as error:
+            assert "is missing the events" in str(error)
+    return errors
+
+
+def generate_steady_streams(event_rate=0.2, mean_delay=40):
+    """Return three days of 2,000 rows an hour."""
+    random = np.random.default_rng(0)
+    times = random.uniform(0, 3 * DAY, 144_000)
+    ids = np.flatnonzero(random.random(len(times)) < event_rate)
+    event_times = times[ids] + random.exponential(mean_delay, len(ids))
+    return Streams(times, np.ones(len(times), bool), ids, event_times, 50 * mean_delay, 3 * DAY)
+
+
+def test_a_small_campaign_with_a_peak_is_refused_only_for_a_lost_hour():
+    streams = generate_steady_streams()
+    step = np.where(streams.row_times // 3600 == 20, 2, 50)
+    streams = streams._replace(is_selected=np.arange(len(step)) % step == 0)
+    join_streams(streams)
+    with pytest.raises(InvalidInputError, match="from 2026-03-02T06:00:00Z to 2026-03-02T07:00"):
+        join_streams(lose_events(streams, 30 * 3600, 31 * 3600, "removed"))
+
+
+def test_a_gap_after_the_last_selected_row_is_refused():
+    streams = generate_steady_streams(mean_delay=DAY / 2)._replace(window=2 * DAY)
+    streams = streams._replace(is_selected=streams.row_times < DAY)
+    join_streams(streams)
+    with pytest.raises(InvalidInputError, match="from 2026-03-02T06:00:00Z to 2026-03-02T09:00"):
+        join_streams(lose_events(streams, 30 * 3600, 33 * 3600, "removed"))
+
+
+def test_late_events_do_not_hide_a_gap():
+    streams = generate_steady_streams()
+    is_kept = (streams.event_times // 3600 != 30) | (streams.event_ids % 25 == 0)
+    ids, times = streams.event_ids[is_kept], streams.event_times[is_kept]
+    with pytest.raises(InvalidInputError, match="from 2026-03-02T06:0"):
+        join_streams(streams._replace(event_ids=ids, event_times=times))
+
+
+@pytest.mark.parametrize("kind", ["bot", "repetitions", "hours", "days"])
+def test_irregular_complete_streams_are_accepted(kind):
+    streams = generate_steady_streams(0.003 if kind in ("bot", "repetitions") else 0.2)
+    if kind == "bot":
+        times = np.append(streams.row_times, np.linspace(DAY, DAY + 7200, 200_000))
+        streams = streams._replace(row_times=times, is_selected=times >= 0)
+    elif kind == "repetitions":
+        times = np.add.outer(streams.event_times, 70 * np.arange(20)).ravel()
+        streams = streams._replace(event_ids=streams.event_ids.repeat(20), event_times=times)
+    else:
+        unit = 3600 if kind == "hours" else DAY
+        times = streams.event_times // unit * unit
+        streams = streams._replace(row_times=streams.row_times // unit * unit, event_times=times)
+    assert join_streams(streams).labels["y"].event_count == len(streams.event_ids)
+
+
+@pytest.mark.parametrize("hour_count", [1, 8])
+def test_long_delays_do_not_hide_an_earlier_time_zone(hour_count):
+    streams = generate_steady_streams(mean_delay=DAY)._replace(window=2 * DAY)
+    with pytest.raises(InvalidInputError, match="time zones"):
+        join_streams(streams._replace(event_times=streams.event_times - 3600 * hour_count))
+
+
+@pytest.mark.parametrize("mean_delay", [40, DAY])
+def test_a_few_wrong_clocks_are_no_time_zone(mean_delay):
+    streams = generate_steady_streams(mean_delay=mean_delay)._replace(window=2 * DAY)
+    times = streams.event_times - 7200 * (streams.event_ids % 40 == 0)
+    assert join_streams(streams._replace(event_times=times)).labels["y"].unmatched_event_count
+
+
+@pytest.mark.parametrize("first_seed", range(0, 500, 100))
+def test_only_streams_that_have_lost_an_interval_are_refused(first_seed):
+    assert [e for seed in range(first_seed, first_seed + 100) for e in list_errors(seed)] == []
