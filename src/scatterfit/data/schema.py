@@ -68,6 +68,22 @@ def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:
     )
 
 
+def name_criteo_columns(config: DataConfig) -> DataConfig:
+    """Return a table that finds `data.time` and `data.row_id` even if its features are replaced.
+
+    In the Criteo layout, the labels and the features define the positions of the columns.
+    """
+    fields = [name for name in config.list_field_names() if name not in config.derived]
+    keys = [name for name in (config.time, config.row_id) if name]
+    sources = keys + list_input_names(list_steps(config, keys, has_filter=False))
+    is_default = config.format is None and not config.has_column_names
+    if config.column_names or not (
+        config.format == "criteo" or (is_default and {*sources} & {*fields})
+    ):
+        return config
+    return msgspec.structs.replace(config, column_names=(*config.label_columns, *fields))
+
+
 class ColumnPath(NamedTuple):
     """A stored column, or a struct field inside it."""
 

@@ -86,6 +86,19 @@ def test_only_some_files_repeat_their_directory(file_format, notation, max_scann
     assert np.array_equal(read_times(inspect_job("logs", **FEATURES, **keys).train), expected)
 
 
+@pytest.mark.parametrize("notation", ["%Y%m%dT%H%M%SZ", "%Y/%m/%d %T", " %F %T"])
+@pytest.mark.parametrize("start", ["2026-03-01", "2025-12-15"])
+def test_a_range_has_its_rows_if_text_changes_its_notation(notation, start, max_scanned_size):
+    rows = generate_rows()
+    times = pd.Series(pd.date_range(start, periods=ROW_COUNT, freq="10min"))
+    rows["time"] = times.dt.strftime(notation).where(rows["serial"] < 2000, times.astype(str))
+    write_file(rows, "logs/a", "parquet")
+    for first, last in ((0, 500), (1000, 3000), (3500, 3999)):
+        keys = {"time": "time", "train_range": [str(times[first]), str(times[last])]}
+        dataset = inspect_job("logs", **FEATURES, **keys).train
+        assert np.array_equal(read_times(dataset), count_microseconds(times[first:last]))
+
+
 @pytest.mark.parametrize("text", ["07:30", "3 days", "true", "1772323200"])
 def test_text_without_a_date_is_no_instant(text):
     times, is_valid = convert_times(pa.array([text, None, "NULL"]).dictionary_encode(), "instant")

@@ -97,6 +97,7 @@ def test_each_head_has_its_closed_rows_from_columns_or_from_events():
     is_closed = rows.ts <= cutoff - streams.DAY / 24
     check_heads(result, is_closed, rows.clicked & (rows.ts <= cutoff - 7 * streams.DAY))
     assert result.immature_row_count == (~is_closed).sum()
+    assert result.filtered_row_count == len(impressions) - len(rows) > 0
     with pytest.raises(InvalidInputError, match="no column is named 'clicked'"):
         scatterfit.evaluate("model", "impressions")
 
@@ -113,6 +114,10 @@ def test_label_delay_excludes_open_rows_unless_the_input_has_no_time():
     assert scatterfit.evaluate("model", rows.drop(columns="ts")).row_count == 3000
     with pytest.raises(InvalidInputError, match="--label-cutoff"):
         scatterfit.evaluate("model", rows[:100])
+    rows[:2500].drop(columns="ts").to_parquet("large")
+    rows[2500:].to_parquet("small")
+    with pytest.raises(InvalidInputError, match="no column is named 'ts'"):
+        scatterfit.evaluate("model", ["large", "small"])
 
 
 @pytest.mark.parametrize(("task", "width"), [("regression", 1), ("multiclass", 2)])

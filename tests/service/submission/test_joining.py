@@ -11,6 +11,7 @@ from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.service.submission.freezing import freeze_inputs
 from tests.jobs import INSTANT_EMULATOR
 from tests.platforms.test_toy_platform import ToyPlatform
+from tests.service.submission.time_helpers import inspect_job
 from tests.streams import DAY, START, create_data, generate_rows, split_streams
 
 ROWS = generate_rows(30_000)
@@ -164,3 +165,33 @@ def test_schedule_needs_its_events_in_the_store():
     }
     with pytest.raises(InvalidJobError, match=r"needs s3:// input, got .*clicks"):
         scatterfit.schedule(job, platform=ToyPlatform())
+
+
+@pytest.mark.parametrize("name", ["clicks.csv", "clicks.csv.gz", "clicks.parquet"])
+def test_the_estimated_cutoff_is_at_the_end_of_a_single_event_file(tmp_path, monkeypatch, name):
+    monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.join.sampled_labels.HEAD_EVENT_COUNT", 16)
+    clicks = EVENTS["clicked"].sort_values("ts")
+    (clicks.to_parquet if "parquet" in name else clicks.to_csv)(tmp_path / name, index=False)
+    IMPRESSIONS.to_parquet(tmp_path / "rows")
+    cutoffs = inspect_job(
+        **create_data(tmp_path / "rows", {"clicked": tmp_path / name})
+    ).estimated_cutoffs
+    assert clicks.ts.quantile(0.99).value <= 1000 * cutoffs["clicked"] <= clicks.ts.max().value
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {"format": "criteo", "numeric": ["I1"], "categorical": ["C1", "C2"]},
+        {"numeric_field_count": 1, "categorical_field_count": 2},
+    ],
+)
+@pytest.mark.parametrize("time", ["I1", "instant"])
+def test_criteo_text_has_a_time_and_a_row_id(tmp_path, keys, time):
+    """The later record of each id is first in the file, and has the label 0."""
+    records = [(i % 2 * (t == 0), 1000 * t + i, f"r{i}", i % 7) for t in (1, 0) for i in range(500)]
+    pd.DataFrame(records).to_csv(tmp_path / "day", sep="\t", header=False, index=False)
+    derived = {"instant": "to_timestamp(I1)"} if time == "instant" else {}
+    inputs = inspect_job(tmp_path / "day", **keys, time=time, derived=derived, row_id="C1")
+    assert (inputs.train.summary.row_count, inputs.train.summary.positive_rate) == (500, 0.5)

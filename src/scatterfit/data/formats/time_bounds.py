@@ -20,6 +20,7 @@ _MONOTONIC_SQL = re.compile(
     r"c0|CAST\(c0 AS (DATE|TIMESTAMP)\)"
     r"|(to_timestamp|epoch_ms|make_timestamp(_ms|_ns)?)\((c0|\(c0 (\*|//?) [1-9][0-9e.]*\))\)"
 )
+_YEAR_PREFIX = re.compile(rb"[0-9]{4}[-/]?")
 _DATE_LENGTH = len("2026-03-01")
 
 
@@ -47,7 +48,7 @@ def convert_bounds(
     """Return the time bounds for each of `bounds`, which are those of `get_bounded_name`."""
     groups: dict[pa.DataType, dict[int, ColumnBounds]] = defaultdict(dict)
     for index, item in enumerate(bounds):
-        if item is not None:
+        if item is not None and (item.value_type not in STRING_TYPES or _has_one_notation(item)):
             groups[item.value_type][index] = item
     results: list[TimeBounds | None] = [None] * len(bounds)
     for value_type, items in groups.items():
@@ -63,6 +64,13 @@ def convert_bounds(
             if not np.isnan(lower + upper):
                 results[index] = TimeBounds((lower - margin, upper + margin), kind, item.has_nulls)
     return results
+
+
+def _has_one_notation(bounds: ColumnBounds) -> bool:
+    """Strings have the order of their dates only if they share the year and its separator."""
+    texts = (text.encode() if isinstance(text, str) else text for text in bounds[:2])
+    lower, upper = map(_YEAR_PREFIX.match, texts)
+    return bool(lower and upper and lower[0] == upper[0])
 
 
 def _compute_values(

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from scatterfit.config.data import DataConfig, EventsConfig
+from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig, EventsConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.data.batches import concatenate_batches
@@ -19,7 +19,7 @@ from scatterfit.data.join.record_kernels import PADDING_SIZE
 from scatterfit.data.join.source import RecordWriter, convert_times
 from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.sampling.features import sample_types
-from scatterfit.data.schema import list_job_steps
+from scatterfit.data.schema import list_job_steps, name_criteo_columns
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
 
@@ -60,7 +60,8 @@ def create_join(
 
     def create_stream(name: str | None) -> KeyInput:
         if name is None:
-            return _create_input(_isolate_keys(config), row_files, bool(config.events), source)
+            row_config = _isolate_keys(name_criteo_columns(config))
+            return _create_input(row_config, row_files, bool(config.events), source)
         files = [replace(file, time_kind="instant", time_range=None) for file in event_files[name]]
         stream_config = _isolate_keys(config.create_stream_config(name))
         try:
@@ -98,6 +99,8 @@ def _isolate_keys(config: DataConfig) -> DataConfig:
         weight=None,
         numeric=(),
         categorical=(str(config.row_id),),
+        numeric_field_count=CRITEO_FIELD_COUNTS[0],
+        categorical_field_count=CRITEO_FIELD_COUNTS[1],
         crosses=(),
         segments=(),
         spellings={},

@@ -1,8 +1,7 @@
 """Labels the samples of a large input before the join. See journal/inspecting-raw-streams.md."""
 
 import dataclasses
-from collections.abc import Iterator
-from itertools import chain
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -97,29 +96,44 @@ def _sample_stream(
     reads_all &= stream.size * stream.layout.read_fraction <= MAX_COMPLETE_SIZE
     reads_all &= stream.row_count <= MAX_COMPLETE_EVENT_COUNT
     if reads_all:
-        batches = iterate_keys(stream, stream.list_ranges(0, 1), source)
+        events = _collect_events(iterate_keys(stream, stream.list_ranges(0, 1), source))
     else:
-        batches = _read_heads(stream, source)
-    parts = [_encode_events(batch) for batch in batches if batch.row_count]
-    events = np.concatenate([np.empty(0, np.complex128), *parts])
-    events = np.sort(events[(events.real != 0) & ~np.isnan(events)])
+        events = _read_samples(stream, source)
     cutoff = int(np.quantile(events.imag, 0.999)) if len(events) else 2**62
     if config.label_cutoff is not None:
         cutoff = parse_instant(config.label_cutoff)
     return _Stream(events, cutoff, None if reads_all else _estimate_rate(stream, events, rows))
 
 
-def _read_heads(stream: KeyInput, source: FileSource) -> Iterator[RowBatch]:
+def _read_samples(stream: KeyInput, source: FileSource) -> Events:
+    """Return the first events of some files, and the last ones of that with the newest start."""
     offsets = np.linspace(1, stream.size, HEAD_COUNT if stream.size else 0)
-    indices = np.cumsum([file.size for file in stream.files]).searchsorted(offsets)
+    indices = np.unique(np.cumsum([file.size for file in stream.files]).searchsorted(offsets))
     size = 1 + round(HEAD_EVENT_COUNT * stream.layout.row_size)
     reader = create_key_reader(stream, source, reads_heads=True)
 
-    def read_head(index: int) -> list[RowBatch]:
-        return reader.read_range(FileRange(index, 0, min(size, stream.files[index].size)))
+    def read_head(index: int) -> Events:
+        head = FileRange(index, 0, min(size, stream.files[index].size))
+        return _collect_events(reader.read_range(head))
 
-    heads = map_ahead(read_head, np.unique(indices).tolist(), stream.layout.limit_concurrency(16))
-    return chain.from_iterable(heads)
+    parts = list(map_ahead(read_head, indices.tolist(), stream.layout.limit_concurrency(16)))
+    starts = {int(i): np.median(p.imag) for i, p in zip(indices, parts, strict=True) if len(p)}
+    if starts:
+        index = max(starts, key=starts.__getitem__)
+        end = stream.files[index].size
+        if (
+            size < end
+            and stream.layout.unit_size * stream.layout.read_fraction <= MAX_COMPLETE_SIZE
+        ):
+            tail = FileRange(index, max(size, end - size), end)
+            parts.append(_collect_events(iterate_keys(stream, [tail], source)))
+    return np.concatenate([np.empty(0, np.complex128), *parts])
+
+
+def _collect_events(batches: Iterable[RowBatch]) -> Events:
+    parts = [_encode_events(batch) for batch in batches if batch.row_count]
+    events = np.concatenate([np.empty(0, np.complex128), *parts])
+    return np.sort(events[(events.real != 0) & ~np.isnan(events)])
 
 
 def _estimate_rate(stream: KeyInput, events: Events, rows: KeyInput) -> float:

@@ -22,6 +22,7 @@ from scatterfit.data.schema import (
     fold_name,
     list_source_names,
     list_time_sources,
+    name_criteo_columns,
 )
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.data.sources.snapshots import LiveFile
@@ -180,7 +181,7 @@ def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
         filter=row_filter,
         features=FeatureSpec(fields=tuple(create_column_fields(names, 0))),
         format=config.format,
-        column_names=config.column_names,
+        column_names=name_criteo_columns(config).column_names,
         column_types=config.column_types,
         optional_columns=config.optional_columns,
         delimiter=config.delimiter,

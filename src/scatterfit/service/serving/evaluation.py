@@ -25,6 +25,7 @@ from scatterfit.data.order.times import get_time_kind
 from scatterfit.data.reader import RangeReader, list_whole_ranges
 from scatterfit.data.schema import list_time_sources
 from scatterfit.data.times.percentile import TimeSample, find_percentile
+from scatterfit.data.times.values import has_time_column
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.interface.family import get_row_options
 from scatterfit.models.serving.exact_metrics import EvaluationResult, evaluate_rows
@@ -41,7 +42,6 @@ from scatterfit.platforms.selection import PlatformSource
 from scatterfit.service.serving.loading import load_model
 from scatterfit.service.serving.store_access import StoreAccess, open_store_access
 from scatterfit.service.submission.inputs import select_inputs
-from scatterfit.service.submission.joining import has_columns
 from scatterfit.service.submission.selection import Selection
 
 
@@ -129,7 +129,7 @@ def _evaluate_files(
     if config.time and not config.events:  # Like a holdout, rows without a time are all used.
         files, table_schemas, _ = access.list_files(config.train)
         listed = replace(config, table_schemas=table_schemas)
-        if not has_columns(files, list_time_sources(config), listed, access.source):
+        if not has_time_column(files, listed, access.source):
             config = replace(config, time=None, label_delay_seconds=None)
     selection = access.bridge.run(select_inputs(Job(data=config), access.client))
     config = replace(config, table_schemas=selection.table_schemas)
@@ -142,9 +142,10 @@ def _evaluate_files(
         labelled = replace(config, label_cutoff=format_time(cutoff))
     else:
         labelled = config
-    source = _join_events(config, selection, access.source)
+    source, duplicate_count = _join_events(config, selection, access.source)
     batches = _iterate_batches(labelled, options, selection, source)
     result = evaluate_rows(model, batches, config.segments)
+    result = replace(result, filtered_row_count=result.filtered_row_count + duplicate_count)
     check_skipped_row_count(result.skipped_row_count, config)
     if result.immature_row_count and not result.row_count:
         raise InvalidInputError(
@@ -156,11 +157,15 @@ def _evaluate_files(
     return result
 
 
-def _join_events(config: DataConfig, selection: Selection, source: FileSource) -> FileSource:
+def _join_events(
+    config: DataConfig, selection: Selection, source: FileSource
+) -> tuple[FileSource, int]:
+    """Return the source of the labelled rows, and the number of duplicates that it drops."""
     if not config.events:
-        return source
+        return source, 0
     join = create_join(config, selection.listed_rows, selection.events, source)
-    return run_join(join, config, selection.train, source)
+    joined = run_join(join, config, selection.train, source)
+    return joined, joined.counts.duplicate_row_count
 
 
 def _iterate_batches(
