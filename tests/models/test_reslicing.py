@@ -1,3 +1,4 @@
+import tracemalloc
 from types import SimpleNamespace
 
 import numpy as np
@@ -9,8 +10,10 @@ from msgspec.structs import replace
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.models.factory import create_model
+from scatterfit.models.interface import warm_start
 from scatterfit.models.interface.composite import split_payloads
 from scatterfit.models.interface.defaults import resolve_model
+from scatterfit.models.interface.family import load_family
 from scatterfit.models.interface.warm_start import apply_warm_start
 from scatterfit.models.reslicing import reslice_base
 from tests.models.helpers import SUMMARY, generate_batch, misalign, train_rounds
@@ -84,3 +87,51 @@ def test_an_owner_reads_only_the_slices_that_overlap_its_own():
     _, states, _ = train_rounds(old.model, old.grid, generate_batch(600), 1)
     reslice_states(states, new, read_indices).read_state(1)
     assert read_indices == [2, 3, 4]
+
+
+@pytest.mark.parametrize("model_type", ["fm", "deepfm"])
+@pytest.mark.parametrize("counts", [(1, 8), (2, 16), (8, 1), (16, 2)])
+def test_a_read_allocates_neither_a_whole_base_slice_nor_its_result_twice(model_type, counts):
+    old, new = (create_job(model_type, count, 16_000_000) for count in counts)
+    _, states, _ = train_rounds(old.model, old.grid, generate_batch(600), 1)
+    base = reslice_states([old.model.pack_state(*item) for item in enumerate(states)], new)
+    base.read_parameters(0)  # Loads the kernels.
+    tracemalloc.start()
+    try:
+        size = len(base.read_parameters(0))
+        _, peak_size = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    unpacked_size = size * min(1, counts[1] / counts[0]) * (2 if counts[0] == 1 else 1)  # float32
+    block_size = 4 << 20
+    assert peak_size < 1.3 * size + unpacked_size + block_size
+
+
+@pytest.mark.parametrize(("slice_size", "max_held_count"), [(1000, 1), (40, 3)])
+def test_a_replica_reads_ahead_in_its_base_by_bytes(slice_size, max_held_count, monkeypatch):
+    monkeypatch.setattr(warm_start, "MAX_READ_AHEAD_SIZE", 100)
+    read_indices = []
+    loaded_indices = []
+
+    def read_parameters(index):
+        read_indices.append(index)
+        return bytes([index]) * slice_size
+
+    def load_slice(index, parameters):
+        assert parameters[0] == index
+        assert len(read_indices) - len(loaded_indices) <= max_held_count
+        loaded_indices.append(index)
+
+    model = SimpleNamespace(create_replica=lambda: SimpleNamespace(load_slice=load_slice))
+    base = SimpleNamespace(slice_count=20, read_parameters=read_parameters)
+    apply_warm_start(model, base).create_replica()
+    assert loaded_indices == list(range(20))
+
+
+@pytest.mark.parametrize("model_type", ["fm", "linear", "deepfm"])
+def test_the_planner_knows_whether_a_merge_joins_its_slice_in_a_new_buffer(model_type):
+    job = create_job(model_type, 1)
+    family = load_family(job.tables[0])
+    expected = len(job.model.exchanges) > 1
+    assert family.estimate_sizes(*job.tables).has_dense_parameters == expected
+    assert family.profile_model(*job.tables, SUMMARY).has_dense_parameters == expected

@@ -97,13 +97,13 @@ def count_dropped_rows(batch: RowBatch, source: RowBatch) -> RowBatch:
 
 def _select_list_values(batch: RowBatch, rows: RowSelection) -> slice | NDArray[np.int64]:
     assert batch.list_lengths is not None
-    if isinstance(rows, slice) and rows.step is None:
+    if isinstance(rows, slice) and rows.step in (None, 1):
         start = int(batch.list_lengths[: rows.start or 0].sum())
         return slice(start, start + int(batch.list_lengths[rows].sum()))
     row_lengths = batch.list_lengths.sum(axis=1)
     counts = row_lengths[rows]
-    shifts = np.repeat(np.cumsum(row_lengths)[rows] - np.cumsum(counts), counts)
-    indices: NDArray[np.int64] = shifts + np.arange(len(shifts))
+    indices: NDArray[np.int64] = np.repeat(np.cumsum(row_lengths)[rows] - np.cumsum(counts), counts)
+    indices += np.arange(len(indices))
     return indices
 
 

@@ -52,13 +52,17 @@ class RowRequests:
     row_pool: PagePool = field(default_factory=PagePool)
     """For the rows of a working set."""
 
-    def list_keys(self, batches: Iterable[RowBatch]) -> list[Buffer]:
+    def collect_keys(self, batches: Iterable[RowBatch]) -> Indices:
+        """Return the hash buckets that `batches` use, ascending."""
         key_set = KeySet(self.partition.row_count, self.index_pool)
         for batch in batches:
             key_set.add_hashes(batch.hashes)
             if batch.list_hashes is not None:
                 key_set.add_hashes(batch.list_hashes)
-        keys = key_set.sort_keys()
+        return key_set.sort_keys()
+
+    def list_keys(self, batches: Iterable[RowBatch]) -> list[Buffer]:
+        keys = self.collect_keys(batches)
         starts = np.array([rows.start for rows in self.partition.slices], np.uint32)
         bounds = pairwise([*keys.searchsorted(starts), len(keys)])
         records = [

@@ -23,6 +23,7 @@ from scatterfit.kernels.pages import map_pages
 
 BLOCK_VALUE_COUNT = 2**17
 SEED_SIZE = 8
+ALL_ROWS = slice(None)
 MAX_PACKED_FRACTION = 0.5
 """A worker has memory for a copy of this part of its slice."""
 
@@ -49,19 +50,35 @@ class SliceLayout:
         """Write version 0 of the table rows `indices` into `rows`, which must be 0."""
         self.initializer(rows, indices, self.seed)
 
-    def open_values(self, rows: range, parameters: Buffer | None) -> StoredMatrix:
-        """Return the dense values of `SliceState.parameters`, or those of version 0."""
+    def open_values(
+        self, rows: range, parameters: Buffer | None, selection: slice = ALL_ROWS
+    ) -> StoredMatrix:
+        """Return the dense values of `SliceState.parameters`, or those of version 0.
+
+        Only the slice's rows `selection` are returned, and only those are unpacked.
+        """
         shape = len(rows), self.value_count
         if _is_dense(parameters, shape, self.has_bfloat16_values):
-            return StoredMatrix(shape, self.has_bfloat16_values, parameters)
-        values = StoredMatrix(shape, self.has_bfloat16_values, None)
+            return _view_rows(StoredMatrix(shape, self.has_bfloat16_values, parameters), selection)
+        selected = rows[selection]
+        values = StoredMatrix((len(selected), self.value_count), self.has_bfloat16_values, None)
         layout = self
         if parameters is not None:
             layout = replace(self, seed=int.from_bytes(parameters[:SEED_SIZE], "little"))
             parameters = memoryview(parameters)[SEED_SIZE:]
-        for part in self._split_rows(len(rows)):
-            values.write_block(part, layout._create_initial_rows(rows[part]))
-        return _unpack_rows(values, parameters)
+        for part in self._split_rows(len(selected)):
+            values.write_block(part, layout._create_initial_rows(selected[part]))
+        return _unpack_rows(values, parameters, len(rows), selection)
+
+    def open_owner_state(
+        self, rows: range, owner_state: Buffer | None, selection: slice = ALL_ROWS
+    ) -> StoredMatrix:
+        """Like `open_values`, for `SliceState.optimizer_state`."""
+        shape = len(rows), self.state_count
+        if _is_dense(owner_state, shape, self.has_bfloat16_state):
+            return _view_rows(StoredMatrix(shape, self.has_bfloat16_state, owner_state), selection)
+        zeros = StoredMatrix((len(rows[selection]), shape[1]), self.has_bfloat16_state, None)
+        return _unpack_rows(zeros, owner_state, len(rows), selection)
 
     def open_state(
         self, rows: range, state: SliceState | None
@@ -72,11 +89,7 @@ class SliceLayout:
             parameters, owner_state = map(
                 _ensure_writable, (state.parameters, state.optimizer_state)
             )
-        values = self.open_values(rows, parameters)
-        shape = len(rows), self.state_count
-        if _is_dense(owner_state, shape, self.has_bfloat16_state):
-            return values, StoredMatrix(shape, self.has_bfloat16_state, owner_state)
-        return values, _unpack_rows(StoredMatrix(shape, self.has_bfloat16_state, None), owner_state)
+        return self.open_values(rows, parameters), self.open_owner_state(rows, owner_state)
 
     def unpack_state(self, rows: range, state: SliceState) -> SliceState:
         """Invert `pack_state`."""
@@ -175,13 +188,23 @@ def _pack_rows(matrix: StoredMatrix, is_stored: NDArray[np.bool_], header: bytes
     return memoryview(packed)
 
 
-def _unpack_rows(matrix: StoredMatrix, packed: Buffer | None) -> StoredMatrix:
-    """Overwrite the rows of `matrix` that `packed` stores."""
+def _view_rows(matrix: StoredMatrix, selection: slice) -> StoredMatrix:
+    matrix.bits = matrix.bits[selection]
+    return matrix
+
+
+def _unpack_rows(
+    matrix: StoredMatrix, packed: Buffer | None, row_count: int, selection: slice
+) -> StoredMatrix:
+    """Overwrite what `packed` stores of `matrix`, which is `selection` of `row_count` rows."""
     if packed is not None:
         reader = PayloadReader(packed)
-        offsets = list_flagged(read_flags(reader, len(matrix.bits)))
-        shape = len(offsets), matrix.bits.shape[1]
-        matrix.bits[offsets] = _read_matrix(reader, shape, matrix.is_bfloat16).bits
+        is_stored = read_flags(reader, row_count)
+        shape = int(np.count_nonzero(is_stored)), matrix.bits.shape[1]
+        stored = _read_matrix(reader, shape, matrix.is_bfloat16).bits
+        start = np.count_nonzero(is_stored[: selection.start or 0])
+        offsets = list_flagged(is_stored[selection])
+        matrix.bits[offsets] = stored[start : start + len(offsets)]
         reader.check_consumed()
     return matrix
 

@@ -13,6 +13,8 @@ class Children:
 
     def __init__(self, launcher: WorkerLauncher, scope: TaskScope) -> None:
         self.failed_indices: asyncio.Queue[int] = asyncio.Queue()
+        self.memory_failures: asyncio.Queue[Failure] = asyncio.Queue()
+        """The kills for memory."""
         self.failures: list[Failure] = []
         """The failures that are not stored yet."""
         self.queued_count = 0
@@ -33,5 +35,7 @@ class Children:
         if failure is not None:
             self.failures.append(failure)
             self.queued_count += failure.kind == "quota"
+            if failure.exceeded_memory_mb is not None:
+                self.memory_failures.put_nowait(failure)
             if failure.kind == "invocation":
                 self.failed_indices.put_nowait(invocation.worker_index)

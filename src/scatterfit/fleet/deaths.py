@@ -8,6 +8,7 @@ from scatterfit.core.concurrency import gather
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.launch import create_successor
+from scatterfit.fleet.memory_growth import grow_fleet_memory
 from scatterfit.fleet.meter import is_budget_spent
 from scatterfit.fleet.stalls import read_round_age
 from scatterfit.fleet.watchdog import restart_or_stall
@@ -82,8 +83,10 @@ class DeathWatcher:
                 await self._stall_launch(run, str(error))
                 continue
             if deaths:
-                await write_failure(run.client, run.keys, deaths[0][1])
-                await self._replace_workers(run, [invocation for invocation, _ in deaths])
+                _, failure = max(deaths, key=lambda death: death[1].exceeded_memory_mb or 0)
+                await write_failure(run.client, run.keys, failure)
+                if not await grow_fleet_memory(self._launcher, run, failure, self.invoke):
+                    await self._replace_workers(run, [invocation for invocation, _ in deaths])
 
     async def _stall_launch(self, run: Run, reason: str) -> None:
         """A worker that has started takes over the other indices, so its run continues.

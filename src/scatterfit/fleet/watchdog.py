@@ -11,6 +11,7 @@ from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.launch import Invoke, create_successor, relaunch_fleet
+from scatterfit.fleet.memory_growth import grow_fleet_memory
 from scatterfit.fleet.meter import add_unrecorded_cost, describe_cost_limit, is_budget_spent
 from scatterfit.fleet.quota import is_alone_with_watchdog, is_waiting_for_quota, mark_watchdog
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS, describe_timeout
@@ -210,7 +211,8 @@ async def _watch_for_death(
 ) -> bool:
     """Start `invocation`, and return whether it dies within the inactivity timeout.
 
-    Only a synchronous caller learns why an invocation failed, so this stores the failure.
+    Only a synchronous caller learns why an invocation failed, so this stores the failure. A worker
+    whose fleet is replaced by a larger one needs no successor, and does not count as dead.
     """
     try:
         async with asyncio.timeout(control.get_inactivity_timeout()):
@@ -220,9 +222,10 @@ async def _watch_for_death(
     except FunctionError as error:
         await write_failure(run.client, run.keys, Failure("invocation", str(error)))
         return False
-    if failure is not None:
-        await write_failure(run.client, run.keys, failure)
-    return failure is not None and failure.kind == "invocation"
+    if failure is None:
+        return False
+    await write_failure(run.client, run.keys, failure)
+    return failure.kind == "invocation" and not await grow_fleet_memory(launcher, run, failure)
 
 
 async def _replace_until_survival(launcher: WorkerLauncher, run: Run, dead: Invocation) -> None:

@@ -1,12 +1,12 @@
 """Divides the base of a warm start into the slices of another shard count."""
 
-import dataclasses
 import threading
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Protocol, runtime_checkable
 from weakref import WeakValueDictionary
 
+import numpy as np
 from msgspec.structs import replace
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining
@@ -16,19 +16,19 @@ from scatterfit.core.model import SliceState
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import ModelError
 from scatterfit.exchange.dense import DenseExchange
+from scatterfit.exchange.partition import split_into_blocks
+from scatterfit.exchange.slice_layout import BLOCK_VALUE_COUNT
 from scatterfit.exchange.stored_matrix import StoredMatrix
 from scatterfit.exchange.table import TableExchange
 from scatterfit.models.factory import create_model
-from scatterfit.models.interface.composite import (
-    CompositeModel,
-    Exchange,
-    join_split_payloads,
-    split_payloads,
-)
+from scatterfit.models.interface.composite import CompositeModel, Exchange, split_payloads
 from scatterfit.models.interface.warm_start import BaseVersion
 
-RowSelector = Callable[[Exchange, Exchange, range, slice, Buffer], Buffer]
-"""Takes the base's exchange, the new one, the rows of a base slice, a part, and their payload."""
+RowSelector = Callable[[Exchange, Exchange, range, slice, Buffer], Iterator[Buffer]]
+"""Takes the base's exchange, the new one, the rows of a base slice, a part, and their payload.
+
+Yields the new payload of that part in blocks.
+"""
 
 
 @runtime_checkable
@@ -61,9 +61,9 @@ class StoredBase(BaseVersion, Protocol):
 class ReslicedBase:
     """Implements `BaseVersion` for `training.shard_count` slices.
 
-    A read holds one section of one overlapping slice of `base` at a time. Every row keeps its
-    values and its optimizer state. A single shard has no momentum and no residuals, so these are
-    0 in a table that it takes over or passes on.
+    Beside its result, a read holds one section of one overlapping slice of `base` at a time, and
+    unpacks only its own rows. Every row keeps its values and its optimizer state. A single shard
+    has no momentum and no residuals, so these are 0 in a table that it takes over or passes on.
     """
 
     def __init__(
@@ -110,15 +110,19 @@ class ReslicedBase:
     ) -> Buffer:
         exchanges = list(zip(self._base_model.exchanges, self._model.exchanges, strict=True))
 
-        def select_parts(base_index: int, section: Buffer) -> list[Buffer]:
-            parts = []
+        # The first payload is the largest. It grows in place, after the sizes of `join_payloads`.
+        sizes = np.zeros(len(exchanges) - 1, np.uint64)
+        joined = bytearray(sizes.nbytes)
+        outputs = [joined, *(bytearray() for _ in sizes)]
+
+        def append_parts(base_index: int, section: Buffer) -> None:
             payloads = split_payloads(section, len(exchanges))
-            for (base_exchange, exchange), payload in zip(exchanges, payloads, strict=True):
-                base_rows = _get_slices(base_exchange)[base_index]
-                rows = _get_slices(exchange)[slice_index]
+            for pair, payload, output in zip(exchanges, payloads, outputs, strict=True):
+                base_rows = _get_slices(pair[0])[base_index]
+                rows = _get_slices(pair[1])[slice_index]
                 part = slice(*(max(row - base_rows.start, 0) for row in (rows.start, rows.stop)))
-                parts.append(select_rows(base_exchange, exchange, base_rows, part, payload))
-            return parts
+                for block in select_rows(*pair, base_rows, part, payload):
+                    output += block
 
         overlaps = {
             index
@@ -127,9 +131,14 @@ class ReslicedBase:
             if _has_overlap(base_rows, _get_slices(exchange)[slice_index])
         }
         indices = sorted(overlaps) or [0]  # A slice without rows still has its header.
-        return join_split_payloads(
-            list(zip(*map(select_parts, indices, iterate_sections(indices)), strict=True))
-        )
+        sections = iterate_sections(indices)
+        for index in indices:
+            append_parts(index, next(sections))
+        sizes[:] = [len(joined) - sizes.nbytes, *map(len, outputs[1:])][:-1]
+        joined[: sizes.nbytes] = sizes.tobytes()
+        for output in outputs[1:]:
+            joined += output
+        return memoryview(joined)
 
 
 def reslice_base(
@@ -164,29 +173,30 @@ def _get_slices(exchange: Exchange) -> tuple[range, ...]:
 
 def _select_values(
     base_exchange: Exchange, exchange: Exchange, rows: range, part: slice, payload: Buffer
-) -> Buffer:
+) -> Iterator[Buffer]:
     if not (isinstance(base_exchange, TableExchange) and isinstance(exchange, TableExchange)):
-        return _select_dense_values(rows, part, payload)
-    values = base_exchange.layout.open_values(rows, payload)
+        yield _select_dense_values(rows, part, payload)
+        return
+    values = base_exchange.layout.open_values(rows, payload, part)
     if values.is_bfloat16 == exchange.is_bfloat16:
-        return values.bits[part].tobytes()
-    converted = StoredMatrix(
-        (len(rows[part]), exchange.layout.value_count), exchange.is_bfloat16, None
-    )
-    converted.write_block(slice(None), values.read_block(part))
-    return converted.get_bytes()
+        yield values.get_bytes()
+        return
+    row_count, value_count = values.bits.shape
+    for block in split_into_blocks(range(row_count), BLOCK_VALUE_COUNT // value_count + 1):
+        converted = StoredMatrix((len(block), value_count), exchange.is_bfloat16, None)
+        converted.write_block(slice(None), values.read_block(slice(block.start, block.stop)))
+        yield converted.get_bytes()
 
 
 def _select_state(
     base_exchange: Exchange, exchange: Exchange, rows: range, part: slice, payload: Buffer
-) -> Buffer:
+) -> Iterator[Buffer]:
     if not (isinstance(base_exchange, TableExchange) and isinstance(exchange, TableExchange)):
-        return _select_dense_values(rows, part, payload)
-    if 1 in (len(base_exchange.partition.slices), len(exchange.partition.slices)):
-        shape = len(rows[part]), exchange.layout.state_count
-        return StoredMatrix(shape, exchange.layout.has_bfloat16_state, None).get_bytes()
-    layout = dataclasses.replace(base_exchange.layout, value_count=0)
-    return layout.open_state(rows, SliceState(b"", payload))[1].bits[part].tobytes()
+        yield _select_dense_values(rows, part, payload)
+    elif 1 in (len(base_exchange.partition.slices), len(exchange.partition.slices)):
+        yield exchange.layout.open_owner_state(rows, None, part).get_bytes()
+    else:
+        yield base_exchange.layout.open_owner_state(rows, payload, part).get_bytes()
 
 
 def _select_dense_values(rows: range, part: slice, payload: Buffer) -> bytes:

@@ -155,7 +155,7 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         stream_count=stream_count,
         download_size=min(max(group_size, READ_SIZE), MAX_DOWNLOAD_SIZE),
         decoded_size=layout.decoded_size,
-        window_size=layout.window_size,
+        window_size=layout.reading_size,
         uses_arrow=needs_arrow(layout.format, dataset.config, dataset.columns),
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,

@@ -21,6 +21,8 @@ class Failure(msgspec.Struct, frozen=True):
     `computation`: a busy worker showed no progress for half the stall timeout.
     `lifetime`: an invocation was still busy with its first task when its lifetime ended."""
     message: str
+    exceeded_memory_mb: int | None = None
+    """The size of an invocation that the platform killed for its memory."""
 
 
 class TimedFailure(NamedTuple):
@@ -44,7 +46,7 @@ def create_invocation_failure(error_document: bytes | str, memory_mb: int) -> Fa
     # Lambda also reports an out-of-memory kill as an exit by SIGKILL.
     if "Runtime.OutOfMemory" in message or "signal: killed" in message:
         advice = f"raise workers.memory_mb = {memory_mb}"
-        return Failure("invocation", f"a worker ran out of memory ({message}): {advice}")
+        return Failure("invocation", f"a worker ran out of memory ({message}): {advice}", memory_mb)
     return Failure("invocation", f"an invocation failed ({message})")
 
 

@@ -191,6 +191,7 @@ class Startup:
             self.scope.start(hand_over_when_partitioned(supervisor, claim_manager))
         if supervisor.is_core_worker:
             self.scope.start(supervisor.record_stalls())
+        self.scope.start(supervisor.grow_memory_after_kills(self.children.memory_failures))
         self.scope.start(store_failures(run, self.children, supervisor.find_own_failure))
         heartbeats = HeartbeatWriter(
             runtime, run, supervisor, claim_manager, self.progress, self._utilization

@@ -1,12 +1,16 @@
 """The planned memory covers what a cursor holds of the most demanding sampled file."""
 
+import numpy as np
 import pyarrow as pa
 import pytest
 import zstandard
 from msgspec.structs import replace
 
+from scatterfit.config.data import DataConfig
+from scatterfit.data.sampling import sampler
 from scatterfit.planner.inputs import profile_dataset
 from tests.data.sampling.test_sample_coverage import encode_csv, generate_table, inspect_contents
+from tests.data.writers import encode_table
 from tests.planner.datasets import describe_logs, plan_logs
 
 
@@ -37,3 +41,21 @@ def test_planned_window_covers_a_file_whose_head_compresses_less():
     text = encode_csv(pa.concat_tables([generate_table(1_500_000)] * 3))
     layout = inspect_contents({"a": stream.compress(text) + stream.flush()}).dataset.layout
     assert layout.window_size >= len(text)
+
+
+@pytest.mark.parametrize(("column_count", "list_length"), [(1, 200), (100, 1)])
+def test_the_sample_of_long_rows_is_bounded_by_bytes(column_count, list_length, monkeypatch):
+    max_size = 2 << 20
+    monkeypatch.setattr(sampler, "SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr(sampler, "MAX_SAMPLE_SIZE", max_size)
+    row_count = 5000
+    generator = np.random.default_rng(0)
+    columns = {f"id_{i}": generator.integers(9, size=row_count) for i in range(column_count)}
+    columns["items"] = list(generator.integers(9, size=(row_count, list_length)))
+    content = encode_table(generate_table(row_count, **columns))
+    config = DataConfig(train=(), label="clicked", numeric=(), categorical=tuple(columns))
+    inspection = inspect_contents(dict.fromkeys("abcd", content), config)
+    assert max_size / 16 < sum(sample.rows.size for sample in inspection.samples) <= max_size
+    summary = inspection.dataset.summary
+    assert summary.row_count == pytest.approx(4 * row_count, rel=0.1)
+    assert summary.mean_list_value_count == pytest.approx(list_length)

@@ -15,12 +15,15 @@ import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import DamagedVersionError, InvalidJobError, ModelError
+from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.protocol import spec
+from scatterfit.protocol.inputs import StoreFileSource
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.connection import Connection
+from scatterfit.service.runs import scoring
 from scatterfit.service.runs.comparison import compare_runs
 from tests.jobs import INSTANT_EMULATOR
 from tests.released.archive import EXPECTED, open_released_store
@@ -204,3 +207,43 @@ def test_incumbent_is_not_scored_on_its_training_rows_of_a_separate_holdout(plat
     assert not promotion.is_promoted and "has trained on this run's" in promotion.comparison_error
     promotion = train_model("part1", ["part0", "part2"])
     assert promotion.is_promoted and promotion.is_compared
+
+
+def test_gate_holds_each_table_row_once_and_within_its_limit(platform, tmp_path, monkeypatch):
+    ids = np.random.default_rng(0).integers(40_000, size=(2, 4000, 50))
+    for name, items in zip(("train", "holdout"), ids, strict=True):
+        table = pa.table({"label": items[:, 0] % 2, "items": list(items)})
+        parquet.write_table(table, tmp_path / f"{name}.parquet")
+    data = {name: tmp_path / f"{name}.parquet" for name in ("train", "holdout")}
+    job = {
+        "data": data | {"categorical": ["items"]},
+        "model": {"type": "deepfm", "parameter_count": 100_000},
+        "training": {"shard_count": 3, "round_count": 2},
+    }
+    result = scatterfit.train(job, platform=platform)
+    gather_rows = TableModel.gather_rows
+    table_sizes = []
+    response_sizes = []
+
+    def record_sizes(self, index, parameters, requests):
+        responses = gather_rows(self, index, parameters, requests)
+        table_sizes.append(len(parameters))
+        response_sizes.extend(map(len, responses))
+        return responses
+
+    async def compare_with_itself():
+        run = await Connection(platform).open_run(result.run_id)
+        return await compare_runs(run, run)
+
+    holdout = data["holdout"].read_bytes()  # The run has deleted its copy.
+    monkeypatch.setattr(StoreFileSource, "read_file", lambda _, __, start, end: holdout[start:end])
+    monkeypatch.setattr(TableModel, "gather_rows", record_sizes)
+    comparison = asyncio.run(compare_with_itself())
+    assert comparison.candidate.log_loss == pytest.approx(result.metrics.log_loss, rel=1e-4)
+    assert sum(response_sizes) < 1.5 * sum(table_sizes)
+    max_size = sum(response_sizes) // 2
+    response_sizes.clear()
+    monkeypatch.setattr(scoring, "MAX_TABLE_ROW_BYTES", max_size)
+    limited = asyncio.run(compare_with_itself())
+    assert limited.candidate.log_loss == limited.incumbent.log_loss != comparison.candidate.log_loss
+    assert sum(response_sizes) / 2 < max_size

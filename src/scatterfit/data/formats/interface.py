@@ -31,7 +31,7 @@ MAX_OPEN_FOOTER_SIZE = 24 << 20
 MAX_OPEN_WINDOW_SIZE = 512 << 20
 
 _SIGNATURE_SIZE = 64
-_SIZE_NAMES = ("footer_size", "page_size", "window_size")
+_SIZE_NAMES = ("footer_size", "page_size", "window_size", "column_size")
 
 
 class Layout(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,13 +59,20 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """The uncompressed bytes of the unusually large pages that each cursor holds as a whole."""
     window_size: int = 0
     """The bytes of an unusually large zstd window, which each cursor holds."""
+    column_size: int = 0
+    """The bytes by which the dictionaries and pages of unusually many columns exceed the usual."""
     delimiter: str | None = None
     """None unless the file is delimited text."""
 
     @property
+    def reading_size(self) -> int:
+        """The part of `decoded_size` that fills only while a cursor is read."""
+        return self.window_size + self.column_size
+
+    @property
     def decoded_size(self) -> int:
-        """The memory of a cursor besides its downloads: the footer, large pages or the window."""
-        return 10 * self.footer_size + 2 * self.page_size + self.window_size
+        """The memory of a cursor besides its downloads: the footer, the pages or the window."""
+        return 10 * self.footer_size + 2 * self.page_size + self.reading_size
 
     def copy_memory_sizes(self, layouts: Iterable["Layout"]) -> "Layout":
         """Return this layout with the footer, pages and window of the most demanding one."""
@@ -74,7 +81,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
 
     def limit_concurrency(self, max_count: int) -> int:
         """Return how many cursors may be open at a time."""
-        max_count = min(max_count, MAX_OPEN_WINDOW_SIZE // max(1, self.window_size))
+        max_count = min(max_count, MAX_OPEN_WINDOW_SIZE // max(1, self.reading_size))
         return max(1, min(max_count, MAX_OPEN_FOOTER_SIZE // max(1, self.footer_size)))
 
 

@@ -117,12 +117,16 @@ def read_parts(
     reads: Sequence[UnitRead],
     concurrency: int,
     max_size: float = math.inf,
+    are_parts_short: bool = True,
 ) -> list[list[RowSample]]:
-    """Cheap reads come first, because an error in them makes inspection start again."""
+    """Raises `SizeLimitError` if the parsed rows exceed `max_size` bytes.
+
+    Cheap reads come first, because an error in them makes inspection start again.
+    """
     offsets = [0, *accumulate(file.size for file in files)]
     limit = SizeLimit(max_size)
     # A short sample takes many short calls, for which threads would only contend for the GIL.
-    slots = _DecoderSlots(source, 1 if max_size == math.inf else concurrency)
+    slots = _DecoderSlots(source, 1 if are_parts_short else concurrency)
     readers = {
         is_head: RangeReader(files, request._replace(reads_heads=is_head), slots)
         for is_head in (False, True)

@@ -58,6 +58,9 @@ format that is denser than text, give larger rows, and the input then is not sma
 DESCRIBED_FILE_COUNT = 16
 SAMPLE_COUNT = 128
 SAMPLE_ROW_COUNT = 512
+MAX_SAMPLE_SIZE = 192 << 20
+"""If the samples have more parsed bytes, they are read again with fewer rows each."""
+SHORTENING_FACTOR = 4
 MAX_DOWNLOAD_SIZE = 192 << 20
 """Limits the deep units, and the heads down to `MIN_DRAW_COUNT`."""
 MIN_DRAW_COUNT = 32
@@ -100,6 +103,7 @@ class Sampler:
         self._head_size = 1.0
         self._are_heads_typical = True
         self._search_stride = 1
+        self._sample_row_count = SAMPLE_ROW_COUNT
         self._divisor = ROW_GROUP_DIVISOR
 
     def read_samples(self, request: RowRequest, needs_rows: bool = True) -> list[RowSample]:
@@ -124,7 +128,8 @@ class Sampler:
         while True:
             samples = self._sample_rows(request, self._efforts[0])
             row_count = sum(sample.rows.row_count for sample in samples if not sample.is_probe)
-            if not needs_rows or row_count >= MIN_KEPT_ROW_COUNT * self._efforts[0]:
+            scale = self._efforts[0] * self._sample_row_count / SAMPLE_ROW_COUNT
+            if not needs_rows or row_count >= MIN_KEPT_ROW_COUNT * scale:
                 return samples
             if len(self._efforts) == 1:
                 return self._search_kept_rows(request, samples)
@@ -226,7 +231,8 @@ class Sampler:
             for whole in list_whole_ranges(self.files)
             if whole.size
         ]
-        samples = self._read_parts(reads, request, PARSED_SIZE_RATIO * SMALL_INPUT_SIZE)
+        max_size = PARSED_SIZE_RATIO * SMALL_INPUT_SIZE
+        samples = self._read_parts(reads, request, max_size, are_parts_short=False)
         return list(chain.from_iterable(samples))
 
     def _search_kept_rows(self, request: RowRequest, samples: list[RowSample]) -> list[RowSample]:
@@ -255,7 +261,15 @@ class Sampler:
         while True:
             reads = [read._replace(row_stride=self._search_stride) for read in reads]
             with suppress(SizeLimitError):
-                found = read_parts(self.files, self.source, request, reads, count, MAX_KEPT_SIZE)
+                found = read_parts(
+                    self.files,
+                    self.source,
+                    request,
+                    reads,
+                    count,
+                    MAX_KEPT_SIZE,
+                    are_parts_short=False,
+                )
                 return list(chain.from_iterable(found))
             self._search_stride *= SEARCH_STRIDE_FACTOR
 
@@ -276,11 +290,9 @@ class Sampler:
         divisor = self._get_divisor(self.layout, effort)
         self.is_reduced = divisor > 1
         growth = 2 * divisor if self.is_reduced else 1
-        row_count = SAMPLE_ROW_COUNT * growth
         units = self._choose_units(request, effort, SAMPLE_ROW_COUNT, divisor)
         self.has_heads = any(unit.is_head and unit.draw_count for unit in units)
-        reads = list_reads(units, SAMPLE_COUNT * effort / growth, row_count, effort >= 1)
-        unit_samples = self._read_parts(reads, request, math.inf)
+        unit_samples = self._read_units(units, request, effort, growth)
         self._are_heads_typical = are_heads_typical(units, unit_samples)
         samples = list(chain.from_iterable(unit_samples))
         if self.is_reduced and not (self._are_heads_typical and are_samples_alike(samples)):
@@ -292,6 +304,18 @@ class Sampler:
         typical = average_layouts(self.layout, units, unit_samples)
         self.layout = typical.copy_memory_sizes(self._file_layouts.values())
         return list(chain.from_iterable(unit_samples))
+
+    def _read_units(
+        self, units: list[Unit], request: RowRequest, effort: float, growth: int
+    ) -> list[list[RowSample]]:
+        """Return samples that are `growth` times fewer and longer, within `MAX_SAMPLE_SIZE`."""
+        while True:
+            row_count = self._sample_row_count * growth
+            reads = list_reads(units, SAMPLE_COUNT * effort / growth, row_count, effort >= 1)
+            with suppress(SizeLimitError):
+                max_size = MAX_SAMPLE_SIZE if self._sample_row_count > 1 else math.inf
+                return self._read_parts(reads, request, max_size)
+            self._sample_row_count = max(1, self._sample_row_count // SHORTENING_FACTOR)
 
     def _choose_units(
         self, request: RowRequest, effort: float, row_count: float, divisor: int = 1
@@ -319,9 +343,15 @@ class Sampler:
         return weigh_units(units, files, strata)
 
     def _read_parts(
-        self, reads: Sequence[UnitRead], request: RowRequest, max_size: float
+        self,
+        reads: Sequence[UnitRead],
+        request: RowRequest,
+        max_size: float,
+        are_parts_short: bool = True,
     ) -> list[list[RowSample]]:
-        return read_parts(self.files, self.source, request, reads, self._concurrency, max_size)
+        return read_parts(
+            self.files, self.source, request, reads, self._concurrency, max_size, are_parts_short
+        )
 
 
 def select_evenly(item_count: int, max_count: int) -> list[int]:

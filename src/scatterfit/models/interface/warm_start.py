@@ -1,15 +1,17 @@
 """A model whose version 0 is the last version of an earlier run. Imports no kernel."""
 
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.model import Model, ProbabilisticModel, Replica, SliceState, WorkingSetModel
 from scatterfit.core.statistics import Statistics
+from scatterfit.data.sources.reading import map_ahead
 
 READ_THREAD_COUNT = 16
+MAX_READ_AHEAD_SIZE = 64 << 20
+"""The bytes of the slices that are read while a replica loads an earlier one."""
 
 
 class BaseVersion(Protocol):
@@ -50,10 +52,17 @@ class _WarmModel:
 
     def create_replica(self) -> Replica:
         replica = self.inner.create_replica()
-        indices = range(self.base.slice_count)
-        with ThreadPoolExecutor(READ_THREAD_COUNT) as executor:
-            for index, parameters in enumerate(executor.map(self.base.read_parameters, indices)):
-                replica.load_slice(index, parameters)
+        parameters = self.base.read_parameters(0)
+        replica.load_slice(0, parameters)
+        count = min(MAX_READ_AHEAD_SIZE // max(1, len(parameters)), READ_THREAD_COUNT)
+        del parameters
+        indices = range(1, self.base.slice_count)
+        read_parameters = self.base.read_parameters
+        reads = (
+            map_ahead(read_parameters, indices, count) if count else map(read_parameters, indices)
+        )
+        for index in indices:
+            replica.load_slice(index, next(reads))
         return replica
 
     def sum_sections(self, slice_group_index: int, sections: Sequence[Buffer]) -> Sequence[Buffer]:

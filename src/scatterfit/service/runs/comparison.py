@@ -9,6 +9,8 @@ import msgspec
 from scatterfit.config.job import Job
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.metrics import Metrics
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import select_rows
 from scatterfit.data.dataset import describe_files
 from scatterfit.data.labels.flags import select_head
 from scatterfit.errors import IncomparableModelsError, ObjectMissingError
@@ -23,7 +25,7 @@ from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.join import open_joined_source
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
-from scatterfit.service.runs.scoring import Scores, score_run
+from scatterfit.service.runs.scoring import Scores, has_oversized_working_set, score_run
 
 
 async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
@@ -46,6 +48,7 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
         samples, has_trained_rows = await asyncio.to_thread(
             sample_same_rows, holdout, feature_sets, source, trained
         )
+    samples = _limit_samples(candidate, incumbent, samples)
     indices = _match_labels(job.data.label_names, other_job.data.label_names)
     new = await score_run(candidate, [select_head(b, i) for i in indices for b in samples[0]])
     old_rows = [
@@ -72,6 +75,15 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
     first, *others = comparisons
     assert first is not None
     return first._replace(further_labels=tuple(others))
+
+
+def _limit_samples(
+    candidate: Run, incumbent: Run, samples: list[list[RowBatch]]
+) -> list[list[RowBatch]]:
+    """Halve the rows of both models alike until the table rows that they use fit into memory."""
+    while any(map(has_oversized_working_set, (candidate, incumbent), (samples[0], samples[-1]))):
+        samples = [[select_rows(batch, slice(1, None, 2)) for batch in rows] for rows in samples]
+    return samples
 
 
 def _match_labels(names: Sequence[str], incumbent_names: Sequence[str]) -> dict[int, int]:

@@ -39,6 +39,8 @@ from scatterfit.service.runs.replicas import get_model_factory
 
 GROUP_COUNT = 16
 """The variation between this many groups of rows gives the standard error of a loss ratio."""
+MAX_TABLE_ROW_BYTES = 1 << 30
+"""For the stored table rows that a sample uses, and the working set of one of its groups."""
 
 
 class Scores(NamedTuple):
@@ -73,23 +75,43 @@ async def score_run(run: Run, batches: list[RowBatch]) -> list[Scores]:
 async def _evaluate_working_sets(
     run: Run, model: TableModel, evaluation: Evaluation, batches: list[RowBatch]
 ) -> list[Buffer]:
-    """Return the sums of each group. Of each slice, only the rows that `batches` use are kept."""
-    groups = range(GROUP_COUNT)
-    requests = [model.split_by_slice(model.list_keys(_select_group(batches, i))) for i in groups]
-    responses: list[Sequence[Buffer]] = []
+    """Return the sums of each group. Each table row that `batches` use is kept once."""
+    requests = model.split_by_slice(model.list_keys(batches))
+    responses: list[Buffer] = []
     summaries: list[Buffer] = []
 
     def gather_rows(index: int, parameters: Buffer) -> None:
-        responses.append(model.gather_rows(index, parameters, [item[index] for item in requests]))
+        responses.extend(model.gather_rows(index, parameters, [requests[index]]))
         summaries.append(model.summarize_slice(index, parameters))
+
+    def evaluate_group(group_index: int) -> Buffer:
+        group_requests = model.list_keys(_select_group(batches, group_index))
+        parts: list[Buffer] = []
+        for index, slices in enumerate(model.requests.grid.slice_groups):
+            union = responses[slices.start : slices.stop]
+            parts += model.split_responses(index, union, [group_requests[index]])
+        return model.create_working_set(parts).evaluate_shard(_select_group(batches, group_index))
 
     await visit_final_slices(run, gather_rows)
     digest = model.compute_digest(summaries, evaluation.intercept)
     check_model_digest(digest, evaluation, run.spec.run_id)
-    return [
-        model.create_working_set(group_responses).evaluate_shard(_select_group(batches, index))
-        for index, group_responses in enumerate(zip(*responses, strict=True))
-    ]
+    return list(map(evaluate_group, range(GROUP_COUNT)))
+
+
+def has_oversized_working_set(run: Run, batches: list[RowBatch]) -> bool:
+    """Return whether `score_run` would hold more than `MAX_TABLE_ROW_BYTES` of the run's table."""
+    job = run.spec.job
+    family = load_family(job.model)
+    if not family.has_hashed_table:
+        return False
+    sizes = family.estimate_sizes(job.model, job.training)
+    row_size = sizes.response_size + sizes.resident_size
+    if sizes.hash_bucket_count * (sizes.response_size + row_size) <= MAX_TABLE_ROW_BYTES:
+        return False
+    requests = cast(TableModel, get_model_factory(run)()).requests
+    union_bytes = len(requests.collect_keys(batches)) * sizes.response_size
+    group_bytes = len(requests.collect_keys(_select_group(batches, 0))) * row_size
+    return union_bytes + group_bytes > MAX_TABLE_ROW_BYTES
 
 
 def _select_group(batches: list[RowBatch], index: int) -> Iterator[RowBatch]:

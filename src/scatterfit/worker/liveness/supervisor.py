@@ -11,6 +11,7 @@ from scatterfit.errors import DamagedVersionError, FunctionError, MemoryLimitErr
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import relaunch_fleet
+from scatterfit.fleet.memory_growth import grow_fleet_memory
 from scatterfit.fleet.stalls import describe_timeout, wait_for_stall
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.failures import Failure
@@ -99,6 +100,12 @@ class Supervisor:
         while True:
             fleet = replace(self.control.fleet, memory_mb=memory_mb)
             await self._relaunch(self._run, reason, fleet=fleet)
+
+    async def grow_memory_after_kills(self, failures: asyncio.Queue[Failure]) -> NoReturn:
+        """Replace the fleet by a larger one, if possible, after a child's kill for memory."""
+        while True:
+            if await grow_fleet_memory(self._runtime, self._run, await failures.get()):
+                await self.refresh()
 
     async def restore_fleet(self, round_index: int) -> None:
         """Replace the fleet if only its core workers have stayed after the round `round_index`.

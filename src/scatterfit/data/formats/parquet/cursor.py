@@ -24,6 +24,7 @@ from scatterfit.data.formats.parquet.decoding import (
     DecodedRows,
     Span,
     SpanDecoder,
+    estimate_column_size,
     split_span,
     sum_large_pages,
 )
@@ -200,6 +201,7 @@ class ParquetCursor:
             read_fraction=min(1, read_size / first_size) if read_size and first_size else 1,
             range_count=len(ranges),
             page_size=sum_large_pages(self._reader, self._footer, self._leaves),
+            column_size=estimate_column_size(self._footer, self._leaves),
             footer_size=self._footer.metadata.serialized_size,
             unit_offsets=() if self._is_in_memory else (0, *sorted(ends - {0})),
         )
@@ -260,7 +262,7 @@ class ParquetCursor:
             return Span(group_indices, self._reader.prefetch_ranges(ranges), _MIN_BUFFER_SIZE)
         if size > MAX_SPAN_SIZE + READ_SIZE:
             buffer_size = max(_MIN_BUFFER_SIZE, MAX_SPAN_SIZE // len(self._leaves))
-            return Span(group_indices, self._reader, buffer_size)
+            return Span(group_indices, self._reader, buffer_size, is_streamed=True)
         ranges = _coalesce_ranges(self._list_byte_ranges(group_indices))
         return Span(group_indices, self._reader.prefetch_ranges(ranges), 0)
 

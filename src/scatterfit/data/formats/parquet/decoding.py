@@ -4,6 +4,7 @@ The footer does not tell the decoded size of a column: dictionary and delta enco
 repeated string once. So a string column is either left as a dictionary or decoded in small steps.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -13,6 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from scatterfit.data.arrow.columns import STRING_TYPES
+from scatterfit.data.formats.parquet.chunk_streams import ChunkStreams
 from scatterfit.data.formats.parquet.footer import (
     Footer,
     Leaf,
@@ -32,6 +34,7 @@ from scatterfit.data.formats.parquet.pages import (
     InvalidEntryError,
     PageDecoder,
     PlainField,
+    get_byte_range,
     get_entry_type,
 )
 from scatterfit.data.formats.tables import PlainColumns
@@ -52,6 +55,12 @@ MAX_UNSTEPPED_VALUE_COUNT = 4 << 20
 """Lists are decoded in steps if one batch could have more values than this."""
 
 _MIN_LARGE_PAGE_SIZE = 8 << 20
+_MAX_HELD_COLUMN_SIZE = 2560 << 10
+"""A dictionary and a page of the usual 1 MiB each, and the hashes of a dictionary."""
+_HELD_CHUNK_FACTOR = 1.25
+_USUAL_COLUMN_SIZE = 96 << 20
+"""The memory that any job on Parquet is planned with covers this much of all columns."""
+_MAX_STREAMED_BUFFER_SIZE = 256 << 10
 _STEP_GROWTH_FACTOR = 16
 _MAX_FIXED_BIT_WIDTH = 256
 _PLAIN_TYPES = {"NONE", "STRING", "INT", "DATE", "TIME", "TIMESTAMP"}
@@ -64,6 +73,8 @@ class Span(NamedTuple):
     reader: FileReader
     buffer_size: int
     """The bytes that are read of each column at a time, or 0 if `reader` holds them all."""
+    is_streamed: bool = False
+    """Whether `reader` holds nothing, and the columns will be read to their ends."""
 
 
 class DecodedRows(NamedTuple):
@@ -104,6 +115,7 @@ class SpanDecoder:
         self._row_count = sum(row_counts)
         self._batch_size = min(batch_size, self._row_count)
         self._field_count = field_count
+        self._is_buffered = span.buffer_size > 0
         self._openers: dict[str, Callable[[], PageDecoder]] = {}
         is_paged = len(groups) == 1 and self._row_count >= MIN_PAGED_ROW_COUNT
         schema = get_stored_schema(footer.metadata)
@@ -143,8 +155,8 @@ class SpanDecoder:
             self._batch = batch
         row_count = min(last, self._row_count, self._batch_start + len(self._batch)) - first
         row_count = min(row_count, self._batch_size)
+        self._advance_decoders(first - self._row_index, row_count)
         for name, decoder in self._decoders.items():
-            decoder.skip_rows(first - self._row_index)
             if name not in self._plain_fields:
                 row_count = decoder.load_rows(row_count)
         try:
@@ -159,6 +171,21 @@ class SpanDecoder:
             batch = pa.RecordBatch.from_arrays(arrays, batch.schema.names + names)
         hashed_names = tuple(plain.field.name for plain in self._plain_fields.values())
         return DecodedRows(batch, hashed_names, plain)
+
+    def _advance_decoders(self, skipped_count: int, row_count: int) -> None:
+        """Skip rows. Columns that must download pages for the next `row_count` do so together."""
+
+        def load_pages(decoder: PageDecoder) -> None:
+            decoder.skip_rows(skipped_count)
+            decoder.load_rows(row_count)
+
+        downloading = []
+        for decoder in self._decoders.values():
+            if self._is_buffered and not decoder.has_loaded_rows(skipped_count + row_count):
+                downloading.append(decoder)
+            else:
+                decoder.skip_rows(skipped_count)
+        deque((map_ahead if len(downloading) > 1 else map)(load_pages, downloading), 0)
 
     def _open_decoders(self, fields: Mapping[str, PlainField]) -> None:
         self._decoders = {name: open_decoder() for name, open_decoder in self._openers.items()}
@@ -194,6 +221,16 @@ def sum_large_pages(reader: FileReader, footer: Footer, leaves: Sequence[Leaf]) 
     return sum(size for size in sizes if size >= _MIN_LARGE_PAGE_SIZE)
 
 
+def estimate_column_size(footer: Footer, leaves: Sequence[Leaf]) -> int:
+    """Return `Layout.column_size`, from the row group with the most rows."""
+    groups = map(footer.metadata.row_group, range(footer.metadata.num_row_groups))
+    if (group := max(groups, key=lambda group: group.num_rows, default=None)) is None:
+        return 0
+    sizes = (group.column(leaf.leaf_index).total_uncompressed_size for leaf in leaves)
+    size = sum(min(_HELD_CHUNK_FACTOR * size, _MAX_HELD_COLUMN_SIZE) for size in sizes)
+    return max(0, int(size) - _USUAL_COLUMN_SIZE)
+
+
 def _choose_entry_type(
     leaf: Leaf, column: pq.ColumnSchema, chunk: pq.ColumnChunkMetaData, row_count: int
 ) -> pa.DataType | None:
@@ -224,7 +261,11 @@ def _read_batches(
     }
     stepped_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name in stepped_names]
     compact_indices = [leaf.leaf_index for leaf in chunks if leaf.column_name not in stepped_names]
-    group_indices, reader, buffer_size = span
+    group_indices, reader, buffer_size, is_streamed = span
+    if is_streamed:
+        ranges = [get_byte_range(chunk) for column in chunks.values() for chunk in column]
+        reader = FileReader(reader.file, ChunkStreams(reader, ranges, buffer_size))
+        buffer_size = min(buffer_size, _MAX_STREAMED_BUFFER_SIZE)
     with RandomAccessFile(reader) as source:
         indices = [leaf.leaf_index for leaf in few_valued if leaf.column_name not in stepped_names]
         file = open_reader(source, footer.metadata, buffer_size, indices)

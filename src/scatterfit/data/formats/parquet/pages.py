@@ -163,6 +163,10 @@ class PageDecoder:
                 codes[start:] = 0
             start += self._look_up_rows(table, hashes[start:], code_table, codes[start:])
 
+    def has_loaded_rows(self, row_count: int) -> bool:
+        """Return whether the next `row_count` rows need no further page."""
+        return sum(page.row_count for page in self._pages) >= row_count
+
     def load_rows(self, max_row_count: int) -> int:
         """Decompress pages, and return the number of rows that `decode_rows` can then decode."""
         row_count = sum(page.row_count for page in self._pages)

@@ -1,0 +1,34 @@
+# Larger workers after a kill for memory
+
+## Problem
+
+Tests of release 785eb06d found nine accepted jobs whose workers, gate or submission exceeded the size that a formula had
+chosen. Each formula can be corrected, but the next input will have another shape, and every successor of a killed worker
+repeats its task with the same size.
+
+## Options
+
+| Option | Why it was chosen or not |
+| --- | --- |
+| A larger margin | Every job pays for it, and the errors were up to several times the prediction |
+| A worker watches its own resident size | One allocation can pass the limit before any check runs |
+| Any restart of a dead fleet raises the size | An outage or a crash would raise the bill for the rest of the run |
+| **A reported kill for memory raises the size** | Chosen. The platform names the cause, and the size never affects the model |
+
+## Design
+
+The response to a synchronous invocation names a kill for memory, and `Failure.exceeded_memory_mb` records it. The attached
+client, a worker that has started another, and the watchdog all call `grow_fleet_memory`. It appends one control record, so one
+of several observers wins, and the kills of the old size are then ignored. The new size is the smallest of
+`RunSpec.larger_memory_sizes_mb` that is at least 1.5 times the old one, because a worker's buffers take part of any increase.
+That list is empty if the job sets `workers.memory_mb`. The cost limit applies as to any restart.
+
+## Limit
+
+The watchdog watches a restarted worker only for the inactivity timeout, which is at most 30 s. Without an attached client, a
+fleet that always dies later than that, and all at once, reports no cause. It stalls, and the reason suggests the memory.
+
+## Tests
+
+`tests/simulation/test_memory_growth.py` kills every worker below a size, with each kind of observer.
+`python -m benchmarks.planned_memory` compares the planned and the measured memory of random jobs.

@@ -1,0 +1,90 @@
+"""A run finishes with larger workers if the platform kills its planned ones for their memory."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from scatterfit.protocol.failures import create_invocation_failure
+from simulation import clients
+from simulation.checker import check_history
+from simulation.faults import WRITES, Fault, FaultInjector
+from simulation.runtime import SimulatedRuntime
+from simulation.scenario import Scenario
+from simulation.world import simulate
+
+PLANNED_MB = 768
+LARGER_SIZES_MB = (1024, 1769, 3008)
+OUT_OF_MEMORY = b'{"errorType": "Runtime.OutOfMemory"}'
+
+
+@pytest.fixture
+def simulate_kills(monkeypatch):
+    """Return a function that kills each worker below `required_mb` when it writes `key`."""
+    create_spec = clients.create_spec
+    trigger_faults = FaultInjector.trigger_faults
+    invoke_and_watch = SimulatedRuntime.invoke_and_watch
+
+    def simulate_run(required_mb, key, sizes=LARGER_SIZES_MB, error=OUT_OF_MEMORY, **settings):
+        def create_growing_spec(*arguments):
+            return replace(create_spec(*arguments), larger_memory_sizes_mb=sizes)
+
+        def kill_small_worker(self, agent, *request):
+            return trigger_faults(self, agent, *request) if agent.memory_mb < required_mb else None
+
+        async def report_error(self, invocation):
+            failure = await invoke_and_watch(self, invocation)
+            return failure and create_invocation_failure(error, invocation.fleet.memory_mb)
+
+        monkeypatch.setattr(clients, "create_spec", create_growing_spec)
+        monkeypatch.setattr(FaultInjector, "trigger_faults", kill_small_worker)
+        monkeypatch.setattr(SimulatedRuntime, "invoke_and_watch", report_error)
+        scenario = Scenario(
+            model="sum",
+            memory_mb=PLANNED_MB,
+            faults=(Fault("kill", key, WRITES, max_count=math.inf),),
+            fault_end_seconds=3000,
+            max_resume_count=0,
+            **settings,
+        )
+        return simulate(scenario)
+
+    return simulate_run
+
+
+def list_memory_sizes(world):
+    return sorted({worker.memory_mb for worker in world.functions.started if worker.invocation})
+
+
+@pytest.mark.parametrize("is_client_attached", [True, False])
+@pytest.mark.parametrize("has_working_sets", [True, False])
+@pytest.mark.parametrize("worker_count", [1, 4])
+@pytest.mark.parametrize("key", ["0001/*/contribution-*", "0003/*/slice-0002"])
+@pytest.mark.parametrize(
+    ("required_mb", "expected"), [(800, [768, 1769]), (2000, [768, 1769, 3008])]
+)
+def test_killed_workers_are_replaced_by_larger_ones(
+    simulate_kills, is_client_attached, has_working_sets, worker_count, key, required_mb, expected
+):
+    world = simulate_kills(
+        required_mb,
+        key,
+        is_client_attached=is_client_attached,
+        has_working_sets=has_working_sets,
+        worker_count=worker_count,
+    )
+    assert check_history(world.history) == []
+    assert world.history.final_state == "succeeded"
+    assert list_memory_sizes(world) == expected
+
+
+@pytest.mark.parametrize(("sizes", "expected_mb"), [((), 768), (LARGER_SIZES_MB, 3008)])
+def test_run_stalls_with_its_size_if_no_larger_one_is_allowed(simulate_kills, sizes, expected_mb):
+    world = simulate_kills(4000, "0002/*/contribution-*", sizes)
+    assert world.history.final_state == "stalled"
+    assert f"raise workers.memory_mb = {expected_mb}" in world.history.final_reason
+
+
+def test_other_deaths_keep_the_planned_size(simulate_kills):
+    world = simulate_kills(800, "0002/*/contribution-*", error=b'{"errorType": "Sandbox.Failure"}')
+    assert list_memory_sizes(world) == [PLANNED_MB]
