@@ -7,7 +7,7 @@ from scatterfit.core.concurrency import gather
 from scatterfit.fleet.children import Children
 from scatterfit.protocol.control import Control
 from scatterfit.protocol.failures import Failure, list_latest_messages, read_failures, write_failure
-from scatterfit.protocol.progress import list_available_outputs, read_round_start_time
+from scatterfit.protocol.progress import list_round_outputs, read_round_start_time
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import Task
 
@@ -18,12 +18,14 @@ FAILURE_INTERVAL_SECONDS = 4.0
 async def describe_stall(run: Run, control: Control, cause: str) -> str:
     round_index = run.get_unconfirmed_round_index()
     graph = run.topology.get_graph(round_index)
-    listings = await list_available_outputs(run, f"rounds/{round_index:04}")
+    listings = await list_round_outputs(run, round_index)
     present = {info.key for listing in listings.values() for info in listing}
+    stage = run.topology.get_stage(round_index)
+    tasks = (Task(round_index, graph.first_step, index) for index in graph.shards)
     missing = [
-        str(index)
-        for index in graph.shards
-        if run.keys.get_output(Task(round_index, graph.first_step, index), control.generation).key
+        str(task.shard_index)
+        for task in tasks
+        if run.keys.get_output(task, control.generation, stage.is_retained_input(task)).key
         not in present
     ]
     if len(missing) > MAX_LISTED_SHARD_COUNT:

@@ -119,6 +119,12 @@ async def list_available_outputs(run: Run, *directories: str) -> dict[Location, 
     return {prefix: listing for prefix, listing in pairs if listing is not None}
 
 
+async def list_round_outputs(run: Run, round_index: int) -> dict[Location, list[ObjectInfo]]:
+    """Between checkpoints, a round's contributions are retained under its version."""
+    directories = [f"rounds/{round_index:04}", f"versions/{round_index:04}"]
+    return await list_available_outputs(run, *directories)
+
+
 async def _list_if_available(
     run: Run, timeout_seconds: float, prefix: Location
 ) -> list[ObjectInfo] | None:
@@ -137,9 +143,7 @@ async def _list_if_available(
 
 async def read_output_time(run: Run) -> float:
     """Return the time of the latest stored output of the open round, or minus infinity."""
-    round_index = run.get_unconfirmed_round_index()
-    directories = [f"rounds/{round_index:04}", f"versions/{round_index:04}"]
-    listings = (await list_available_outputs(run, *directories)).values()
+    listings = (await list_round_outputs(run, run.get_unconfirmed_round_index())).values()
     return max((info.modified_time for infos in listings for info in infos), default=-math.inf)
 
 

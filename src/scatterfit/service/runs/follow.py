@@ -257,8 +257,12 @@ async def _record_stalls(
                 if run.is_finished():
                     await record_success(run, control, launcher.launcher_id, now)
                     return
-                reason = await describe_stall(run, control, describe_timeout(control))
-                control = merge_control(await _append_stall(launcher, run, control, reason))
+                if control.state == "running":
+                    reason = await describe_stall(run, control, describe_timeout(control))
+                    control = merge_control(await _append_stall(launcher, run, control, reason))
+                    continue
+            # A rival has ended the run. The next poll returns that state, or finds a resume.
+            await asyncio.sleep(SEARCH_INTERVAL_SECONDS)
     except TimeoutError:
         raise StoreUnavailableError(run.client.get_retried_error() or "no response") from None
 

@@ -1,0 +1,47 @@
+"""A recorded stall names the right shards, and never replaces another outcome."""
+
+import math
+from dataclasses import replace
+
+import pytest
+
+from scatterfit.config.job import LimitsConfig
+from scatterfit.protocol.control import append_control, read_control
+from scatterfit.service.runs import follow
+from simulation.faults import Fault
+from tests.simulation.test_blocked_writes import block_writes, simulate_stall
+from tests.simulation.test_repair import ONE_LEVEL, SimulatedRun
+
+
+async def read_states(_, run):
+    states = []
+    while control := await read_control(run, len(states)):
+        states.append(control.state)
+    return states
+
+
+@pytest.mark.parametrize("state", ["cancelled", "failed", "stalled"])
+def test_client_that_loses_the_epoch_of_its_stall_appends_nothing(state, monkeypatch):
+    async def describe_stall_after_rival(run, control, cause):
+        if control.state == "running":
+            await append_control(run, control, "rival", control.time, state=state, reason="")
+        return cause
+
+    async def ignore_run(*arguments, **options):
+        pass
+
+    monkeypatch.setattr(follow, "describe_stall", describe_stall_after_rival)
+    monkeypatch.setattr(follow, "check_run", ignore_run)
+    monkeypatch.setattr(follow, "SEARCH_INTERVAL_SECONDS", 90.0)  # The rival stays unseen.
+    pause = Fault("pause", methods=("start",), seconds=1000, max_count=math.inf)
+    limits = LimitsConfig(stall_timeout_seconds=20)
+    run = SimulatedRun(replace(ONE_LEVEL, faults=(pause,), limits=limits))
+    assert run.operate(lambda *client: follow.follow_run(*client, lambda _: None)).state == state
+    assert run.operate(read_states) == ["running", state]
+
+
+@pytest.mark.parametrize("checkpoint_interval", [1, 4])
+def test_stall_names_only_the_shard_whose_contribution_is_missing(checkpoint_interval):
+    fault = block_writes("0003/*/contribution-0001")
+    world = simulate_stall(fault, round_count=6, checkpoint_interval=checkpoint_interval)
+    assert "missing shards: 1;" in world.history.final_reason
