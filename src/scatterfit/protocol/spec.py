@@ -19,6 +19,8 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     buckets: tuple[str, ...]
     striped_bucket_count: int | None = None
     """How many of the first `buckets` hold the run's objects. None means all."""
+    has_added_bucket: bool = False
+    """Never stored. Whether the run had one bucket, and the second of `buckets` is a later one."""
     job: PlannedJob
     """The job with every default filled in."""
     shard_count: int
@@ -43,6 +45,11 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     def list_stages(self) -> tuple[StageSpec, ...]:
         return self.stages or list_training_stages(self.round_count)
 
+    def list_model_buckets(self, copy_index: int = 0) -> tuple[str, ...]:
+        """Return the buckets of the registry's copy of the model, or for index 1 of its mirror."""
+        buckets = self.buckets[copy_index:] + self.buckets[:copy_index]
+        return buckets[:1] if self.has_added_bucket else buckets
+
     @property
     def is_restarted(self) -> bool:
         """Whether an evaluation has discarded the first training: see `Run.spec`."""
@@ -57,6 +64,11 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     def has_mirrors(self) -> bool:
         """Whether the run's release mirrors a promoted model and its entry in other buckets."""
         return self.kernel_version >= 6
+
+    @property
+    def has_chain_record(self) -> bool:
+        """Whether the submission has stored what the run's ancestors have trained on."""
+        return self.kernel_version >= 6 and self.job.warm_start_run is not None
 
 
 def describe_layout_conflict(spec: RunSpec) -> str | None:
