@@ -6,8 +6,11 @@ from dataclasses import replace
 import pytest
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.errors import RunEndedError
 from scatterfit.protocol.control import append_control, read_control
 from scatterfit.service.runs import follow
+from scatterfit.service.runs.reader import VersionReader, wait_for_version
+from scatterfit.service.status import read_status
 from simulation.faults import Fault
 from tests.simulation.test_blocked_writes import block_writes, simulate_stall
 from tests.simulation.test_repair import ONE_LEVEL, SimulatedRun
@@ -45,3 +48,25 @@ def test_stall_names_only_the_shard_whose_contribution_is_missing(checkpoint_int
     fault = block_writes("0003/*/contribution-0001")
     world = simulate_stall(fault, round_count=6, checkpoint_interval=checkpoint_interval)
     assert "missing shards: 1;" in world.history.final_reason
+
+
+@pytest.mark.parametrize(
+    ("platform_start_time", "max_seconds"), [(math.inf, 30), (0.0, 400)], ids=["stopped", "overdue"]
+)
+def test_reader_ends_at_a_stall_that_nobody_records(platform_start_time, max_seconds, monkeypatch):
+    monkeypatch.setattr("simulation.functions.WATCHDOG_INTERVAL_SECONDS", 1e9)
+
+    async def read_last_version(agent, run):
+        def read_platform_status():
+            return read_status(run, agent.get_wall_time(), True, platform_start_time)
+
+        return await wait_for_version(agent, VersionReader(run), 8, read_platform_status)
+
+    run = SimulatedRun(replace(ONE_LEVEL, limits=LimitsConfig(stall_timeout_seconds=20)))
+    run.wait_for_key("backups/commit-0002")
+    run.kill_workers()
+    start_time = run.world.loop.now
+    with pytest.raises(RunEndedError, match=r"is stalled at version 2: .*no worker is alive"):
+        run.operate(read_last_version)
+    assert run.world.loop.now < start_time + max_seconds
+    assert run.operate(read_states) == ["running"]

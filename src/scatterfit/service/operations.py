@@ -4,6 +4,7 @@ import dataclasses
 import os
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
+from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -200,15 +201,16 @@ def iterate_versions(
     with open_connection(platform) as connection:
         run = run_coroutine(connection.open_run(run_id))
         launcher = connection.platform.create_launcher()
+        read_run_status = partial(read_current_status, connection, run)
         if first_version > run.spec.round_count:  # The training may have restarted.
             run_coroutine(run.find_latest_commit())
         if first_version == run.spec.round_count + 1:  # The caller has read every version so far.
-            run_coroutine(wait_for_success(launcher, run, run.spec.round_count))
+            run_coroutine(wait_for_success(launcher, run, run.spec.round_count, read_run_status))
         reader = VersionReader(run)
         for number in iterate_version_numbers(run, first_version):
-            version = run_coroutine(wait_for_version(launcher, reader, number))
+            version = run_coroutine(wait_for_version(launcher, reader, number, read_run_status))
             try:
-                evaluation = run_coroutine(wait_for_success(launcher, run, number))
+                evaluation = run_coroutine(wait_for_success(launcher, run, number, read_run_status))
             except RunEndedError:
                 yield version
                 raise

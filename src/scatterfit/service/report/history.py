@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from scatterfit.config.job import Job
 from scatterfit.core.billing import Prices, Usage
 from scatterfit.core.concurrency import map_concurrently
+from scatterfit.errors import EmulatorError
+from scatterfit.platforms.interface import Platform
 from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.control import Control, find_latest_control, read_control
 from scatterfit.protocol.manifest import Manifest
@@ -42,6 +44,12 @@ async def read_history(connection: Connection, run: Run) -> RunHistory:
     """Read a run in any state. Claims come before reports, so an exit never looks like a death."""
     claims = (await read_claims(run)).claims
     status = await read_billed_status(connection, run)
+    try:
+        usage = await connection.platform.read_usage(run)
+        is_metered = connection.platform.is_metered
+    except EmulatorError:  # The store has the workers' own reports.
+        usage = await Platform.read_usage(connection.platform, run)
+        is_metered = False
     epochs = range((await find_latest_control(run)).epoch + 1)
     controls = await map_concurrently(lambda epoch: read_control(run, epoch), epochs)
     return RunHistory(
@@ -52,7 +60,7 @@ async def read_history(connection: Connection, run: Run) -> RunHistory:
         manifests=(await read_manifests(run)).manifests,
         claims=claims,
         reports=await read_reports(run),
-        usage=await connection.platform.read_usage(run),
+        usage=usage,
         prices=connection.platform.prices,
-        is_metered=connection.platform.is_metered,
+        is_metered=is_metered,
     )

@@ -7,8 +7,10 @@ from functools import cache, partial
 from itertools import count, takewhile
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.concurrency import get_monotonic_time, map_concurrently
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.model import Model
 from scatterfit.errors import InvalidJobError, RunEndedError
@@ -20,11 +22,17 @@ from scatterfit.protocol.restoration import VersionedState, restore_slice
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.topology import PARAMETER_SECTION
 from scatterfit.protocol.versions import open_version
-from scatterfit.service.status import read_status
+from scatterfit.service.status import RunResult, read_status
 
 Result = TypeVar("Result")
 
+ReadStatus = Callable[[], Awaitable[RunResult]]
+"""Returns the status as the platform's knowledge of the workers completes it."""
+
 POLL_INTERVAL_SECONDS = 0.25
+STATUS_INTERVAL_SECONDS = 10.0
+MAX_OVERDUE_SECONDS = 300.0
+"""A watchdog restarts an overdue run or records its stall within three checks."""
 
 
 @dataclass(frozen=True, repr=False)
@@ -110,7 +118,10 @@ def iterate_version_numbers(run: Run, first_version: int = 1) -> Iterator[int]:
 
 
 async def wait_for_version(
-    launcher: WorkerLauncher, reader: VersionReader, number: int
+    launcher: WorkerLauncher,
+    reader: VersionReader,
+    number: int,
+    read_platform_status: ReadStatus | None = None,
 ) -> ModelVersion:
     """Return a version as soon as it is committed.
 
@@ -120,11 +131,13 @@ async def wait_for_version(
     async def is_committed(_: Control) -> bool:
         return await reader.run.read_commit(number) is not None
 
-    await _wait_until(launcher, reader.run, is_committed)
+    await _wait_until(launcher, reader.run, is_committed, read_platform_status)
     return await reader.read_version(number)
 
 
-async def wait_for_success(launcher: WorkerLauncher, run: Run, version: int) -> Evaluation | None:
+async def wait_for_success(
+    launcher: WorkerLauncher, run: Run, version: int, read_platform_status: ReadStatus
+) -> Evaluation | None:
     """Return the result once the control log has accepted it, or raise `RunEndedError`.
 
     Returns None as soon as `version` is known not to be the final one.
@@ -135,26 +148,38 @@ async def wait_for_success(launcher: WorkerLauncher, run: Run, version: int) -> 
         return version < run.spec.round_count or has_succeeded(run, control)
 
     if version == run.spec.round_count:
-        await _wait_until(launcher, run, is_accepted)
+        await _wait_until(launcher, run, is_accepted, read_platform_status)
     return await read_evaluation(run) if version == run.spec.round_count else None
 
 
 async def _wait_until(
-    launcher: WorkerLauncher, run: Run, condition: Callable[[Control], Awaitable[bool]]
+    launcher: WorkerLauncher,
+    run: Run,
+    condition: Callable[[Control], Awaitable[bool]],
+    read_platform_status: ReadStatus | None,
 ) -> None:
     """Raise `RunEndedError` if the run stalls, fails or is cancelled before `condition` holds.
 
-    Like the run, this outlasts a store outage within the stall timeout.
+    Like the run, this outlasts a store outage within the stall timeout. Without a watchdog nobody
+    records the stall of dead workers, which only `read_platform_status` then shows.
     """
     control = await find_latest_control(run)
     run.client.retry_timeout_seconds = control.limits.stall_timeout_seconds
+    status_time = last_healthy_time = get_monotonic_time()
     while not await condition(control):
         control = await find_latest_control(run, control)
+        status = None
         if control.state != "running":
             status = await read_status(run, launcher.get_wall_time())
-            if status.state not in ("running", "succeeded") and not await condition(control):
-                raise RunEndedError(
-                    f"run {status.run_id} is {status.state} at version {status.version}: "
-                    f"{status.reason}"
-                )
+        elif read_platform_status and get_monotonic_time() > status_time + STATUS_INTERVAL_SECONDS:
+            status = await read_platform_status()
+            status_time = get_monotonic_time()
+            last_healthy_time = last_healthy_time if status.is_overdue else status_time
+            if status_time > last_healthy_time + MAX_OVERDUE_SECONDS:
+                status = replace(status, state="stalled")
+        if status and status.state not in ("running", "succeeded") and not await condition(control):
+            raise RunEndedError(
+                f"run {status.run_id} is {status.state} at version {status.version}: "
+                f"{status.reason}"
+            )
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
