@@ -46,7 +46,8 @@ and 16 were compared on other seeds. With 3 / 8 epochs on one shard (measured on
 
 **Status:** open for a user's module. On the same rows of rare users, damping 8 epochs improved a module with a hidden
 layer from 1.500 to 0.947. But a linear module lost the whole gain of its epochs (0.985 for 0.961), so it was not
-adopted. Many epochs of `dcn` on a weak signal can still end above a constant, as the tables show.
+adopted. Many epochs of `dcn` on a weak signal can still end above a constant, as the tables show. A run now
+[fails](late-label-is-worse-than-constant.md) if its holdout clearly shows that.
 
 **Test:** `tests/models/families/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`, and
 `tests/models/families/pytorch/test_several_epochs.py`, whose last test is expected to fail.

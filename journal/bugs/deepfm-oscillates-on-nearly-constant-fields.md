@@ -1,6 +1,6 @@
 # `deepfm` on small shards oscillates if dozens of fields are nearly constant
 
-This bug is open. The rows have 40 or 100 boolean fields, each true in a tenth of the rows, and the logit is three times the sum of five
+The rows have 40 or 100 boolean fields, each true in a tenth of the rows, and the logit is three times the sum of five
 of them, minus 1.5. The mean logit then alternates from round to round. The linear weights, the factors and the dense layers each
 correct most of a common error, and together with momentum they overshoot. The run can end without an error. Fewer shards avoid it.
 
@@ -19,3 +19,8 @@ The second also absorbs the effect of the hour, which is constant within a shard
 to 1.30. Enabling it only after an observed oscillation reacted too late.
 
 `fm` diverged, with an error, on 100 such fields with 80,000 rows and 32 shards. So did `deepfm` with 300 rows per shard.
+
+**Fix:** The collinearities of `deepfm` and the trust region of `fm` follow from the fields that rows share, and such inputs always
+have a pilot round: see [the stability of the merge](../merge-stability.md).
+
+**Test:** `tests/models/test_merge_stability.py`.

@@ -61,6 +61,14 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
         return PinnedModule() if self.pinned is msgspec.UNSET else self.pinned
 
 
+class TunedHead(msgspec.Struct, frozen=True):
+    """The settings that tuning has chosen for one of several labels."""
+
+    linear_learning_rate: float
+    factor_learning_rate: float
+    epoch_count: int
+
+
 class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
     """What tuning has chosen. None stands for the default or for the job's own value."""
 
@@ -70,15 +78,29 @@ class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
     linear_learning_rate: float | None = None
     factor_learning_rate: float | None = None
     epoch_count: int | None = None
+    max_count_epoch_count: int | None = None
+    """Limits the default epochs of counts, also in a warm start, if more have overfitted them."""
+    heads: tuple[TunedHead, ...] = ()
+    """One per label, if there are several. Each preceding value is then the largest of these."""
 
     def get_training_values(self) -> dict[str, Any]:
         """Return the chosen keys of `[training]`."""
-        keys = ("linear_learning_rate", "factor_learning_rate", "epoch_count")
+        keys = TunedHead.__struct_fields__
         return {key: value for key in keys if (value := getattr(self, key)) is not None}
+
+    def get_head_values(self, label_index: int) -> dict[str, Any]:
+        """Like `get_training_values`, for the head of one label."""
+        source = self.heads[label_index] if self.heads else self
+        return {key: getattr(source, key) for key in self.get_training_values()}
 
     def describe(self) -> str:
         """Return the choices in one line, with the keys of the job file."""
-        items = [f"{key} = {value}" for key, value in self.get_training_values().items()]
+        items = []
+        for key, value in self.get_training_values().items():
+            values = [getattr(head, key) for head in self.heads]
+            items.append(f"{key} = {value}" + f" (by label: {values})" * (len(set(values)) > 1))
+        if self.max_count_epoch_count and self.epoch_count is None:
+            items.append(f"epoch_count <= {self.max_count_epoch_count}")
         if self.crosses:
             items.append(f"crosses = {msgspec.json.encode(self.crosses).decode()}")
         return f"{', '.join(items) or 'no change'} (on {self.row_count:,} rows)"

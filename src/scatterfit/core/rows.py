@@ -31,6 +31,15 @@ class HeadSummary(msgspec.Struct, frozen=True):
     """The `InterceptFit.offset` of a warm start's base."""
 
 
+class RowOverlap(msgspec.Struct, frozen=True):
+    """What sampled rows have in common. See journal/merge-stability.md."""
+
+    shared_field_count: float
+    """The fields in which two random rows agree. A list counts with the share that they do."""
+    value_count_variance: float
+    """The variance of a row's number of hashes, which only lists have."""
+
+
 class InputSummary(msgspec.Struct, frozen=True):
     """What defaults are derived from."""
 
@@ -67,6 +76,14 @@ class InputSummary(msgspec.Struct, frozen=True):
     """One per label, if there are several."""
     base_shard_count: int | None = None
     """That of a warm start's base. Earlier releases stored none, and kept the shard count."""
+    conditional_label_indices: tuple[int, ...] = ()
+    """The labels that are keys of `data.conditional_labels`."""
+    has_gate: bool = False
+    """Whether a registry's gate judges the holdout metrics instead of the divergence guard."""
+    overlap: RowOverlap | None = None
+    """None in a run of kernel version 6 or earlier, whose merges must keep their constants."""
+    has_version_7_evaluation: bool = False
+    """False in such a run too. A replay must repeat its intercept, and pass the same guard."""
 
     @property
     def total_field_count(self) -> int:
@@ -85,7 +102,7 @@ class InputSummary(msgspec.Struct, frozen=True):
 
     def select_head(self, label_index: int) -> "InputSummary":
         """Return the summary of one head's rows. If the sample had none, it assumes all rows."""
-        summary = msgspec.structs.replace(self, heads=())
+        summary = msgspec.structs.replace(self, heads=(), conditional_label_indices=())
         if not self.heads or (label_index, self.heads[0].row_fraction) == (0, 1):
             return summary
         values = msgspec.structs.asdict(self.heads[label_index])

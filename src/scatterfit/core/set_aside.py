@@ -46,7 +46,9 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     """`InputSummary.forecast_ratio`."""
     heads: tuple[HeadSummary, ...] = ()
     is_warm_start: bool = False
-    """Like `heads`, that of the `InputSummary`."""
+    has_gate: bool = False
+    has_version_7_evaluation: bool = False
+    """Like `heads`, these are those of the `InputSummary`."""
     level_histories: tuple[LevelHistory, ...] = ()
     """Those of a warm start's base, by label. The first task sets their probes aside."""
 
@@ -93,5 +95,7 @@ def plan_set_aside(
         forecast_ratio=summary.forecast_ratio,
         heads=summary.heads,
         is_warm_start=summary.is_warm_start,
+        has_gate=summary.has_gate,
+        has_version_7_evaluation=summary.has_version_7_evaluation,
         level_histories=level_histories,
     )

@@ -36,6 +36,8 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     """For each file, the rank of its partition by the label. Empty if there is none."""
     interleaves_labels: bool = False
     """Whether the rows of each label are a group of their own."""
+    interleaves_further_labels: bool = False
+    """Whether those groups of a resident input are divided by each of several labels too."""
     ranges: tuple[tuple[FileRange, int | None, int], ...] = ()
     """Ascending ranges that cover whole files. Each has a subgroup, such as its label, and a
     duration, which replaces its size as its share of that subgroup's positions."""

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 import scatterfit
 from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.inspection.weights import are_weights_sorted
+from scatterfit.data.inspection.sortedness import are_values_sorted
 from scatterfit.data.profile.weights import WEIGHTS, WeightCounter, check_dominance
 from scatterfit.errors import InvalidInputError
 
@@ -103,6 +103,6 @@ def test_one_weight_for_each_class_never_dominates(first, second, first_count, s
 @pytest.mark.parametrize("exponent", [1.1, 2, 4])
 def test_sorted_counts_are_told_from_shuffled_ones(part_count, exponent):
     weights = np.random.default_rng(0).zipf(exponent, (part_count, 2000)).astype(np.float32)
-    assert not are_weights_sorted(weights.ravel())
-    assert are_weights_sorted(np.sort(weights).ravel())
-    assert are_weights_sorted(np.sort(weights).ravel()[::-1])
+    assert not are_values_sorted(weights.ravel())
+    assert are_values_sorted(np.sort(weights).ravel())
+    assert are_values_sorted(np.sort(weights).ravel()[::-1])

@@ -49,6 +49,20 @@ def test_cycle_keeps_the_mean_level(levels, times, are_labels_complete, seed):
     assert fit.offset + MODEL_ERROR == pytest.approx(np.log(np.exp(levels).mean()), abs=0.05)
 
 
+@pytest.mark.parametrize("shift_day_count", [0, 2, 4])
+@pytest.mark.parametrize("trend", [-0.4, 0.2, 0.4])
+def test_trend_under_a_weekly_cycle_is_followed(trend, shift_day_count):
+    cycle = np.roll(WEEKLY, shift_day_count * len(DAYS) // 14)
+    fit = fit_levels(0, cycle + trend * DAYS / 14, facts=LogFacts(times=list_times(14)))
+    assert fit.offset + MODEL_ERROR == pytest.approx(np.log(np.exp(cycle).mean()) + trend, abs=0.04)
+
+
+@pytest.mark.parametrize("step", [-0.3, 0.15])
+def test_step_a_week_before_the_end_is_not_extrapolated(step):
+    fit = fit_levels(0, WEEKLY + step * (DAYS >= 7), facts=LogFacts(times=list_times(14)))
+    assert fit.offset + MODEL_ERROR == pytest.approx(np.log(np.exp(WEEKLY).mean()) + step, abs=0.04)
+
+
 @pytest.mark.parametrize("holdout_level", [None, 0])
 def test_one_undated_week_may_end_in_a_low_weekend(holdout_level):
     assert fit_levels(0, -0.6 * (DAYS >= 10), holdout_level).basis == "all rows"

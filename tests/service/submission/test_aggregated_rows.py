@@ -6,6 +6,7 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError
+from tests.platforms.test_toy_platform import ToyPlatform
 
 
 def create_grid(random, interaction_scale=0):
@@ -99,14 +100,34 @@ def test_sparse_sums_of_weights_with_skewed_traffic_are_not_overfitted(tmp_path)
     assert measure_loss(rows, population, tmp_path / "default", None) < expected + 0.002
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_counts_with_a_weak_signal_are_not_overfitted(tmp_path, seed):
-    random = np.random.default_rng(seed)
+def create_weak_signal(random):
     ads, sites = np.divmod(np.arange(5000), 10)
-    population = pd.DataFrame({"ad": ads, "site": sites, "logit": random.normal(-3, 0.1, 500)[ads]})
+    return pd.DataFrame({"ad": ads, "site": sites, "logit": random.normal(-3, 0.1, 500)[ads]})
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("size", ["small", "not read whole", "beyond the trials"])
+def test_counts_with_a_weak_signal_are_not_overfitted(tmp_path, monkeypatch, seed, size):
+    if size == "not read whole":
+        monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
+    if size == "beyond the trials":
+        monkeypatch.setattr("scatterfit.service.submission.tuning.MAX_COUNT_WORK", 1_000_000)
+    random = np.random.default_rng(seed)
+    population = create_weak_signal(random)
     rows = sample_sums(population, 300_000, random)
     expected = measure_loss(rows, population, tmp_path / "explicit", epoch_count=1)
     assert measure_loss(rows, population, tmp_path / "default") < expected + 0.0001
+
+
+def test_warm_start_of_counts_inherits_the_limit_on_its_epochs():
+    random = np.random.default_rng(0)
+    population = create_weak_signal(random)
+    first, second = (create_data(sample_sums(population, 300_000, random), "count") for _ in "12")
+    platform = ToyPlatform()
+    base = scatterfit.train({"data": first}, platform=platform)
+    result = scatterfit.train({"data": second, "warm_start_run": base.run_id}, platform=platform)
+    epoch_counts = [run.settings["training"]["epoch_count"] for run in (base, result)]
+    assert epoch_counts[1] == epoch_counts[0] <= 2
 
 
 @pytest.mark.parametrize("weights", [[1], [1] * 90 + [10] * 9 + [100]])

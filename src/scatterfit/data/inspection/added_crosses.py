@@ -13,6 +13,7 @@ from scatterfit.data.features.lists import cross_hashes
 from scatterfit.data.features.profiles import profile_fields
 from scatterfit.data.features.resolution import create_feature_spec
 from scatterfit.data.inspection.profiling import subsample_rows
+from scatterfit.data.inspection.row_overlap import measure_overlap
 from scatterfit.data.sampling.summary import measure_skew
 
 
@@ -51,6 +52,8 @@ def add_crosses(dataset: Dataset, crosses: tuple[tuple[str, ...], ...], rows: Ro
     return replace(
         dataset,
         config=replace(config, features=features),
-        summary=replace(dataset.summary, field_count=len(features.scalar_fields)),
+        summary=replace(
+            dataset.summary, field_count=len(features.scalar_fields), overlap=measure_overlap(rows)
+        ),
         skew=dataset.skew and measure_skew(rows),
     )

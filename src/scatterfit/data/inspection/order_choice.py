@@ -18,8 +18,8 @@ from scatterfit.core.input_files import FileSource
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
 from scatterfit.data.inspection.partition_drift import check_integer_partitions
-from scatterfit.data.inspection.sortedness import are_labels_sorted
-from scatterfit.data.inspection.weights import are_weights_sorted
+from scatterfit.data.inspection.sortedness import are_labels_sorted, are_values_sorted
+from scatterfit.data.labels.flags import select_head
 from scatterfit.data.order.label_ranges import hash_times
 from scatterfit.data.order.mixing import list_moved_runs
 from scatterfit.data.order.paths import list_partition_values
@@ -98,6 +98,10 @@ def _mix_groups(
     ]
     other_keys = [key for key in partitions if key not in label_keys]
     is_label_sorted = bool(label_keys) or (is_binary and _has_sorted_labels(samples))
+    has_sorted_head = _has_sorted_further_label(samples, len(config.label_names))
+    # The tasks count only the first label, so only a resident input can interleave the others.
+    is_resident = dataset.is_resident or _fits_in_memory(dataset)
+    is_label_sorted |= has_sorted_head and is_resident
     ranks = None if config.shuffle else rank_periods(dataset.files)
     periods = np.array(ranks) if ranks else None
     if periods is None and config.time is None and not config.shuffle:
@@ -110,10 +114,12 @@ def _mix_groups(
     grouping = detect_grouping(dataset, exclude_probes(samples), periods, groups, is_label_sorted)
     if not grouping.is_grouped and _is_sorted_by_count(dataset, samples):
         grouping = GroupingResult(True, f"rows are sorted by {config.weight!r}")
-    is_shuffled |= grouping.is_grouped
+    if not (grouping.is_grouped or is_binary) and _has_sorted_real_labels(samples):
+        grouping = GroupingResult(True, f"rows are sorted by {config.first_label!r}")
+    is_shuffled |= grouping.is_grouped or (has_sorted_head and not is_resident)
     if grouping.are_files_periods and not config.shuffle:
         periods = np.arange(len(groups))
-    reasons = [LABEL_REASON] * is_label_sorted
+    reasons = [LABEL_REASON] * (is_label_sorted or has_sorted_head)
     reasons += [f"files are partitioned by {', '.join(map(repr, other_keys))}"] * bool(other_keys)
     reasons.append("data.shuffle = true" if config.shuffle else grouping.reason)
     order = RowOrder(
@@ -121,6 +127,7 @@ def _mix_groups(
         file_groups=() if is_shuffled else _encode_ranks(number_partitions(other_keys)),
         file_labels=_encode_ranks(labels),
         interleaves_labels=is_label_sorted,
+        interleaves_further_labels=has_sorted_head and is_resident,
         shuffles_blocks=is_shuffled,
         seed=seed,
         reason="; ".join(filter(None, reasons)),
@@ -134,6 +141,19 @@ def _has_sorted_labels(samples: Sequence[RowSample]) -> bool:
     if np.count_nonzero(labels) in (0, len(labels)):
         labels = np.concatenate([sample.rows.labels for sample in samples])
     return are_labels_sorted(labels)
+
+
+def _has_sorted_further_label(samples: Sequence[RowSample], label_count: int) -> bool:
+    """Return whether the rows of any head but the first are sorted by that head's label."""
+    return any(
+        _has_sorted_labels([s._replace(rows=select_head(s.rows, index)) for s in samples])
+        for index in range(1, label_count)
+    )
+
+
+def _has_sorted_real_labels(samples: Sequence[RowSample]) -> bool:
+    """A continuous label has no runs of equal values, which `detect_grouping` would find."""
+    return are_values_sorted(np.concatenate([s.rows.labels for s in exclude_probes(samples)]))
 
 
 def _has_unordered_times(dataset: Dataset, samples: Sequence[RowSample]) -> bool:
@@ -208,7 +228,7 @@ def _is_sorted_by_count(dataset: Dataset, samples: Sequence[RowSample]) -> bool:
     """Other weights that rise can be a decay, which is time order."""
     arrays = [sample.rows.weights for sample in samples if sample.rows.weights is not None]
     has_counts = dataset.config.weight_kind == "count" and bool(arrays)
-    return has_counts and are_weights_sorted(np.concatenate(arrays))
+    return has_counts and are_values_sorted(np.concatenate(arrays))
 
 
 def _spread_excluded_rows(dataset: Dataset, samples: Sequence[RowSample]) -> RowOrder | None:

@@ -1,4 +1,4 @@
-"""Adds field profiles and segments to the feature spec, from the rows that inspection has read."""
+"""Completes the feature spec and the summary from the rows that inspection has read."""
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,6 +10,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector, note_constant_fields
 from scatterfit.data.features.profiles import profile_fields
 from scatterfit.data.features.segments import choose_segments
+from scatterfit.data.inspection.row_overlap import measure_overlap
 
 MAX_PROFILE_ROW_COUNT = 16_384
 
@@ -17,9 +18,10 @@ _SEED = 0x5CA77E2F17
 
 
 def add_profiles(train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None) -> Dataset:
-    """Return `train` with profiles and segments, and note constant and shifted fields."""
+    """Return `train` with profiles, segments and overlap, and note constant and shifted fields."""
     features = get_features(train.config)
-    profiles = profile_fields(features, subsample_rows(rows))
+    sample = subsample_rows(rows)
+    profiles = profile_fields(features, sample)
     if any(profile.distinct_count <= 1 for profile in profiles):
         profiles = profile_fields(features, rows)  # A rare second value may be in the other rows.
     segments = choose_segments(train.config.segments, [holdout_rows] if holdout_rows else [])
@@ -27,7 +29,14 @@ def add_profiles(train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None) 
     note_constant_fields(features, train.is_exact)
     if holdout_rows:
         ShiftDetector(features).note_shifts(subsample_rows(holdout_rows), "the holdout")
-    return replace(train, config=replace(train.config, features=features))
+    config = replace(train.config, features=features)
+    summary = replace(
+        train.summary,
+        conditional_label_indices=tuple(map(config.label_names.index, config.conditional_labels)),
+        overlap=measure_overlap(sample),
+        has_version_7_evaluation=True,
+    )
+    return replace(train, config=config, summary=summary)
 
 
 def subsample_rows(rows: RowBatch) -> RowBatch:

@@ -32,6 +32,9 @@ MAX_STRAY_FRACTION = 0.1
 MIN_AGREEMENT_DIFFERENCE = 0.05
 MIN_Z_SCORE = 5
 MIN_PAIR_COUNT = 16
+MAX_SORTED_STEP_RATIO = 1 / 4
+"""Sorted values rise, or fall, at most this fraction as often as in random order."""
+MIN_EXPECTED_STEP_COUNT = 16
 
 
 def are_labels_sorted(labels: NDArray[np.float32]) -> bool:
@@ -49,6 +52,16 @@ def are_labels_sorted(labels: NDArray[np.float32]) -> bool:
     change_count = np.count_nonzero(labels[1:] != labels[:-1])
     is_measurable = expected_count >= MIN_EXPECTED_CHANGE_COUNT
     return bool(is_measurable and change_count < MAX_LABEL_CHANGE_RATIO * expected_count)
+
+
+def are_values_sorted(values: NDArray[np.float32]) -> bool:
+    """Return whether weights or real labels are sorted, as a whole or in long parts."""
+    counts = np.unique(values, return_counts=True)[1]
+    expected_count = (len(values) - int(counts @ counts) / max(len(values), 1)) / 2
+    steps = np.diff(values)
+    count = min(np.count_nonzero(steps > 0), np.count_nonzero(steps < 0))
+    is_measurable = expected_count >= MIN_EXPECTED_STEP_COUNT
+    return bool(is_measurable and count < MAX_SORTED_STEP_RATIO * expected_count)
 
 
 class Agreements:

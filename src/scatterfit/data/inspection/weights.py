@@ -1,4 +1,4 @@
-"""What the sampled weights refuse, and whether they sort the rows. See journal/weight-kinds.md."""
+"""What the sampled weights refuse. See journal/weight-kinds.md."""
 
 import math
 
@@ -16,9 +16,6 @@ MIN_DISTINCT_COUNT = 8
 """Sampling rates and the two weights of a soft label have fewer distinct values or ratios."""
 MAX_COUNT = 2**53
 MIN_CLASS_RATIO = 1.5
-MAX_SORTED_STEP_RATIO = 1 / 4
-"""Sorted weights rise, or fall, at most this fraction as often as in random order."""
-MIN_EXPECTED_STEP_COUNT = 16
 
 
 def check_weights(train: Dataset, rows: RowBatch) -> None:
@@ -37,16 +34,6 @@ def check_weights(train: Dataset, rows: RowBatch) -> None:
         counter = WeightCounter()
         counter.add_rows(rows)
         check_dominance(counter.get_value(), config)
-
-
-def are_weights_sorted(weights: NDArray[np.float32]) -> bool:
-    """Return whether `weights` are sorted, as a whole or in long parts."""
-    counts = np.unique(weights, return_counts=True)[1]
-    expected_count = (len(weights) - int(counts @ counts) / len(weights)) / 2
-    steps = np.diff(weights)
-    count = min(np.count_nonzero(steps > 0), np.count_nonzero(steps < 0))
-    is_measurable = expected_count >= MIN_EXPECTED_STEP_COUNT
-    return bool(is_measurable and count < MAX_SORTED_STEP_RATIO * expected_count)
 
 
 def _is_aggregated(rows: RowBatch, features: FeatureSpec) -> bool:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileRange
+from scatterfit.core.labels import POSITIVE
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.core.schedule import Interval
 from scatterfit.data.batches import collect_batches, count_dropped_rows, select_rows
@@ -110,6 +111,9 @@ def order_rows(
     )
     if order.interleaves_labels:
         groups = 2 * groups + (rows.labels != 0)
+    if order.interleaves_further_labels and rows.label_flags is not None:
+        for flags in rows.label_flags.T[1:]:
+            groups = 2 * groups + (flags & POSITIVE)
     is_spread = np.zeros(rows.row_count, np.bool_)
     for run, subgroup in list_moved_runs(rows.labels, file_row_counts, order):
         groups[run] = -1 - groups[run]

@@ -13,7 +13,7 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.statistics import LOSS_SCALE, Statistics, sum_statistics
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_log
-from scatterfit.models.evaluation.logit_sums import sum_totals
+from scatterfit.models.evaluation.logit_sums import LogitTotals, sum_totals
 from scatterfit.models.evaluation.metrics import compute_probabilities, derive_metrics
 from scatterfit.models.evaluation.sample_loss import SampleLoss
 
@@ -76,8 +76,7 @@ def check_final_loss(
     if loss is None or not 0 < totals.positive_weight_sum < totals.weight_sum:
         return
     # The last version has the level of the last hours, which the fitted intercept replaces.
-    fitted = derive_metrics(sample.shift_logits(offset))
-    if (fitted.normalized_entropy or 1) < 1:
+    if beats_constant(sample, offset):
         return
     weight_sum = math.fsum(part.weight_sum for part in parts)
     positive_sum = math.fsum(part.positive_weight_sum for part in parts)
@@ -91,6 +90,11 @@ def check_final_loss(
     )
 
 
+def beats_constant(totals: LogitTotals, offset: float) -> bool:
+    """Return whether the rows have both classes, and with `offset` a lower loss than a constant."""
+    return (derive_metrics(totals.shift_logits(offset)).normalized_entropy or 1) < 1
+
+
 def check_loss(
     rows: LossSums,
     rate: float,
@@ -99,6 +103,14 @@ def check_loss(
     description: str,
     rate_keys: str,
 ) -> None:
+    """Raise `ModelError` with the result of `describe_excess_loss`, if it has one."""
+    if comparison := describe_excess_loss(rows, rate, max_ratio, noise_scale, description):
+        raise create_divergence_error(comparison, rate_keys)
+
+
+def describe_excess_loss(
+    rows: LossSums, rate: float, max_ratio: float, noise_scale: float, description: str
+) -> str | None:
     """Allow for the sampling noise of few rows, which is multiplied by `noise_scale`."""
     # Rows without clicks make the constant look better than it is.
     losses = (
@@ -108,12 +120,12 @@ def check_loss(
     constant_loss = max(losses)
     loss = rows.loss_sum
     noise = DEVIATION_COUNT * math.sqrt(noise_scale * constant_loss) + noise_scale * MIN_EXCESS_LOSS
-    if loss > max_ratio * constant_loss + noise:
-        raise create_divergence_error(
-            f"{description} is {loss / rows.weight_sum:.4g}, and that of a constant is "
-            f"{constant_loss / rows.weight_sum:.4g}",
-            rate_keys,
-        )
+    if loss <= max_ratio * constant_loss + noise:
+        return None
+    return (
+        f"{description} is {loss / rows.weight_sum:.4g}, and that of a constant is "
+        f"{constant_loss / rows.weight_sum:.4g}"
+    )
 
 
 def create_divergence_error(comparison: str, rate_keys: str) -> ModelError:

@@ -1,9 +1,10 @@
 """The part of the evaluation round that each head has: its intercept, its guard and its metrics."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
@@ -22,6 +23,7 @@ from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.labels.maturity import has_window
 from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.errors import InvalidInputError, ModelError
+from scatterfit.models.evaluation.constant_comparison import check_all_rounds, check_holdout_loss
 from scatterfit.models.evaluation.daily_levels import DailyLevels, ShardProbes, score_probes
 from scatterfit.models.evaluation.final_divergence import check_final_model
 from scatterfit.models.evaluation.intercept import LogFacts, fit_intercept
@@ -120,7 +122,11 @@ class HeadEvaluator:
         profile: InputProfile,
     ) -> HeadEvaluation:
         holdout = sum_totals(sums) if any(shard.scored_rows for shard in shards) else None
-        fit, levels = self._fit_intercept(shards, holdout, profile) if holdout else (None, None)
+        scored_rows = join_rounds([shard.scored_rows for shard in shards], self._training)
+        rows = np.frombuffer(scored_rows, SCORED_ROW)
+        fit = levels = None
+        if holdout:
+            fit, levels = self._fit_intercept(shards, rows, holdout, profile)
         levels = levels or self._base_levels
         if fit is None and self._plan and self._plan.heads:
             holdout = sum_totals(sums)
@@ -128,6 +134,11 @@ class HeadEvaluator:
         offset = fit.offset if fit else 0.0
         losses = [shard.sample_loss for shard in shards if shard.sample_loss]
         check_final_model(losses, self._history, self._training, offset)
+        plan = self._plan if self._training.divergence_check_fraction else None
+        if holdout and plan and plan.has_version_7_evaluation:
+            check_all_rounds(rows, losses, holdout, offset)
+            if not plan.has_gate:
+                check_holdout_loss(holdout, losses)
         if holdout:
             holdout = holdout.shift_logits(offset)
             return HeadEvaluation(derive_metrics(holdout), derive_reliability(holdout), fit, levels)
@@ -146,11 +157,14 @@ class HeadEvaluator:
             )
 
     def _fit_intercept(
-        self, shards: Sequence[HeadScores], holdout: LogitTotals, profile: InputProfile
+        self,
+        shards: Sequence[HeadScores],
+        rows: NDArray[Any],
+        holdout: LogitTotals,
+        profile: InputProfile,
     ) -> tuple[InterceptFit | None, LevelHistory | None]:
         data, plan, training = self._data, self._plan, self._training
         assert plan is not None
-        rows = np.frombuffer(join_rounds([s.scored_rows for s in shards], training), SCORED_ROW)
         times = None
         history = None
         ratio = None if self._index else plan.forecast_ratio
@@ -169,6 +183,7 @@ class HeadEvaluator:
             times,
             ratio,
             any(field.cycle_hour_count > 24 for field in get_features(data).fields),
+            plan.has_version_7_evaluation,
         )
         fit = fit_intercept(
             rows,

@@ -28,6 +28,7 @@ from scatterfit.models.evaluation.later_level import (
     count_mature_cells,
     estimate_lasting_change,
     estimate_weekly_change,
+    estimate_weekly_trend,
     limit_change,
 )
 from scatterfit.models.evaluation.logit_sums import LogitTotals
@@ -38,12 +39,20 @@ from scatterfit.models.evaluation.plateau import (
     find_plateau,
     may_end_in_first_cycle,
 )
+from scatterfit.models.evaluation.scored_rows import sum_scored_rows
 
 MAX_OFFSET = 8.0
 OFFSET_RESOLUTION = 2**-10
 MAX_ITERATION_COUNT = 30
 MAX_CORRECTION_ERROR = 40 * OFFSET_RESOLUTION
 """Logits that are too close to their mean exaggerate the correction for new rows by up to this."""
+MEMORIZATION_FACTOR = 3
+"""Measured. Such a model is overconfident on new rows, so a slope of 1 undoes only a third."""
+MEMORIZATION_RESOLUTION = 2**-7
+MIN_HIDDEN_TREND = 0.04
+"""A trend that is closer to the other estimates of the level is within their error."""
+MIN_TEMPORARY_RATIO = 0.5
+"""A deeper plateau that the holdout lacks may have lost its labels, which no offset repairs."""
 
 
 class LogFacts(NamedTuple):
@@ -57,6 +66,8 @@ class LogFacts(NamedTuple):
     """`InputSummary.forecast_ratio`."""
     has_weekly_field: bool = False
     """Whether a timestamp is a feature, and is binned by the hour of the week."""
+    has_version_7_evaluation: bool = True
+    """`InputSummary.has_version_7_evaluation`."""
 
 
 NO_FACTS = LogFacts()
@@ -89,11 +100,18 @@ def fit_intercept(
         return None
     offset = solve_offset(rows["logit"], rows["weight"], rate)
     correction = _estimate_unseen_correction(rows, rate, offset, class_weight_ratio)
+    bias = 0.0
+    if facts.has_version_7_evaluation:
+        bias = _estimate_memorization_bias(sum_scored_rows(rows), class_weight_ratio)
+    fitted_offset = _add_correction(offset, correction)
+    # The estimate is rough, so it only moves the offset toward the model's own level.
+    shrinkage = -limit_change(fitted_offset, math.copysign(1, fitted_offset) * bias)
     level = _Level()
     calibration_range = (1.0, 1.0)
     if cells := sum_cells(rows, positive_count, offset):
         later = None
-        if is_holdout_separate and (ratio := _compute_calibration(holdout, offset + correction)):
+        ratio = _compute_calibration(holdout, offset + correction + shrinkage)
+        if is_holdout_separate and ratio:
             later = HoldoutLevel(1 / ratio - 1, int(holdout.counts[1].sum()))
         if (level := _choose_level(cells, later, facts)) != _Level():
             used_rows = rows[: len(rows) * level.cell_count // CELL_COUNT]
@@ -102,7 +120,7 @@ def fit_intercept(
             cells = sum_cells(rows, positive_count, offset) or cells
         calibration_range = measure_range(cells, level.cell_count)
     return InterceptFit(
-        offset=_add_correction(offset, correction),
+        offset=_add_correction(offset, correction) + shrinkage,
         basis=level.basis,
         training_calibration_before=predict_rate(rows["logit"], rows["weight"], 0) / rate,
         holdout_calibration_before=_compute_calibration(holdout, 0),
@@ -126,21 +144,28 @@ def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -
     change = estimate_lasting_change(cells, holdout, is_fall_real)
     weekly_change = estimate_weekly_change(cells, facts.times, facts.has_weekly_field)
     is_refuted = holdout and abs(weekly_change - holdout.change) > abs(change - holdout.change)
+    level = _Level("holdout" if holdout else "last rows", change) if change else _Level()
     if abs(weekly_change) > abs(change) and not is_refuted:
-        return _Level("last rows", weekly_change)
-    return _Level("holdout" if holdout else "last rows", change) if change else _Level()
+        level = _Level("last rows", weekly_change)
+    trend = estimate_weekly_trend(cells, facts.times) if facts.has_version_7_evaluation else 0.0
+    is_hidden = trend * level.change >= 0 and abs(trend) > abs(level.change) + MIN_HIDDEN_TREND
+    return _Level("last rows", trend) if is_hidden else level
 
 
 def _explain_plateau(
     plateau: Plateau, holdout: HoldoutLevel | None, facts: LogFacts
 ) -> _Level | None:
-    """Return None if the holdout lacks the plateau, or if it may be an undated week's weekend."""
-    if holdout and 2 * (1 + holdout.change) > plateau.level + plateau.earlier_level:
-        return None
+    """Return None if the plateau is temporary, or if it may be an undated week's weekend."""
+    midpoint = (plateau.level + plateau.earlier_level) / 2
+    is_temporary = holdout is not None and 1 + holdout.change > midpoint
     if facts.are_labels_complete:
-        return _Level("last rows", plateau.level - 1)
+        return None if is_temporary else _Level("last rows", plateau.level - 1)
+    is_shallow = plateau.level >= MIN_TEMPORARY_RATIO * plateau.earlier_level
+    if is_temporary and (is_shallow or not facts.has_version_7_evaluation):
+        return None
     cell_count = CELL_COUNT - plateau.start
-    if holdout is None and facts.times is None and cell_count >= MIN_WEEKEND_CELL_COUNT:
+    may_be_weekend = facts.times is None and cell_count >= MIN_WEEKEND_CELL_COUNT
+    if may_be_weekend and (holdout is None or is_temporary):
         return None
     raise InvalidInputError(
         f"the last {cell_count / CELL_COUNT:.0%} of the training rows have only "
@@ -188,6 +213,37 @@ def _estimate_unseen_correction(
     weights = rows["weight"] * np.where(rows["is_positive"], 1, class_weight_ratio)
     logits = rows["logit"] - np.float32(compute_log(class_weight_ratio))
     return solve_offset(logits, weights, rate / (rate + class_weight_ratio * (1 - rate))) - offset
+
+
+def _estimate_memorization_bias(sample: LogitTotals, class_weight_ratio: float) -> float:
+    """Return by how much the offset of the training rows exceeds that of new rows, or 0.
+
+    A model that has memorized its rows separates their classes better than its logits claim. Each
+    row's logit is moved back by a multiple of its error, until the calibration slope is 1.
+    """
+    bin_logits, label_weights = sample.list_bins()
+    if not label_weights.any(axis=1).all():
+        return 0.0
+    logits = np.tile(bin_logits - compute_log(class_weight_ratio), 2).astype(np.float32)
+    labels = np.repeat([0, 1], len(bin_logits))
+    weights = label_weights.ravel() * np.where(labels, 1, class_weight_ratio)
+    rate = sum_values(weights * labels) / sum_values(weights)
+    offset = solve_offset(logits, weights, rate)
+    errors = labels - compute_probabilities(logits + np.float32(offset))
+    low, high = 0.0, MAX_OFFSET
+    while high - low > MEMORIZATION_RESOLUTION:
+        step = (low + high) / 2
+        unseen_logits = (logits - step * errors).astype(np.float32)
+        unseen_offset = solve_offset(unseen_logits, weights, rate)
+        probabilities = compute_probabilities(unseen_logits + np.float32(unseen_offset))
+        centered_logits = unseen_logits - sum_values(weights * unseen_logits) / sum_values(weights)
+        slope_error = sum_values(weights * centered_logits * (labels - probabilities))
+        low, high = (step, high) if slope_error > 0 else (low, step)
+    # The logits of new rows cannot be closer together than a constant's.
+    mean_logit = sum_values(weights * logits) / sum_values(weights)
+    max_bias = abs(offset + mean_logit - compute_log(rate / (1 - rate)))
+    bias = limit_change(MEMORIZATION_FACTOR * (offset - unseen_offset), max_bias)
+    return bias if abs(bias) > MAX_CORRECTION_ERROR else 0.0
 
 
 def _add_correction(offset: float, correction: float) -> float:

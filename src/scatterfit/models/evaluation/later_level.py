@@ -1,6 +1,7 @@
 """Which click rate the rows after the logs have, judged by the cells of the training rows."""
 
 import math
+from itertools import pairwise
 from statistics import median
 from typing import NamedTuple
 
@@ -58,6 +59,38 @@ def count_mature_cells(cells: Cells) -> int:
     return min(start + WINDOW_CELL_COUNT, CELL_COUNT - 1)
 
 
+class _Days(NamedTuple):
+    """Selects cells by their age in days, where 0 is the end of the logs."""
+
+    cells: Cells
+    times: Reals
+
+    def select_days(self, first_age: int, last_age: int) -> slice:
+        bounds = self.times[-1] - MICROSECONDS_PER_DAY * np.array([first_age, last_age])
+        start, end = np.searchsorted(self.times, bounds + MICROSECONDS_PER_HOUR)
+        return slice(min(start, end - 1), end)
+
+    def compute_level(self, first_age: int, last_age: int) -> float:
+        part = self.select_days(first_age, last_age)
+        _, observed, expected, _ = self.cells
+        return (sum_values(observed[part]) + 1) / (sum_values(expected[part]) + 1)
+
+    def compute_error(self, first_age: int, last_age: int) -> float:
+        """Return the standard error of `compute_level`."""
+        part = self.select_days(first_age, last_age)
+        expected = sum_values(self.cells.expected[part])
+        return math.sqrt(expected + sum_values(self.cells.excess_variances[part])) / expected
+
+    def count_days(self) -> float:
+        return float(self.times[-1] - self.times[1]) / MICROSECONDS_PER_DAY
+
+    def has_monthly_cycle(self, level: float) -> bool:
+        """Return whether the logs had at least half of the change to `level` a month earlier."""
+        if self.count_days() <= 32:
+            return False
+        return 2 * (self.compute_level(31, 30) - 1) * (level - 1) > (level - 1) ** 2
+
+
 def estimate_weekly_change(cells: Cells, times: Reals | None, follows_last_day: bool) -> float:
     """Return the change that a comparison of weeks shows, or 0 if it is small or they are too few.
 
@@ -65,29 +98,38 @@ def estimate_weekly_change(cells: Cells, times: Reals | None, follows_last_day: 
     that it had a week earlier. A weekend, a sale or a step misleads only one of them. Unless
     `follows_last_day`, the result is limited to the last week's level.
     """
-    if times is None or times[-1] - times[1] < MIN_WEEKLY_DAY_COUNT * MICROSECONDS_PER_DAY:
+    if times is None or (days := _Days(cells, times)).count_days() < MIN_WEEKLY_DAY_COUNT:
         return 0.0
-
-    def select_days(first_age: int, last_age: int) -> slice:
-        bounds = times[-1] - MICROSECONDS_PER_DAY * np.array([first_age, last_age])
-        start, end = np.searchsorted(times, bounds + MICROSECONDS_PER_HOUR)
-        return slice(min(start, end - 1), end)
-
-    def compute_level(part: slice) -> float:
-        return (sum_values(cells.observed[part]) + 1) / (sum_values(cells.expected[part]) + 1)
-
-    week, day = select_days(7, 0), select_days(1, 0)
-    day_effect = compute_level(select_days(8, 7)) / compute_level(select_days(14, 7))
-    levels = compute_level(week), compute_level(day), compute_level(day) / day_effect
+    day_effect = days.compute_level(8, 7) / days.compute_level(14, 7)
+    day_level = days.compute_level(1, 0)
+    levels = days.compute_level(7, 0), day_level, day_level / day_effect
     level = median(levels)
     level = level if follows_last_day else median((1, level, levels[0]))
-    has_month = times[-1] - times[1] > 32 * MICROSECONDS_PER_DAY
-    if has_month and 2 * (compute_level(select_days(31, 30)) - 1) * (level - 1) > (level - 1) ** 2:
-        return 0.0  # A monthly cycle.
-    part = week if level == levels[0] else day
-    expected = sum_values(cells.expected[part])
-    error = math.sqrt(expected + sum_values(cells.excess_variances[part])) / expected
+    if days.has_monthly_cycle(level):
+        return 0.0
+    error = days.compute_error(7 if level == levels[0] else 1, 0)
     return level - 1 if abs(level - 1) > max(MAX_GRADUAL_CHANGE, DEVIATION_COUNT * error) else 0.0
+
+
+def estimate_weekly_trend(cells: Cells, times: Reals | None) -> float:
+    """Return the change if each of the last days has moved the same way within a week, or else 0.
+
+    No weekly cycle does that. The last week's level is extrapolated to the end of the logs by the
+    median change between consecutive days, which is 0 after a step.
+    """
+    if times is None or (days := _Days(cells, times)).count_days() < MIN_WEEKLY_DAY_COUNT:
+        return 0.0
+    ages = range(min(round(days.count_days()), 14))
+    levels = [days.compute_level(age + 1, age) for age in ages]
+    growths = [later / earlier - 1 for later, earlier in zip(levels, levels[7:], strict=False)]
+    week_level = days.compute_level(7, 0)
+    is_consistent = all(growth * (week_level - 1) > 0 for growth in growths)
+    if not is_consistent or abs(week_level - 1) <= DEVIATION_COUNT * days.compute_error(7, 0):
+        return 0.0
+    daily_growth = median(later / earlier - 1 for later, earlier in pairwise(levels))
+    weekly_growth = median((0, 7 * daily_growth, min(median(growths), growths[0], key=abs)))
+    level = week_level * (1 + weekly_growth / 2)
+    return 0.0 if days.has_monthly_cycle(level) else level - 1
 
 
 def estimate_lasting_change(

@@ -13,6 +13,8 @@ from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.profile.period_labels import PeriodLabels, compute_periods
 from scatterfit.models.evaluation.cells import CELL_COUNT
+from scatterfit.models.evaluation.logit_sums import LogitSums, LogitTotals, sum_totals
+from scatterfit.models.evaluation.metrics import SEGMENT_BIN_STEP
 from scatterfit.models.interface.composite import get_intercept_learner
 
 SCORED_ROW = np.dtype(
@@ -42,6 +44,14 @@ def score_samples(replica: WorkingSet, round_samples: dict[int, HeadSample]) -> 
     rows["stratum_weight"], rows["stratum_positive_weight"] = np.diff(ends, axis=0, prepend=0).T
     parts = np.split(rows, np.cumsum([sample.row_count for sample in samples.values()])[:-1])
     return {index: part.tobytes() for index, part in zip(samples, parts, strict=True)}
+
+
+def sum_scored_rows(rows: NDArray[Any]) -> LogitTotals:
+    """Return the histogram of `SCORED_ROW` rows by label and logit."""
+    sums = LogitSums(SEGMENT_BIN_STEP)
+    labels = rows["is_positive"].astype(np.float32)
+    sums.add_rows(rows["logit"].copy(), labels, rows["weight"].copy())
+    return sum_totals([sums.encode_sums()])
 
 
 def join_rounds(shards: Sequence[dict[int, bytes]], training: ResolvedTraining) -> bytes:

@@ -28,6 +28,8 @@ def add_count_epochs(job: Job, summary: InputSummary) -> Job:
         return job
     max_count = MAX_COUNT_EPOCH_COUNTS.get(job.model.type, MAX_NETWORK_COUNT_EPOCH_COUNT)
     count = min(int(summary.unit_weight), max_count)
+    if training.tuned and training.tuned.max_count_epoch_count:
+        count = min(count, training.tuned.max_count_epoch_count)
     if training.round_count:
         count = min(count, training.round_count // MIN_EPOCH_ROUND_COUNT)
     return replace(job, training=replace(training, epoch_count=count)) if count > 1 else job

@@ -10,6 +10,8 @@ MAX_ROUND_COUNT = 1000
 PILOT_ROW_COUNT = 1_000_000
 MAX_PILOT_FRACTION = 0.1
 MIN_PILOT_ROW_COUNT = 50_000
+MIN_SHARED_FIELD_COUNT = 10
+"""If rows share this many fields, merges grow the factors so slowly that any pilot gains."""
 MIN_PILOTED_ROUND_COUNT = 4
 """A job of fewer rounds needs all of them for merges."""
 
@@ -25,7 +27,9 @@ def resolve_pilot_fraction(
     if (training.round_count or math.inf) < MIN_PILOTED_ROUND_COUNT:
         return 0.0
     fraction = min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(summary.row_count, 1))
-    return fraction if fraction * summary.row_count >= MIN_PILOT_ROW_COUNT else 0.0
+    is_shared = summary.overlap and summary.overlap.shared_field_count >= MIN_SHARED_FIELD_COUNT
+    min_row_count = 1 if is_shared else MIN_PILOT_ROW_COUNT
+    return fraction if fraction * summary.row_count >= min_row_count else 0.0
 
 
 def allows_pilot(training: TrainingConfig, shard_count: int) -> bool:

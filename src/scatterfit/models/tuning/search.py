@@ -6,6 +6,7 @@ so the choice depends neither on the CPU nor on the number of threads.
 
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
+from itertools import chain, zip_longest
 from typing import NamedTuple
 
 import numpy as np
@@ -13,8 +14,8 @@ import numpy as np
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.kernels.arrays import Floats
-from scatterfit.models.tuning.crosses import propose_crosses
-from scatterfit.models.tuning.trials import BLOCK_COUNT, Candidate, Trials
+from scatterfit.models.tuning.crosses import MAX_CROSS_COUNT, propose_crosses
+from scatterfit.models.tuning.trials import BLOCK_COUNT, Candidate, Cross, Trials
 
 MIN_STANDARD_ERROR_COUNT = 2.5
 MIN_RATE_SHARE = 0.002
@@ -47,16 +48,33 @@ class SearchSpace(NamedTuple):
 
 def search_settings(trials: Trials, space: SearchSpace, executor: Executor) -> Candidate:
     """Return the best candidate that a local search from the defaults finds."""
-    search = _Search(trials, space, executor)
-    best = search.adjust_rates(Candidate(epoch_count=space.epoch_counts[0]))
-    return search.add_epochs(search.add_crosses(best))
+    return search_head_settings([(trials, space)], executor)[0]
 
 
-def search_count_settings(trials: Trials, space: SearchSpace, executor: Executor) -> Candidate:
-    """Like `search_settings`, for counts, which may gain only after many epochs."""
-    search = _Search(trials, space, executor)
-    best = search.select_epochs(Candidate(epoch_count=space.epoch_counts[0]))
-    return search.select_epochs(search.adjust_rates(best))
+def search_head_settings(
+    heads: Sequence[tuple[Trials, SearchSpace]], executor: Executor
+) -> list[Candidate]:
+    """Like `search_settings` for each head. All candidates have the crosses of all heads."""
+    searches = [_Search(trials, space, executor) for trials, space in heads]
+    candidates = [search.add_crosses(search.adjust_rates(search.start)) for search in searches]
+    ranked_crosses = zip_longest(*(candidate.crosses for candidate in candidates))
+    distinct_crosses = dict.fromkeys(filter(None, chain.from_iterable(ranked_crosses)))
+    crosses = tuple(distinct_crosses)[:MAX_CROSS_COUNT]
+    return [
+        search.add_epochs(search.replace_crosses(candidate, crosses))
+        for search, candidate in zip(searches, candidates, strict=True)
+    ]
+
+
+def search_count_settings(
+    heads: Sequence[tuple[Trials, SearchSpace]], executor: Executor
+) -> list[Candidate]:
+    """Like `search_head_settings`, for counts, which may gain only after many epochs."""
+    searches = [_Search(trials, space, executor) for trials, space in heads]
+    return [
+        search.select_epochs(search.adjust_rates(search.select_epochs(search.start)))
+        for search in searches
+    ]
 
 
 def compile_kernels() -> None:
@@ -73,6 +91,7 @@ class _Search:
         self._space = space
         self._executor = executor
         self._logits: dict[Candidate, Floats | None] = {}
+        self.start = Candidate(epoch_count=space.epoch_counts[0])
 
     def adjust_rates(self, current: Candidate) -> Candidate:
         """Change one rate at a time, for as long as that gains."""
@@ -108,6 +127,12 @@ class _Search:
         options = [start._replace(crosses=crosses[:count]) for start in starts for count in counts]
         best = self._select_best(current, options, compute_price)
         return current if best == current else self.adjust_rates(best)
+
+    def replace_crosses(self, current: Candidate, crosses: tuple[Cross, ...]) -> Candidate:
+        """Return a candidate with `crosses` and learning rates that suit them."""
+        if crosses == current.crosses:
+            return current
+        return self.adjust_rates(current._replace(crosses=crosses))
 
     def add_epochs(self, current: Candidate) -> Candidate:
         """Double the epochs for as long as that gains on unseen rows."""

@@ -186,6 +186,7 @@ def _inspect_selection(
         log_note(f"the training order is: {train.order.describe()}")
     if train.order.shuffles_blocks and not train.order.file_periods:
         train = replace(train, summary=replace(train.summary, is_shuffled=True))
+    train = replace(train, summary=replace(train.summary, has_gate=job.registry is not None))
     inputs = Inputs(add_profiles(train, rows, holdout_rows), holdout)
     if may_tune and labelling.has_real_labels:
         inputs = tune_inputs(job, inputs, inspection)

@@ -1,12 +1,14 @@
 """Tunes the settings that a job leaves open, on a sample of its training rows."""
 
-from collections.abc import Callable
+import dataclasses
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from scatterfit.config.job import Job
-from scatterfit.config.model import TunedSettings
+from scatterfit.config.model import TrainingConfig, TunedHead, TunedSettings
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.dataset import Dataset
@@ -18,9 +20,10 @@ from scatterfit.data.labels.flags import select_head
 from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.sampling.summary import summarize_samples
 from scatterfit.data.schema import fold_name
+from scatterfit.models.families.deepfm.settings import limit_head_sampling
 from scatterfit.models.interface.defaults import add_count_epochs
 from scatterfit.models.tuning.counts import create_count_trials
-from scatterfit.models.tuning.search import SearchSpace, search_count_settings, search_settings
+from scatterfit.models.tuning.search import SearchSpace, search_count_settings, search_head_settings
 from scatterfit.models.tuning.trials import Candidate, Trials
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.submission.compilation import wait_for_compilation
@@ -54,49 +57,92 @@ MAX_THREAD_COUNT = 4
 """Each has a table of up to 100 MB, also in the function that submits a scheduled job."""
 
 
+class _HeadSample(NamedTuple):
+    """The arguments of one head's trials, as in a job that has only its label."""
+
+    training: TrainingConfig
+    summary: InputSummary
+    rows: RowBatch
+
+
 def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
-    """Return `inputs` with `tuned` and the tuned crosses, from the first label's training rows."""
+    """Return `inputs` with `tuned` and the tuned crosses. Each head has trials of its own."""
+    summary = inputs.train.summary
+    count_job = add_count_epochs(job, summary)
+    epoch_count = count_job.training.epoch_count or 1
+    row_count = _choose_count_sample_size(count_job, inputs.train)
+    if row_count == summary.row_count and inputs.train.is_exact:
+        inputs = _tune_counts(job, epoch_count, inputs, inspection, row_count)
+        return _limit_count_epochs(inputs, inputs.tuned)
+    tuned = None
+    if row_count and not job.training.epoch_count:
+        tuned = _tune_counts(job, epoch_count, inputs, inspection, row_count).tuned
+    if tuned and tuned.epoch_count:
+        count_job = replace(job, training=replace(job.training, epoch_count=tuned.epoch_count))
+    return _limit_count_epochs(_tune_rows(count_job, inputs, inspection), tuned)
+
+
+def _limit_count_epochs(inputs: Inputs, counts: TunedSettings | None) -> Inputs:
+    """Record the epochs of `counts`, if its trials have chosen fewer than the default."""
+    if counts is None or counts.epoch_count is None:
+        return inputs
+    tuned = inputs.tuned or TunedSettings(row_count=counts.row_count)
+    return replace(inputs, tuned=replace(tuned, max_count_epoch_count=counts.epoch_count))
+
+
+def _tune_rows(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
     train = inputs.train
-    count_job = add_count_epochs(job, train.summary)
-    if job.training.tune and _can_tune_counts(count_job, train):
-        return _tune_counts(job, count_job.training.epoch_count or 1, inputs, inspection)
-    job = count_job
     row_count = _choose_sample_size(train.summary)
     if not job.training.tune or _define_space(job, train, row_count) is None:
         return inputs
-    rows = select_head(read_training_sample(train, inspection, row_count), 0)
+    rows = read_training_sample(train, inspection, row_count)
     if (space := _define_space(job, train, rows.row_count)) is None:
         return inputs
-    wait_for_compilation(job.model)
-    summary = train.summary.select_head(0)
-    if train.order.interleaves_labels and not train.is_exact:
-        # A sample of sorted labels has any rate. A wrong bias would favor high learning rates.
-        sampled = summarize_samples([RowSample(0, 0, 1, rows, 0, is_probe=False)], train.columns)
-        if sampled.positive_rate in (0, 1):
-            return inputs
-        summary = replace(summary, positive_rate=sampled.positive_rate)
-    trials = Trials(job.model, job.training, summary, rows)
-    return _apply_search(search_settings, trials, space, inputs, rows, space.epoch_counts[0])
+    heads = {}
+    for index, (training, summary, head_rows) in enumerate(_split_sample(job, train, rows)):
+        if head_rows.row_count < MIN_ROW_COUNT:
+            continue
+        if train.order.interleaves_labels and not train.is_exact:
+            # A sample of sorted labels has any rate. A wrong bias would favor high learning rates.
+            samples = [RowSample(0, 0, 1, head_rows, 0, is_probe=False)]
+            sampled = summarize_samples(samples, train.columns._replace(label_count=1))
+            if sampled.positive_rate in (0, 1):
+                continue
+            summary = replace(summary, positive_rate=sampled.positive_rate)
+        heads[index] = Trials(job.model, training, summary, head_rows), space
+    return _apply_search(search_head_settings, heads, job, inputs, rows, space.epoch_counts[0])
 
 
-def _can_tune_counts(job: Job, train: Dataset) -> bool:
-    """These trials train on all rows, for all epochs."""
-    summary = train.summary
+def _split_sample(job: Job, train: Dataset, rows: RowBatch) -> Iterator[_HeadSample]:
+    for index in range(len(job.data.label_names)):
+        yield _HeadSample(
+            limit_head_sampling(job.training, train.summary, index),
+            train.summary.select_head(index),
+            dataclasses.replace(select_head(rows, index), label_index=0),
+        )
+
+
+def _choose_count_sample_size(job: Job, train: Dataset) -> int:
+    """Return the rows on which trials can run all epochs of counts, or 0 for no such trials."""
     epoch_count = job.training.epoch_count or 1
-    work = epoch_count * summary.row_count * (summary.mean_value_count + ROW_OVERHEAD)
     has_counts = job.data.weight_kind == "count" and epoch_count > 1
-    is_informative = train.is_exact and summary.row_count * summary.mean_weight >= MIN_ROW_COUNT
-    return (
-        has_counts and is_informative and job.model.type in TUNED_TYPES and work <= MAX_COUNT_WORK
-    )
+    if not (has_counts and job.training.tune and job.model.type in TUNED_TYPES):
+        return 0
+    summary = train.summary
+    max_row_count = summary.row_count if train.is_exact else _choose_sample_size(summary)
+    row_work = epoch_count * (summary.mean_value_count + ROW_OVERHEAD)
+    row_count = min(max_row_count, int(MAX_COUNT_WORK / row_work))
+    is_informative = row_count * summary.mean_weight >= MIN_ROW_COUNT
+    return row_count * (is_informative and row_count >= MIN_SAMPLE_FRACTION * summary.row_count)
 
 
-def _tune_counts(job: Job, max_epoch_count: int, inputs: Inputs, inspection: Inspection) -> Inputs:
+def _tune_counts(
+    job: Job, max_epoch_count: int, inputs: Inputs, inspection: Inspection, row_count: int
+) -> Inputs:
+    """On a part of the input, the trials choose only the epochs."""
     train = inputs.train
     training = job.training
-    rows = select_head(read_training_sample(train, inspection, train.summary.row_count), 0)
-    if not rows.row_count:
-        return inputs
+    rows = read_training_sample(train, inspection, row_count)
     counts = [count for count in EPOCH_COUNTS if count < max_epoch_count]
     tunes_factors = job.model.type != "linear" and training.factor_learning_rate is None
     space = SearchSpace(
@@ -107,34 +153,57 @@ def _tune_counts(job: Job, max_epoch_count: int, inputs: Inputs, inspection: Ins
         epoch_counts=[max_epoch_count] if training.epoch_count else [*counts, max_epoch_count],
         is_sharded=(training.shard_count or 1) > 1,
     )
-    wait_for_compilation(job.model)
+    if row_count < train.summary.row_count or not train.is_exact:
+        space = space._replace(linear_scales=(1,), factor_scales=(1,))
     space = _limit_rates(job, space)
-    trials = create_count_trials(job.model, training, train.summary.select_head(0), rows)
-    return _apply_search(search_count_settings, trials, space, inputs, rows, max_epoch_count)
+    heads = {
+        index: (create_count_trials(job.model, *head), space)
+        for index, head in enumerate(_split_sample(job, train, rows))
+        if head.rows.row_count
+    }
+    return _apply_search(search_count_settings, heads, job, inputs, rows, max_epoch_count)
 
 
 def _apply_search(
-    search: Callable[[Trials, SearchSpace, Executor], Candidate],
-    trials: Trials,
-    space: SearchSpace,
+    search: Callable[[Sequence[tuple[Trials, SearchSpace]], Executor], list[Candidate]],
+    heads: dict[int, tuple[Trials, SearchSpace]],
+    job: Job,
     inputs: Inputs,
     rows: RowBatch,
     default_epoch_count: int,
 ) -> Inputs:
+    """`heads` is by label index. Any other head keeps the defaults."""
+    if not heads:
+        return inputs
     train = inputs.train
+    wait_for_compilation(job.model)
     with ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) as executor:
-        best = search(trials, space, executor)
-    training = trials.resolve_training(best)
+        results = dict(zip(heads, search(list(heads.values()), executor), strict=True))
+    first_index = min(heads)
+    default = Candidate(results[first_index].crosses, epoch_count=default_epoch_count)
+    candidates = [results.get(index, default) for index in range(len(job.data.label_names))]
+    default_head, *tuned_heads = (
+        _resolve_head(heads[first_index][0], candidate) for candidate in (default, *candidates)
+    )
+    largest_values = {
+        key: max(getattr(head, key) for head in tuned_heads)
+        for key in TunedHead.__struct_fields__
+        if any(getattr(head, key) != getattr(default_head, key) for head in tuned_heads)
+    }
     fields = get_features(train.config).scalar_fields
     tuned = TunedSettings(
         row_count=rows.row_count,
-        crosses=tuple(tuple(fields[index].name for index in cross) for cross in best.crosses),
-        linear_learning_rate=training.linear_learning_rate if best.linear_scale != 1 else None,
-        factor_learning_rate=training.factor_learning_rate if best.factor_scale != 1 else None,
-        epoch_count=best.epoch_count if best.epoch_count != default_epoch_count else None,
+        crosses=tuple(tuple(fields[index].name for index in cross) for cross in default.crosses),
+        heads=tuple(tuned_heads) if len(tuned_heads) > 1 else (),
+        **largest_values,
     )
     holdout = inputs.holdout and add_crosses(inputs.holdout, tuned.crosses, rows)
     return Inputs(add_crosses(train, tuned.crosses, rows), holdout, tuned)
+
+
+def _resolve_head(trials: Trials, candidate: Candidate) -> TunedHead:
+    training = trials.resolve_training(candidate)
+    return TunedHead(*(getattr(training, key) for key in TunedHead.__struct_fields__))
 
 
 def _choose_sample_size(summary: InputSummary) -> int:

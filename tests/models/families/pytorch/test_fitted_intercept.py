@@ -29,8 +29,28 @@ class Model(nn.Module):
         return self.scale * sums + self.shift
 
 
-def build_model(summary, is_scaled=False, positive_weight=1.0):
-    return Model(is_scaled), nn.BCEWithLogitsLoss(pos_weight=torch.tensor(positive_weight))
+class MaskedModel(Model):
+    def __init__(self, mask_kind):
+        super().__init__(False)
+        self.attention = nn.MultiheadAttention(2, 1, batch_first=True)
+        mask = nn.Transformer.generate_square_subsequent_mask(2)
+        self.register_buffer("mask", mask if mask_kind == "float" else mask != 0)
+
+    def forward(self, numeric, hashes):
+        inputs = torch.ones(len(hashes), 2, 2)
+        outputs, _ = self.attention(inputs, inputs, inputs, attn_mask=self.mask)
+        return super().forward(numeric, hashes) + 0.01 * outputs[:, 1, :1]
+
+
+class ClampedModel(Model):
+    def forward(self, numeric, hashes):
+        return super().forward(numeric, hashes).clamp(min=-2.3)
+
+
+def build_model(summary, is_scaled=False, positive_weight=1.0, mask_kind=None, is_clamped=False):
+    model = MaskedModel(mask_kind) if mask_kind else Model(is_scaled)
+    model = ClampedModel(False) if is_clamped else model
+    return model, nn.BCEWithLogitsLoss(pos_weight=torch.tensor(positive_weight))
 """
 
 
@@ -47,8 +67,9 @@ def train_module(directory, **arguments):
     return result, scatterfit.load_model(directory / "model", trust_code=True)
 
 
-def test_logs_that_end_on_a_weekend_predict_the_next_week(tmp_path):
-    result, model = train_module(tmp_path)
+@pytest.mark.parametrize("arguments", [{}, {"mask_kind": "float"}, {"mask_kind": "bool"}], ids=str)
+def test_logs_that_end_on_a_weekend_predict_the_next_week(tmp_path, arguments):
+    result, model = train_module(tmp_path, **arguments)
     holdout, later = generate_day(14), generate_days(15, 22)
     assert model.predict(later).mean() == pytest.approx(np.mean(later["probability"]), rel=0.025)
     calibration = model.predict(holdout).mean() / np.mean(holdout["label"])
@@ -59,3 +80,11 @@ def test_logs_that_end_on_a_weekend_predict_the_next_week(tmp_path):
 @pytest.mark.parametrize("arguments", [{"is_scaled": True}, {"positive_weight": 3.0}])
 def test_other_loss_or_scaled_bias_is_left_as_trained(tmp_path, arguments):
     assert train_module(tmp_path, **arguments)[0].intercept is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset precedes the clamp")
+def test_metrics_of_a_clamped_logit_are_those_of_the_export(tmp_path):
+    result, model = train_module(tmp_path, is_clamped=True)
+    holdout = generate_day(14)
+    calibration = model.predict(holdout).mean() / np.mean(holdout["label"])
+    assert result.metrics.calibration == pytest.approx(calibration, rel=1e-4)

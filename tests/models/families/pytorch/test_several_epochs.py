@@ -60,14 +60,25 @@ def test_warm_start_of_dcn_keeps_what_its_base_has_learned_about_rare_users(tmp_
     assert measure_warm_start(tmp_path, days, 6, categorical=["user", "item"]) < 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a linear module needs its epochs")
-def test_module_with_hidden_layers_is_not_worse_than_a_constant(tmp_path, monkeypatch):
-    (tmp_path / "hidden_layers.py").write_text(MODULE_SOURCE)
-    monkeypatch.syspath_prepend(tmp_path)
-    _, train, holdout = write_days(tmp_path)
-    job = {
-        "data": {"train": train, "holdout": holdout},
-        "model": {"type": "torch", "builder": "hidden_layers:build_model"},
+def create_overfitted_job(directory, train, **data):
+    (directory / "hidden_layers.py").write_text(MODULE_SOURCE)
+    builder = {"builder": "hidden_layers:build_model", "import_directory": str(directory)}
+    return {
+        "data": {"train": train, **data},
+        "model": {"type": "torch", **builder},
         "training": {"shard_count": 1, "epoch_count": 8, "round_count": 8},
     }
+
+
+def test_module_that_is_worse_than_a_constant_on_its_holdout_fails(tmp_path):
+    _, train, holdout = write_days(tmp_path)
+    with pytest.raises(scatterfit.errors.ModelError, match=r"worse than a constant.*epoch_count"):
+        scatterfit.train_reference(create_overfitted_job(tmp_path, train, holdout=holdout))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a linear module needs its epochs")
+def test_module_with_hidden_layers_is_not_worse_than_a_constant(tmp_path):
+    _, train, holdout = write_days(tmp_path)
+    job = create_overfitted_job(tmp_path, train, holdout=holdout)
+    job["training"]["divergence_check_fraction"] = 0
     assert scatterfit.train_reference(job).metrics.normalized_entropy < 1.05

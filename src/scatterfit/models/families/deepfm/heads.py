@@ -34,7 +34,7 @@ class HeadSpec:
     embedding_width: int
     has_all_rows: bool
     plans: Sequence[RoundPlan]
-    """Those of a model that has only this head's rows."""
+    """Those of a model that has only this head's rows. They end with the head's last epoch."""
     parameter_exchange: DenseExchange
     moment_exchange: DenseExchange
 
@@ -49,15 +49,18 @@ class Head:
 
 
 class HeadTask:
-    """Trains a copy of a head's dense arrays in the round of `plan`."""
+    """Trains a copy of a head's dense arrays in the round of `plan`, if there is one."""
 
-    def __init__(self, head: Head, plan: RoundPlan) -> None:
+    def __init__(self, head: Head, plan: RoundPlan | None) -> None:
         self._head = head
         self._plan = plan
-        self._dense = create_dense_state(head.network, head.second_moments, plan.batch_size)
+        batch_size = head.spec.plans[0].batch_size
+        self._dense = create_dense_state(head.network, head.second_moments, batch_size)
         self.totals = Statistics()
 
     def train_rows(self, table: Floats, batch: RowBatch, log: UndoLog) -> Statistics:
+        if self._plan is None:
+            return Statistics()
         steps, row_index = self._head.spec.step_settings, self.totals.row_count
         width = self._head.spec.embedding_width
         part = train_batch(self._dense, steps, self._plan, table, batch, row_index, log, width)
@@ -97,17 +100,18 @@ def derive_head_settings(
     )
 
 
-def plan_head_round(
-    spec: HeadSpec, run_plan: RoundPlan, history: Sequence[Statistics]
-) -> RoundPlan:
+def plan_head_round(spec: HeadSpec, history: Sequence[Statistics]) -> RoundPlan | None:
     """Return the plan of the round after `history`, which has the totals of this head's rows.
 
     Those may lie in a part of the input, as closed rows do. So the head's step sizes follow its own
-    progress. They decay no later than those of `run_plan`, which the merge rule assumes.
+    progress. They decay no later than those of the run, which the merge rule assumes. The
+    result is None after the head's last epoch.
     """
-    if spec.has_all_rows:
-        return run_plan
+    if len(history) >= len(spec.plans):
+        return None
     plan = spec.plans[len(history)]
+    if spec.has_all_rows:
+        return plan
     counts = [totals.row_count / plan.batch_size for totals in history]
     earlier_counts = (count / p.shard_count for count, p in zip(counts, spec.plans, strict=False))
     remaining_count = plan.decay_step_count / DECAY_FRACTION - math.fsum(counts) / plan.shard_count

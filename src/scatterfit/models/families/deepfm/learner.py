@@ -118,10 +118,13 @@ class DeepFmLearner:
         history = select_head_history(history, label_index)
         steps = head.spec.step_settings
         subject = f" of data.label[{label_index}]" if len(self._heads) > 1 else ""
-        check_progressive_loss(
-            history, spec.training, float(steps.bias), float(steps.high_weight), subject
+        training = msgspec.structs.replace(
+            spec.training, negative_sampling_rate=steps.negative_rate
         )
-        return HeadTask(head, plan_head_round(head.spec, spec.plans[len(history)], history))
+        check_progressive_loss(
+            history, training, float(steps.bias), float(steps.high_weight), subject
+        )
+        return HeadTask(head, plan_head_round(head.spec, history))
 
 
 def _count_blocks(

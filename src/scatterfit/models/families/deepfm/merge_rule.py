@@ -4,6 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from scatterfit.config.model import DEFAULT_RANK
+from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import ColumnEncodings, ColumnGroup, Kind
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
@@ -21,6 +23,10 @@ from scatterfit.models.network.table_rule import (
 LINEAR_COLLINEARITY = 1.25
 FACTOR_COLLINEARITY = 3.0
 """Per field. The factors' accumulator is only the mean over their columns, so 1 can oscillate."""
+MIN_SHARED_FRACTION = 0.15
+LINEAR_SHARED_SLOPE = 2.0
+FACTOR_SHARED_SLOPE = 20.0
+"""Both collinearities grow with the fraction of fields that two rows share, beyond that minimum."""
 LATE_COLLINEARITY_RATIO = 0.5
 EARLY_ROUND_FRACTION = 0.4
 """On large shards only the early rounds oscillate, and the collinearity falls during those."""
@@ -35,12 +41,13 @@ class DeepFmRule(ConvergenceRule):
         shape: RowShape,
         steps: StepSettings,
         plans: Sequence[RoundPlan],
-        field_count: int,
+        summary: InputSummary,
         has_large_shards: bool,
     ) -> None:
         width = shape.parameter_count
-        linear = ParameterGroup(0, 1, *steps.linear[:2], LINEAR_COLLINEARITY * field_count)
-        factors = ParameterGroup(1, width, *steps.factor[:2], FACTOR_COLLINEARITY * field_count)
+        collinearities = _derive_collinearities(summary, width - 1)
+        linear = ParameterGroup(0, 1, *steps.linear[:2], collinearities[0])
+        factors = ParameterGroup(1, width, *steps.factor[:2], collinearities[1])
         super().__init__((linear, factors), plans)
         self._late_ratio = LATE_COLLINEARITY_RATIO if has_large_shards else 1.0
         self.update_encodings: ColumnEncodings = (
@@ -67,6 +74,24 @@ class DeepFmRule(ConvergenceRule):
         if plan.shard_count == 1:  # No other shard averages out the noise of sampling.
             local_update[:, -1] = 1
         return local_update
+
+
+def _derive_collinearities(summary: InputSummary, rank: int) -> tuple[float, float]:
+    """Return those of the linear weights and of the factors. See journal/merge-stability.md.
+
+    All hash buckets of a row correct its error together, also the elements of one list. Rows that
+    share most fields have parallel slopes, along which all columns of the factors do so too.
+    """
+    field_count = summary.total_field_count
+    if (overlap := summary.overlap) is None:
+        return LINEAR_COLLINEARITY * field_count, FACTOR_COLLINEARITY * field_count
+    mean_count = max(summary.mean_value_count, 1)
+    # The size of the row that a random value is in, since a few long lists can oscillate alone.
+    value_count = max(mean_count + overlap.value_count_variance / mean_count, field_count)
+    excess = max(overlap.shared_field_count / field_count - MIN_SHARED_FRACTION, 0)
+    linear = LINEAR_COLLINEARITY + LINEAR_SHARED_SLOPE * excess
+    factor = (FACTOR_COLLINEARITY + FACTOR_SHARED_SLOPE * excess) * max(rank / DEFAULT_RANK, 1)
+    return linear * value_count, factor * value_count
 
 
 @kernel

@@ -21,6 +21,7 @@ from scatterfit.models.families.deepfm.heads import HeadSpec, derive_head_settin
 from scatterfit.models.families.deepfm.layers import Network, initialize_layers
 from scatterfit.models.families.deepfm.learner import DeepFmLearner, DeepFmSpec
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
+from scatterfit.models.families.deepfm.settings import select_head_training
 from scatterfit.models.families.fm.settings import derive_encoding_settings
 from scatterfit.models.families.fm.shape import RowShape
 from scatterfit.models.families.fm.step_sizes import derive_step_settings
@@ -48,12 +49,13 @@ def create_deepfm_model(
     encoding: EncodingSettings | None,
 ) -> TableModel:
     """`encoding` overrides the settings that follow from `training.encoding`."""
+    job_training = training
     if is_large := has_large_shards(summary, training.shard_count):
         training = _lower_factor_rate(training)
     # Every shard descends the log loss itself, as the pilot round of type `fm` does.
     step_settings = derive_step_settings(training, summary, is_pilot=True)
     plans = _list_plans(training, summary)
-    rule = DeepFmRule(shape, step_settings, plans, summary.total_field_count, is_large)
+    rule = DeepFmRule(shape, step_settings, plans, summary, is_large)
     encoding = encoding or derive_encoding_settings(training, summary, hash_bucket_count)
     network = initialize_layers(widths, training.seed)
     moments = np.zeros_like(network.parameters)
@@ -61,16 +63,19 @@ def create_deepfm_model(
         LayerExchange(network.parameters, _list_matrices(network), plans, grid),
         DenseExchange("RMSProp's second moments", moments, OuterStep(), grid),
     )
-    heads = [
-        HeadSpec(
-            derive_head_settings(training, summary, index),
-            shape.parameter_count,
-            rows.row_count == summary.row_count,
-            _list_plans(training, rows),
-            *dense_exchanges,
+    heads = []
+    for index, rows in enumerate(map(summary.select_head, range(len(summary.heads) or 1))):
+        head_training = select_head_training(job_training, summary, index)
+        head_training = _lower_factor_rate(head_training) if is_large else head_training
+        heads.append(
+            HeadSpec(
+                derive_head_settings(head_training, summary, index),
+                shape.parameter_count,
+                rows.row_count == summary.row_count,
+                _list_plans(head_training, rows),
+                *dense_exchanges,
+            )
         )
-        for index, rows in enumerate(map(summary.select_head, range(len(summary.heads) or 1)))
-    ]
     spec = DeepFmSpec(
         training=training,
         table=create_table_spec(

@@ -1,14 +1,15 @@
 """The keys and defaults of type `deepfm`. Imports no kernel. See journal/deepfm.md."""
 
 import math
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 
 from scatterfit.config.job import convert_table
-from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
 from scatterfit.config.section import ConfigSection
 from scatterfit.core.rows import InputSummary
+from scatterfit.core.schedule import count_rounds
 from scatterfit.models.families.fm.settings import FmSettings
 from scatterfit.models.network.defaults import apply_schedule_defaults
 
@@ -18,6 +19,7 @@ MIN_DEFAULT_DENSE_RATE = 0.0003
 MAX_DENSE_RATE_ROW_COUNT = 50_000_000
 """Beyond this, the default falls with the square root of the row count."""
 
+Training = TypeVar("Training", bound=TrainingConfig)
 Width = Annotated[int, msgspec.Meta(ge=1, le=1024)]
 
 
@@ -47,6 +49,23 @@ def read_hidden_widths(model: ModelConfig) -> tuple[int, ...]:
 def list_layer_widths(model: ModelConfig, summary: InputSummary) -> tuple[int, ...]:
     """Return the widths of the network's input, its hidden layers and its output."""
     return (1 + model.rank) * summary.total_field_count, *read_hidden_widths(model), 1
+
+
+def select_head_training(
+    training: ResolvedTraining, summary: InputSummary, label_index: int
+) -> ResolvedTraining:
+    """Return `training` with the tuned settings of one head, and with the rounds of its epochs."""
+    values = training.tuned.get_head_values(label_index) if training.tuned else {}
+    round_count = count_rounds(training, values.get("epoch_count", training.epoch_count))
+    training = msgspec.structs.replace(training, round_count=round_count, **values)
+    return limit_head_sampling(training, summary, label_index)
+
+
+def limit_head_sampling(training: Training, summary: InputSummary, label_index: int) -> Training:
+    """`negative_sampling_rate` drops rows without a click, and a conditional head has none."""
+    if label_index in summary.conditional_label_indices:
+        return msgspec.structs.replace(training, negative_sampling_rate=1.0)
+    return training
 
 
 def apply_network_defaults(

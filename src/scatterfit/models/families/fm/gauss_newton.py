@@ -45,6 +45,10 @@ from scatterfit.models.families.fm.step_sizes import (
 )
 from scatterfit.models.families.fm.undo_log import LocalChanges
 
+MAX_SHARED_STEP = 0.8
+"""The factors of the fields that most rows share move alike. This bounds the sum of their steps,
+half of whose square the linearization omits. See journal/merge-stability.md."""
+
 
 class GroupSettings(NamedTuple):
     """The owner's settings for the linear weights or for the factors."""
@@ -129,6 +133,7 @@ def _derive_group_settings(
     # Under label noise, the best learning rates fall faster with the field count than the defaults.
     ratio = math.sqrt(math.sqrt(4 / root))
     cube = ratio * ratio * ratio
+    shared_count = summary.overlap.shared_field_count if summary.overlap else 0
     linear = GroupSettings(
         collinearity=interpolate(0.21, 0.226, 0.35) * field_count,
         learning_rate=interpolate(1.16 * ratio, 1.16 * ratio, 0.8) * rates.linear_learning_rate,
@@ -146,7 +151,7 @@ def _derive_group_settings(
         precision=0.0,
         momentum=interpolate(0.07, 0.21, 0.25),
         saturated_momentum=interpolate(0.26, 0.38, 0.3),
-        max_step=interpolate(0.25, 0.33, 0.4) / root,
+        max_step=min(interpolate(0.25, 0.33, 0.4) / root, MAX_SHARED_STEP / max(shared_count, 1)),
         max_step_growth=0.0,
     )
     return linear, factor

@@ -38,11 +38,16 @@ def compute_probe_outputs(network: Network, summary: InputSummary) -> tuple[floa
 
     The result is empty if the module rejects those values.
     """
-    module = network.module
+    return _replace_and_probe(network, summary, _generate_tensor)
+
+
+def _replace_and_probe(
+    network: Network, summary: InputSummary, create_tensor: Callable[[str, Tensor], Tensor]
+) -> tuple[float, ...]:
     try:
         with seed_random_state(0), translate_errors("probing the module"):
-            for name, tensor in list_tensors(module, is_sorted=True):
-                tensor.data = _generate_tensor(name, tensor)
+            for name, tensor in list_tensors(network.module, is_sorted=True):
+                tensor.data = create_tensor(name, tensor)
             [(outputs, _)] = network.iterate_outputs([_generate_rows(summary)])
     except ModelError:
         return ()
@@ -90,7 +95,16 @@ def find_intercept_name(
     """
     if model.task != "binary" or not _has_log_loss(network := build_network()):
         return None
-    outputs = compute_probe_outputs(network, summary)
+    name = _find_added_parameter(network, summary, _generate_tensor)
+    if name is None and summary.has_version_7_evaluation:
+        return _find_added_parameter(build_network(), summary, _perturb_tensor)
+    return name
+
+
+def _find_added_parameter(
+    network: Network, summary: InputSummary, create_tensor: Callable[[str, Tensor], Tensor]
+) -> str | None:
+    outputs = _replace_and_probe(network, summary, create_tensor)
     state = network.module.state_dict(keep_vars=True)
     use_counts = Counter(map(id, state.values()))
     for name, tensor in sorted(network.module.named_parameters()) if outputs else ():
@@ -124,6 +138,15 @@ def _generate_tensor(name: str, tensor: Tensor) -> Tensor:
     else:  # A variance must be positive.
         pattern = pattern / 4 + (0 if tensor.requires_grad else 1)
     return torch.from_numpy(np.resize(pattern.astype(np.float32), tensor.shape)).to(tensor.dtype)
+
+
+def _perturb_tensor(name: str, tensor: Tensor) -> Tensor:
+    """Like `_generate_tensor`, but a constant such as a mask keeps its zeros and its integers."""
+    if tensor.requires_grad:
+        return _generate_tensor(name, tensor)
+    if not tensor.is_floating_point():
+        return tensor.data
+    return tensor.data * (1 + _generate_tensor(name, tensor).abs())
 
 
 def _generate_rows(summary: InputSummary) -> RowBatch:

@@ -1,0 +1,71 @@
+# The stability of the merge
+
+`deepfm` oscillated on shards with a list feature, with a high rank, and with many nearly constant fields. All three have one cause.
+The owner multiplies the mean change of a hash bucket by up to `1 / f`, where `f = 1 − exp(−c·t)` is a shard's convergence fraction.
+If `N` parameters correct one error together, the gain in that direction is up to `N / c`, and with a Nesterov momentum of 0.7 any
+gain above 1.42 grows. The collinearity `c` was a constant per field, but `N` depends on the rows and the rank:
+
+- Each element of a list counts as a field, because its curvature is that of its squared value.
+- The factors' accumulator is the mean over their columns. If rows agree in most fields, their slopes are parallel, and all columns
+  count.
+
+The figures are simulated with the product's learner and merge on two slices, one run each unless two are given. A loss is the expected
+log loss above the truth's in millinats, and a percentage is the share of the possible gain.
+
+## Constant collinearities
+
+These cost too much on rows that never oscillated. The pairs are the linear and the factor collinearity per field.
+
+| Rows | 1.25, 3 (before) | 1.25, 7 | 2.5, 7 | 1.25, 14 | 2.5, 14 |
+| --- | --- | --- | --- | --- | --- |
+| 40 flags, 8M rows, 300 shards | 62.85 | 0.63 | 0.05 | 0.02 | 0.02 |
+| 40 flags, 2M rows, 200 shards | 10.25 | 0.55 | 0.95 | 0.67 | 0.16 |
+| 8 Zipf fields, 500,000 rows, 32 shards | 9.20 | 8.02 | 8.00 | 8.11 | 8.04 |
+| `cubic`, 8M rows, 32 shards (measured) | 9.07, 9.12 | 9.15, 9.19 | 9.16, 9.18 | 9.38, 9.44 | |
+| `trees`, the same | 11.29 | 11.48 | | 11.69 | |
+
+## The rule
+
+Inspection measures in which share of the fields two rows agree. That is 0.82 for the flags, 0.28 for the Zipf fields, 0.07 to 0.09 for
+`cubic`, `mlp` and `trees`, and 0.14 for `streams`. Beyond 0.15, both collinearities grow with it. That of the factors is also
+proportional to a rank above 7. Both count a row's values instead of its fields, weighted by the row's size, since a tenth of the rows
+with long lists can oscillate alone. So those four generators keep their bits, and their retained gains.
+
+| Rows and shards | One shard | Before | Now |
+| --- | --- | --- | --- |
+| A list of 30 of 200 ids, 32 shards | 1.61 | Diverged | 1.57 |
+| A list of 100 of 100,000 ids, 32 shards, with about the rule's values set directly | 9.55 | Diverged | 9.59 |
+| 8 Zipf fields, rank 32, 16 shards | 6.55 | 28.26 | 6.71 |
+| The same with rank 64 and 32 shards | 6.61 | 15,589 | 6.57 |
+| 27 very skewed fields, 16 shards | 1.62 | 5.63 | 1.63 |
+| 40 fields of 3 values, 64 shards | 0.73 | 35.89 | 0.90 |
+| 40 flags, 2M rows, 200 shards | | 10.25 | 0.09 |
+
+Giving each element the full curvature of its row, as `fm` does, was not needed. It costs `fm` [2 to 6 points](lists-and-weights.md),
+also on one shard.
+
+Twelve random workloads of another generator decided nothing. They have 600,000 rows, up to 100 flags, lists of up to 100 ids and
+ranks of 7, 24 and 64. None diverged. They retained at least 99% of one shard's gain on 8 shards, 97% on 48, and 94% on 300.
+
+## `fm` on nearly constant fields
+
+Here the linearization fails. The first merge moved the factors of 100 flags in one direction, each by the trust region's radius, and
+the omitted second-order term raised the mean logit by 2.7. The radius is now at most 0.8 over the number of shared fields. That alone
+learns slowly, so an input whose rows share 10 fields has a pilot round at any size.
+
+| 100 flags | Before | Radius of 0.8 | A pilot | Both |
+| --- | --- | --- | --- | --- |
+| `fm`, 80,000 rows, 32 shards | 96.3%, after a round with twice a constant's loss | 83.4% | 99.6% | 99.6% |
+| `fm`, 80,000 rows, 128 shards | Diverged | 67.1% | 99.6% | 99.6% |
+| `fm`, 10,000 rows, 32 shards | 38.9% | 53.5% | Diverged | 75.6% |
+| `fm`, 80,000 rows, 128 shards, 2 epochs, which have no pilot | Diverged | 94.8% | | |
+| `deepfm`, 10,000 rows, 32 shards | 43.9% | | 95.9% | |
+
+A radius of 1.3 still diverged on 10,000 rows in two epochs. The cost is that such rows learn more slowly in a job of several epochs or
+without a pilot round.
+
+## Stored runs
+
+A version between checkpoints is read by repeating its merges. The rule therefore follows from `InputSummary.overlap` in the spec, and
+a spec without it gets the earlier constants. The changes to the order, the heads and the evaluation round come from the spec too, so
+a run of kernel version 6 still resumes and replays with its own bits.

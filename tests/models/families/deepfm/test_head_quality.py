@@ -1,0 +1,102 @@
+"""Each head is about as good as a job on its label alone, in any order of labels and rows."""
+
+import numpy as np
+import pytest
+
+import scatterfit
+from scatterfit.config.model import TunedHead, TunedSettings
+from scatterfit.data.inspection import order_choice
+from tests.models import known_truth
+
+LABELS = ["clicked", "converted"]
+HOLDOUT_ROW_COUNT = 30_000
+
+
+def generate_rows(row_count, has_interaction=False):
+    """Return the training rows, and the holdout with each label's true logits."""
+    random = np.random.default_rng(0)
+    count = row_count + HOLDOUT_ROW_COUNT
+    value_counts = [1000, 300] if has_interaction else [100, 30]
+    rows = known_truth.generate_table(random, count, value_counts, 0.5)
+    columns = rows.to_numpy().T
+    click_logits = known_truth.sum_effects(random, columns) - 2
+    click_logits += has_interaction * 2 * known_truth.multiply_factors(random, *columns)
+    conversion_logits = 0.6 * known_truth.sum_effects(random, columns) - 1.5
+    rows["clicked"] = known_truth.draw_labels(random, click_logits)
+    rows["converted"] = rows.clicked & known_truth.draw_labels(random, conversion_logits)
+    holdout = rows.assign(clicked_logit=click_logits, converted_logit=conversion_logits)
+    return rows[:row_count], holdout[row_count:]
+
+
+def measure_shares(train, holdout, labels, training):
+    """Return each label's share of the possible gain. A single label gets its own rows only."""
+    data = {"train": train, "label": labels, "categorical": ["field_0", "field_1"]}
+    if len(labels) > 1:
+        data["conditional_labels"] = {"converted": "clicked"}
+    job = {"data": data, "model": {"type": "deepfm"}, "training": training}
+    scatterfit.train_reference(job, "model")
+    predictions = scatterfit.load_model("model").predict(holdout).reshape(len(holdout), -1)
+    shares = {}
+    for index, label in enumerate(labels):
+        is_scored = (holdout.clicked | (label == "clicked")).to_numpy()
+        logits = holdout[f"{label}_logit"][is_scored]
+        shares[label] = known_truth.measure_gain_share(predictions[is_scored, index], logits)
+    return shares
+
+
+def measure_single_shares(train, holdout, training):
+    clicks = train[train.clicked].reset_index(drop=True)
+    shares = measure_shares(train, holdout, ["clicked"], training)
+    return shares | measure_shares(clicks, holdout, ["converted"], training)
+
+
+def check_shares(shares, expected, tolerance=0.05):
+    for label in LABELS:
+        assert expected[label] > 0.3
+        assert shares[label] > expected[label] - tolerance, label
+
+
+@pytest.mark.parametrize("labels", [LABELS, LABELS[::-1]], ids="-".join)
+def test_each_head_is_tuned_like_a_job_of_its_own(labels):
+    train, holdout = generate_rows(120_000, has_interaction=True)
+    training = {"shard_count": 1}
+    expected = measure_single_shares(train, holdout, training)
+    check_shares(measure_shares(train, holdout, labels, training), expected)
+
+
+@pytest.mark.parametrize("labels", [LABELS, LABELS[::-1]], ids="-".join)
+def test_negative_sampling_keeps_the_rows_of_a_conditional_head(labels):
+    train, holdout = generate_rows(60_000)
+    training = {"shard_count": 1, "tune": False}
+    expected = measure_shares(train, holdout, labels, training)["converted"]
+    shares = measure_shares(train, holdout, labels, training | {"negative_sampling_rate": 0.03})
+    assert shares["converted"] == pytest.approx(expected, abs=0.02)
+
+
+@pytest.mark.parametrize("labels", [LABELS, LABELS[::-1]], ids="-".join)
+@pytest.mark.parametrize("sort_keys", [["clicked"], ["converted"], LABELS], ids="-".join)
+@pytest.mark.parametrize("is_ascending", [False, True])
+def test_rows_may_be_sorted_by_any_label(labels, sort_keys, is_ascending):
+    train, holdout = generate_rows(60_000)
+    training = {"shard_count": 4, "tune": False}
+    expected = measure_shares(train, holdout, labels, training)
+    train = train.sort_values(sort_keys, ascending=is_ascending, kind="stable", ignore_index=True)
+    check_shares(measure_shares(train, holdout, labels, training), expected)
+
+
+@pytest.mark.parametrize("labels", [LABELS, LABELS[::-1]], ids="-".join)
+@pytest.mark.parametrize("sort_keys", [["clicked"], LABELS], ids="-".join)
+def test_rows_beyond_the_memory_may_be_sorted_by_any_label(labels, sort_keys, monkeypatch):
+    monkeypatch.setattr(order_choice, "MAX_RESIDENT_SIZE", 0)
+    train, holdout = generate_rows(1_500_000)
+    train = train.sort_values(sort_keys, kind="stable")
+    train.astype(int).to_csv("train.csv", index=False)
+    shares = measure_shares("train.csv", holdout, labels, {"shard_count": 4, "tune": False})
+    assert min(shares.values()) > 0.9
+
+
+def test_head_values_apply_only_to_keys_that_tuning_has_chosen():
+    heads = TunedHead(0.4, 0.1, 1), TunedHead(0.2, 0.1, 4)
+    tuned = TunedSettings(row_count=9, linear_learning_rate=0.4, heads=heads)
+    assert tuned.get_head_values(1) == {"linear_learning_rate": 0.2}
+    assert tuned.describe() == "linear_learning_rate = 0.4 (by label: [0.4, 0.2]) (on 9 rows)"

@@ -1,0 +1,80 @@
+"""With defaults, shards retain the gain of one shard, whatever the shape of the rows."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import scatterfit
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.inspection.row_overlap import measure_overlap
+from tests.models import known_truth
+
+ROW_COUNT = 200_000
+HOLDOUT_ROW_COUNT = 10_000
+
+
+def generate_rows(shape, row_count):
+    """Return the features, and the true logits."""
+    random = np.random.default_rng(0)
+    if shape == "flags":
+        flags = (random.random((row_count, 100)) < 0.1).astype(np.int8)
+        return pd.DataFrame(flags).add_prefix("flag_"), 3.0 * flags[:, :5].sum(axis=1) - 1.5
+    value_counts, exponent = {"few values": ([3] * 40, 0)}.get(shape, ([2000, 50, 20, 5, 3], 1.5))
+    rows = known_truth.generate_table(random, row_count, value_counts, exponent)
+    logits = known_truth.sum_effects(random, rows.to_numpy().T) - 1.5
+    if shape.endswith("lists"):
+        lengths = random.poisson(60, row_count)
+        lengths *= random.random(row_count) < (0.1 if shape == "some long lists" else 1)
+        tags = known_truth.draw_zipf(random, lengths.sum(), 300, 0.5)
+        row_indices = np.repeat(np.arange(row_count), lengths)
+        logits += np.bincount(row_indices, random.normal(0, 0.1, 300)[tags], row_count)
+        rows["tags"] = np.split(tags, lengths.cumsum()[:-1])
+    return rows, logits
+
+
+@pytest.mark.parametrize(
+    ("shape", "model", "row_count", "shard_count"),
+    [
+        ("long lists", {"type": "deepfm"}, ROW_COUNT, 16),
+        ("some long lists", {"type": "deepfm"}, ROW_COUNT, 16),
+        ("skewed", {"type": "deepfm", "rank": 64}, ROW_COUNT, 16),
+        ("few values", {"type": "deepfm"}, 500_000, 64),
+        ("flags", {"type": "deepfm"}, 10_000, 32),
+        ("flags", {"type": "fm"}, 80_000, 32),
+        ("flags", {"type": "fm"}, 80_000, 128),
+    ],
+    ids=str,
+)
+def test_shards_retain_the_gain_of_one_shard(shape, model, row_count, shard_count):
+    rows, logits = generate_rows(shape, row_count + HOLDOUT_ROW_COUNT)
+    labels = known_truth.draw_labels(np.random.default_rng(1), logits)
+    data = {"train": rows.assign(label=labels)[:row_count], "categorical": list(rows)}
+    shares = []
+    for count in (1, shard_count):
+        job = {
+            "data": data,
+            "model": model | {"parameter_count": 20_000 * (1 + model.get("rank", 7))},
+            "training": {"shard_count": count, "tune": False},
+        }
+        scatterfit.train_reference(job, f"model-{count}")
+        predictions = scatterfit.load_model(f"model-{count}").predict(rows[row_count:])
+        shares.append(known_truth.measure_gain_share(predictions, logits[row_count:]))
+    assert shares[0] > 0.85
+    assert shares[1] > 0.95 * shares[0]
+
+
+def test_overlap_is_that_of_all_pairs_of_rows():
+    random = np.random.default_rng(0)
+    hashes = random.integers(0, [1, 2, 9], (60, 3), np.uint32)
+    lists = [set(random.choice(8, random.integers(6), replace=False)) for _ in hashes]
+    lengths = np.array([[len(values)] for values in lists], np.int32)
+    elements = np.array([value for values in lists for value in values], np.uint32)
+    rows = RowBatch(np.zeros(60, np.float32), hashes, list_lengths=lengths, list_hashes=elements)
+    shared_counts = [
+        (hashes[first] == hashes[second]).sum() + len(lists[first] & lists[second]) / lengths.mean()
+        for first in range(60)
+        for second in range(first)
+    ]
+    overlap = measure_overlap(rows)
+    assert overlap.shared_field_count == pytest.approx(np.mean(shared_counts))
+    assert overlap.value_count_variance == pytest.approx(lengths.var())
