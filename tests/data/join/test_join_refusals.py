@@ -117,3 +117,10 @@ def test_keys_that_partly_differ_are_refused(row_types, event_types, message):
     event_ids = np.where((IDS % 20 == 0) & (message is None), "-1", event_ids.astype(str))
     with pytest.raises(InvalidInputError, match=message) if message else nullcontext():
         assert join_events(ids=event_ids, row_ids=row_ids).unmatched_event_count == 360
+
+
+@pytest.mark.xfail(strict=True, reason="a table of events cannot declare an optional column")
+def test_a_json_file_whose_events_have_no_key_is_accepted():
+    Path("clicked").mkdir()
+    Path("clicked/organic.jsonl").write_text('{"time": "2026-03-02T06:00:00"}\n')
+    assert join_events().unmatched_event_count == 1

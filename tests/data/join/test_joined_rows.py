@@ -158,3 +158,13 @@ def test_the_answers_of_a_join_without_details_have_their_released_bytes():
     summary, _ = tasks.combine_replies(0, tasks.reply_to_sources(0, list(parts)))
     assert tasks.count_results([summary]) == source.counts
     assert zlib.crc32(summary) == 2468234976
+
+
+@pytest.mark.xfail(strict=True, reason="times are doubles, which round integers above 2^53")
+def test_integer_times_beyond_a_double_select_the_earliest_record():
+    serials = np.arange(100)
+    rows = {"id": serials // 2, "time": serials, "serial": serials, "site": serials % 7}
+    rows |= {"viewed": serials % 3 == 0, "rank": 2**60 - serials}
+    write_streams(StreamSettings(0, 100), {"rows": pa.table(rows)})
+    kept_serials, _ = read_rows(*join_streams(["viewed"], time="rank"), Random(0))
+    assert np.array_equal(kept_serials, serials[1::2])

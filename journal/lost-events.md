@@ -1,0 +1,56 @@
+# One rule for lost events
+
+## The problem
+
+A lost event turns a positive row into a negative one, and nothing else shows it. Release 785eb06d compared each hour's events with
+its rows times the median rate, with exceptions for the first window and for dated paths. It accepted 40 missing hours of 72, a late
+start, days without rare events and gaps after the last row. It refused a campaign's peak and late rows.
+
+## The rule
+
+1. Each row's first event within its window is a *match*. The histogram of their delays, convolved with the rows, predicts the
+   matches of each bin. That covers the start, the end, long windows, filters, ranges and late rows without a special case.
+2. A candidate is an interval with under a tenth of its predicted matches.
+3. Its prediction is scaled by the rate in the same part of the other hours, days or weeks, whichever is lowest. That covers times
+   that are cut to the hour, closed nights and weekends.
+4. It is refused if 30 are still missing, and if 20 are usual there regardless of the rows. The second limit accepts a bot's rows.
+
+If a filter keeps few rows, 30 matches take long. So an interval without any event of any row is also refused if both its
+neighbors and the cycles have 30. The rows that have an id are tested by the same function.
+
+A bin is a minute for up to three weeks of events, and at most 20 minutes. The owners count, because only they know the matches
+and the duplicates. The counts make an answer larger, so `LabelJoin.has_details` keeps the bytes of earlier runs for their repair.
+
+## What was tried
+
+All figures are simulated, with the generator of `tests/data/join/test_lost_events.py`: 1 to 30 days, 600 to 6,000 events, cycles,
+campaigns, late rows, and windows of up to 15 days. Each stream loses 100 events, and at least 10 minutes, at its start, at its end
+and at a random time.
+
+| Version | Result |
+| --- | --- |
+| Bins from the 1st and 99th percentile of the hours | 29 of 1,500 losses accepted: times in another unit widened the bins. Quartiles fixed that |
+| Equal weights for the phases of an interval | 5 of 500 complete streams refused, where stray rows extended the first closed night |
+| No limit by the usual count | 31 of 120 streams with a bot refused. With it, 1 |
+| All events count in the test for filters | 12 of 120 streams with five events per row refused. They are now divided by that factor |
+| As chosen | RESULT |
+
+Hourly bins were rejected without a run, since they miss any gap of under two hours that covers no whole hour. So was a factor for
+each bin from the other days: rare events make it zero almost everywhere.
+
+## What no rule can distinguish
+
+| Loss | The complete stream that looks the same |
+| --- | --- |
+| Few events, or a stream that had few others | Chance, or a campaign with a low rate |
+| Under about three bins | Events that are stamped in batches |
+| A part of an interval's events, such as one of four writers | A lower rate |
+| The same hours of every day or week | Closed hours. With a single day or week, those are refused instead |
+| All events of a campaign with far more rows than the rest | A bot |
+| Everything after the last event, without `data.label_cutoff` | A stream that ends there. The rows are then open, so no label is wrong |
+| One range of delays for rows of a short range | Another distribution of delays |
+| A later time zone | A longer delay |
+
+## Cost
+
+COST
