@@ -26,10 +26,10 @@ and names the marker, which needs a deletion of that same model to be paused or 
 clock, and an upload checks its own marker before it commits.
 
 `model.json` is created, never overwritten, from the description in the stored tensor file, until both agree. A delayed write of
-`model.json` is therefore refused. A delayed write of the tensor file is not, so the two can differ until that export's next
+`model.json` is therefore refused. The paused commit of a tensor file is not, so the two can differ until that export's next
 requests, or until the next export if it is killed just then. No order of unconditional writes to two keys avoids that.
 
 ## Cost
 
-Counted in the in-memory store: an export without table files sends about 12 more small requests, and lists nothing. One with
-table files also lists its prefix once.
+From the code: an export without table files sends about 12 more small requests, and lists nothing. One with table files also
+lists its markers and, once, its prefix.

@@ -34,8 +34,9 @@ def test_export_and_promoted_model_predict_the_released_bits(tmp_path, platform)
     scatterfit.export_promoted("ads", tmp_path / "promoted", platform=platform)
     rows = generate_rows()[streams.FEATURES][:50]
     for name in ("export", "promoted"):
-        assert scatterfit.load_model(tmp_path / name).predict(rows).tolist() == (
-            EXPECTED["predictions"]
+        assert (
+            scatterfit.load_model(tmp_path / name).predict(rows).tolist()
+            == (EXPECTED["predictions"])
         )
 
 

@@ -12,8 +12,11 @@ from scatterfit.fleet.meter import STOP_FRACTION
 from scatterfit.nightly.verdicts import read_latest_verdict
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.outcome import record_success
-from scatterfit.protocol.usage import UsageEntry
-from scatterfit.service.events import request_promotion
+from scatterfit.protocol.usage import UsageEntry, list_usage_entries
+from scatterfit.service.connection import Connection
+from scatterfit.service.events import Promote, handle_action, request_promotion
+from scatterfit.service.runs.slice_checks import CheckSlices
+from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.idle_runs import commit_result, start_idle_run
 
 LIMIT_USD = 0.003
@@ -69,3 +72,20 @@ def test_gate_without_a_verdict_gets_more_memory_and_a_cause():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its lifetime ends the gate")
 def test_cost_limit_holds_with_a_frozen_gate():
     assert asyncio.run(compute_cost_ratio(0.1, gate_seconds=900)) <= 1.2
+
+
+def test_bill_includes_the_gate_which_the_limit_has_already_reserved():
+    async def run_gate():
+        platform = ToyPlatform()
+        run = await start_idle_run(platform.store, buckets=platform.buckets, registry={})
+        await commit_result(run)
+        await record_success(run, await find_latest_control(run), "worker", 0.0)
+        for action in (CheckSlices("run", 0, 4, False, "request"), Promote("run")):
+            await handle_action(Connection(platform), action, lambda: 1.5)
+        return await platform.read_usage(run), await list_usage_entries(run.client, run.keys)
+
+    usage, entries = asyncio.run(run_gate())
+    assert (usage.invocation_count, usage.gb_seconds) == (2, 3.0)
+    assert usage.requests.get > 8
+    assert usage.stored_bytes > 0
+    assert sum(entry.cost_usd for entry in entries) == 0

@@ -13,7 +13,6 @@ from safetensors import safe_open
 import scatterfit
 from scatterfit.errors import StoreError
 from scatterfit.models.serving import replacement
-from scatterfit.models.serving.export_files import get_description
 from scatterfit.service import export_upload
 from scatterfit.service.connection import Connection
 from scatterfit.service.export_upload import ExportUpload
@@ -226,7 +225,7 @@ def test_export_to_a_directory_excludes_another_between_its_renames(exports, mon
     write_export("small-0")
     rival.join()
     with safe_open("model/model.safetensors", framework="numpy") as content:
-        assert Path("model/model.json").read_bytes() == get_description(content)
+        assert Path("model/model.json").read_text() == content.metadata()["scatterfit"]
 
 
 def test_export_to_a_directory_deletes_the_temporary_files_of_a_killed_one(exports):

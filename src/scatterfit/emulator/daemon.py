@@ -115,6 +115,8 @@ def open_store(
     directory = emulator_directory / STORE_DIRECTORY_NAME
     for bucket in buckets:
         create_bucket(directory, bucket)
+    with contextlib.suppress(OSError):  # It may be read-only, or another user's.
+        directory.chmod(0o700)
     if is_confirmed:
         (directory / UNCONFIRMED_FILE_NAME).unlink(missing_ok=True)
     else:

@@ -1,7 +1,7 @@
 """What the client needs from the platform on which runs execute."""
 
 from abc import ABC, abstractmethod
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
 
@@ -53,6 +53,14 @@ class FileUploader(Protocol):
     async def list_incomplete_uploads(self, bucket: str) -> list[IncompleteUpload]: ...
 
     async def abort_upload(self, upload: IncompleteUpload) -> None: ...
+
+
+@runtime_checkable
+class ObjectReplacer(Protocol):
+    """An optional method of a `FileUploader`, for a store in which a request can arrive late."""
+
+    async def replace_object(self, location: Location, size: int, read_range: RangeReader) -> None:
+        """Like `upload_object`, but no attempt takes effect after this has returned."""
 
 
 class Platform(ABC):

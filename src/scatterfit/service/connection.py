@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import cached_property
 from random import Random
 
 from scatterfit.config.job import Job
@@ -10,6 +11,7 @@ from scatterfit.platforms.interface import Platform
 from scatterfit.platforms.selection import PlatformSource, create_platform, open_platform
 from scatterfit.protocol.run import Run, open_run
 from scatterfit.storage.client import StoreClient
+from scatterfit.storage.restricted_client import RestrictedClient
 
 
 class Connection:
@@ -22,6 +24,11 @@ class Connection:
 
     def create_billed_client(self, run_id: str) -> StoreClient:
         return StoreClient(self.platform.create_store(run_id), Random())
+
+    @cached_property
+    def restricted_client(self) -> StoreClient:
+        """For what a server reads, which may list only the prefixes of the registry."""
+        return RestrictedClient(self.client.store, Random())
 
     async def open_run(self, run_id: str) -> Run:
         return await open_run(self.client, self.buckets, run_id)

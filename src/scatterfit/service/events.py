@@ -1,8 +1,11 @@
 """The events that the function handles besides workers. Only the heavy ones import kernels."""
 
+import asyncio
 import datetime
 import time
-from collections.abc import Awaitable
+import uuid
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 import msgspec
@@ -15,7 +18,7 @@ from scatterfit.config.platform import (
     StoreConfig,
 )
 from scatterfit.core.concurrency import gather
-from scatterfit.errors import ScatterfitError
+from scatterfit.errors import ScatterfitError, StoreError
 from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.nightly.attempts import claim_attempt
 from scatterfit.nightly.schedules import SubmissionKeys, list_schedule_names, read_schedule
@@ -23,8 +26,10 @@ from scatterfit.nightly.verdicts import read_promotion
 from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
 from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.outcome import has_succeeded, read_success
+from scatterfit.protocol.records import encode_record
 from scatterfit.protocol.replay import read_replay_view
-from scatterfit.protocol.run import read_run
+from scatterfit.protocol.run import Run, read_run
+from scatterfit.protocol.usage import UsageEntry, UsageSnapshot
 from scatterfit.service.connection import Connection
 from scatterfit.service.doctor.results import Diagnose
 from scatterfit.service.runs.slice_checks import CheckSlices, handle_slice_check
@@ -33,6 +38,7 @@ SUBMISSION_MEMORY_MB = 3008
 MAX_SUBMISSION_RETRY_SECONDS = 900
 """Logs that arrive late are picked up within this time."""
 MAX_PROMOTION_RETRY_SECONDS = 86_400
+USAGE_TIMEOUT_SECONDS = 2.0
 
 
 class Promote(msgspec.Struct, frozen=True, tag="promote"):
@@ -59,9 +65,14 @@ class ServiceEvent(msgspec.Struct, frozen=True, kw_only=True):
 
 
 async def handle_action(
-    connection: Connection, action: Promote | Submit | CheckSlices | Diagnose | None
+    connection: Connection,
+    action: Promote | Submit | CheckSlices | Diagnose | None,
+    get_gb_seconds: Callable[[], float] = lambda: 0.0,
 ) -> str:
-    """Return a description of the outcome. Any action may be delivered more than once."""
+    """Return a description of the outcome. Any action may be delivered more than once.
+
+    `get_gb_seconds` returns the function time of this invocation so far, for the bill of a run.
+    """
     if isinstance(action, Submit):
         from scatterfit.service.scheduling.submission import submit_scheduled_job
 
@@ -71,14 +82,13 @@ async def handle_action(
     if isinstance(action, Promote):
         from scatterfit.service.runs.promotion import repair_and_promote
 
-        run = await connection.open_run(action.run_id)
-        run.client = connection.create_billed_client(action.run_id)
         platform = connection.platform
-        return repr(await repair_and_promote(platform.create_launcher(), run, platform=platform))
+        async with _open_billed_run(connection, action.run_id, get_gb_seconds) as run:
+            launcher = platform.create_launcher()
+            return repr(await repair_and_promote(launcher, run, platform=platform))
     if isinstance(action, CheckSlices):
-        run = await connection.open_run(action.run_id)
-        run.client = connection.create_billed_client(action.run_id)
-        return f"{action}: {'intact' if await handle_slice_check(run, action) else 'damaged'}"
+        async with _open_billed_run(connection, action.run_id, get_gb_seconds) as run:
+            return f"{action}: {'intact' if await handle_slice_check(run, action) else 'damaged'}"
     if isinstance(action, Diagnose):
         from scatterfit.service.doctor.function_checks import diagnose_function
 
@@ -87,6 +97,28 @@ async def handle_action(
     if await has_running_run(connection):
         return UNFINISHED_RUNS_RESPONSE
     return "the watchdog checked all schedules and active runs"
+
+
+@asynccontextmanager
+async def _open_billed_run(
+    connection: Connection, run_id: str, get_gb_seconds: Callable[[], float]
+) -> AsyncIterator[Run]:
+    """Store the usage of a function of the gate when it exits.
+
+    The entry's amount is 0, because the cost limit has reserved the gate's cost from the start.
+    """
+    run = await connection.open_run(run_id)
+    client = run.client = connection.create_billed_client(run_id)
+    try:
+        yield run
+    finally:
+        usage = msgspec.structs.replace(
+            client.usage, invocation_count=1, gb_seconds=get_gb_seconds()
+        )
+        location = UsageEntry(uuid.uuid4().hex, 0, 0.0, is_final=True).get_location(run.keys)
+        with suppress(StoreError, TimeoutError):
+            async with asyncio.timeout(USAGE_TIMEOUT_SECONDS):
+                await client.put(location, encode_record(UsageSnapshot(usage)))
 
 
 async def has_running_run(connection: Connection) -> bool:

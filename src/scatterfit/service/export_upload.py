@@ -23,6 +23,7 @@ from scatterfit.models.serving.export_files import (
     TENSOR_FILE_NAME,
     format_shard_name,
 )
+from scatterfit.platforms.interface import ObjectReplacer
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.service.connection import Connection
 from scatterfit.storage.interface import Location, ObjectInfo, confirm_listings
@@ -179,7 +180,10 @@ class ExportUpload:
                 file.seek(start)
                 return file.read(end - start)
 
-        await self._uploader.upload_object(self._locate_file(name), path.stat().st_size, read_range)
+        upload = self._uploader.upload_object
+        if name == TENSOR_FILE_NAME and isinstance(self._uploader, ObjectReplacer):
+            upload = self._uploader.replace_object
+        await upload(self._locate_file(name), path.stat().st_size, read_range)
 
     def _locate_file(self, name: str) -> Location:
         return locate_export_file(self._url, name)

@@ -27,13 +27,18 @@ def _isolate_user_code(run_id: str | None, is_warm: bool) -> None:
 def handle_event(payload: dict[str, Any], context: Any) -> str:
     """Run a worker, the watchdog, a scheduled submission or a promotion, and describe the exit."""
     start_seconds = next(_start_seconds, 0.0)
+    start_time = time.monotonic() - start_seconds
+
+    def get_gb_seconds() -> float:
+        return (time.monotonic() - start_time) * int(context.memory_limit_in_mb) / 1024
+
     invocation = payload.get("invocation")
     _isolate_user_code(None if invocation is None else invocation["run_id"], not start_seconds)
     if invocation is None:
         from scatterfit.service.events import ServiceEvent, handle_action
 
         event = msgspec.convert(payload, ServiceEvent)
-        return uvloop.run(handle_action(event.open_connection(), event.action))
+        return uvloop.run(handle_action(event.open_connection(), event.action, get_gb_seconds))
     result = handler.handle_event(payload, context, start_seconds)
     if invocation["worker_index"] == 0 and result.is_run_complete:
         # The watchdog would request the promotion too, but only at its next period.

@@ -57,6 +57,10 @@ class Uploader:
         # `StoreClient.put` would time out on a link that is much slower than a worker's.
         await self._client.retry(lambda: self._client.store.put(location, data), MIN_ATTEMPT_COUNT)
 
+    async def replace_object(self, location: Location, size: int, read_range: RangeReader) -> None:
+        """Implements `ObjectReplacer`: a multipart upload can be completed only once."""
+        await self._upload_parts(location, size, read_range)
+
     async def list_incomplete_uploads(self, bucket: str) -> list[IncompleteUpload]:
         """List the whole bucket, because MinIO matches a prefix only if it is a whole key."""
         uploads: list[IncompleteUpload] = []

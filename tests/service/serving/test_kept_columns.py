@@ -2,6 +2,7 @@
 
 from functools import partial
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -36,3 +37,25 @@ def test_kept_column_is_the_stored_one_that_no_expression_reads():
     rows.to_parquet("input.parquet")
     scatterfit.score("model", "input.parquet", "scores", keep_columns="id", platform=ToyPlatform())
     assert pq.read_table("scores")["id"].to_pylist() == rows.id.tolist()
+
+
+@pytest.mark.parametrize("is_int96", [True, False])
+def test_kept_int96_timestamps_stay_instants(is_int96):
+    export_model("model")
+    table = pa.Table.from_pandas(generate_rows(100))
+    times = pa.array(range(100), pa.timestamp("us"))
+    columns = {
+        "time": times,
+        "click": pa.StructArray.from_arrays([times], ["time"]),
+        "views": pa.ListArray.from_arrays(range(101), times),
+    }
+    for name, column in columns.items():
+        table = table.append_column(name, column)
+    options = {"use_deprecated_int96_timestamps": is_int96, "store_schema": False}
+    pq.write_table(table, "input.parquet", **options)
+    names = [*columns, "click.time"]
+    scatterfit.score("model", "input.parquet", "scores", keep_columns=names, platform=ToyPlatform())
+    scores = pq.read_table("scores").combine_chunks()
+    time, click, views, click_time = (scores[name].chunk(0) for name in names)
+    expected = times.cast(pa.timestamp("us", "UTC" if is_int96 else None))
+    assert [time, click.field(0), views.flatten(), click_time] == [expected] * 4

@@ -191,7 +191,7 @@ def test_sharded_model_of_a_registry_outlasts_its_temporary_files(tmp_path, plat
     force_table_shards(monkeypatch)
     scatterfit.train(create_job(tmp_path, 1, name="sharded"), "model", platform=platform)
     with open_model_source("registry:sharded", False, platform) as source:
-        model = source.load_model()
+        model, _ = source.load_model()
     assert len(model.mapped_table.shards) == 2
     expected = scatterfit.load_model("model").predict(tmp_path / "holdout.csv")
     np.testing.assert_array_equal(model.predict(tmp_path / "holdout.csv"), expected)

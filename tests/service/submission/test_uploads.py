@@ -5,6 +5,10 @@ import uuid
 from random import Random
 
 import pytest
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials as BotoCredentials
+from botocore.httpsession import URLLib3Session
 from msgspec.structs import replace
 
 import scatterfit
@@ -29,6 +33,7 @@ from scatterfit.storage.interface import Location
 from tests.jobs import write_job
 from tests.minio import create_s3_client, start_minio
 from tests.proxy import flip_bit, start_proxy
+from tests.service.serving.logs import generate_rows
 
 ID_SUFFIX = "-20240301-020000-0123abcd"
 PART_SIZE = 5 << 20
@@ -272,3 +277,31 @@ def test_plan_counts_confirming_reads(tmp_path, bucket, has_emulated_store):
     extra_count = predict_run(job, profile, environment).usage.requests.get
     extra_count -= unconfirmed.usage.requests.get
     assert (extra_count > 0) == (not has_emulated_store)
+
+
+def test_late_request_of_an_export_does_not_replace_a_later_export(bucket):
+    def record_write(request, body):
+        if request.method in ("PUT", "POST") and "model.safetensors" in request.target:
+            writes.append((request, body))
+        return body
+
+    def export_model(seed):
+        job = {"data": {"train": generate_rows(500, seed), "categorical": ["ad"]}}
+        job |= {"model": {"parameter_count": 5000}, "training": {"tune": False}}
+        return scatterfit.train_reference(job, url, platform=bucket.platform).model_digest
+
+    url = f"s3://{bucket.name}/model"
+    writes = []
+    bucket.proxy.alter_request = record_write
+    export_model(0)
+    bucket.proxy.alter_request = lambda request, body: body
+    digest = export_model(1)
+    assert writes
+    for request, body in writes:
+        signed = AWSRequest(request.method, bucket.proxy.endpoint + request.target, data=body)
+        keys = bucket.platform.credentials
+        identity = BotoCredentials(keys.access_key_id, keys.secret_access_key)
+        S3SigV4Auth(identity, "s3", "us-east-1").add_auth(signed)
+        assert URLLib3Session().send(signed.prepare()).status_code in (200, 404)
+    model = scatterfit.load_model(url, platform=bucket.platform)
+    assert model.description.model_digest == digest

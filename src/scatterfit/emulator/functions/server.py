@@ -59,6 +59,8 @@ class FunctionServer:
         _raise_file_limit()
         log_directory = self.directory / "logs"
         log_directory.mkdir(parents=True, exist_ok=True)
+        with contextlib.suppress(PermissionError):  # It may be another user's.
+            self.directory.chmod(0o700)
         async with contextlib.AsyncExitStack() as stack:
             arbiter_address = arbiter_host, arbiter_listener.getsockname()[1]
             host = FunctionHost(

@@ -16,7 +16,6 @@ import numpy as np
 import safetensors.numpy
 import xxhash
 from numpy.typing import NDArray
-from safetensors import SafetensorError, safe_open
 
 from scatterfit.config.data import DataConfig, Quoting
 from scatterfit.config.features import FEATURE_VERSION
@@ -32,9 +31,7 @@ from scatterfit.data.profile.observed_values import apply_profile
 from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.kernels.arrays import (
-    DIGEST_BLOCK_ROW_COUNT,
     Floats,
-    allocate_rows,
     compute_tensor_digest,
 )
 from scatterfit.kernels.digests import TABLE_NAME, compute_checksum_digest, sum_row_hashes
@@ -45,7 +42,6 @@ from scatterfit.models.serving.export_files import (
     METADATA_KEY,
     TENSOR_FILE_NAME,
     ExportHeader,
-    get_description,
 )
 from scatterfit.models.serving.heads import HeadsPredictor, select_head_tensors
 from scatterfit.models.serving.replacement import ExportWriter, open_export_writer
@@ -67,6 +63,7 @@ from scatterfit.models.serving.table_shards import (
     TableWriter,
     map_table,
 )
+from scatterfit.models.serving.tensor_files import read_local_tensors
 
 if TYPE_CHECKING:
     from scatterfit.data.formats.requests.encoding import RequestEncoder
@@ -366,7 +363,7 @@ def translate_load_errors(path: PathLike, file: PathLike) -> Iterator[None]:
         raise InvalidInputError(f"{path} is not an exported model: {name} is missing") from error
     except InvalidJobError as error:
         raise InvalidInputError(f"cannot load {file}: {error}") from error
-    except (OSError, KeyError, ValueError, SafetensorError, msgspec.DecodeError) as error:
+    except (OSError, KeyError, ValueError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{file} is not a valid exported model: {error}") from error
 
 
@@ -397,23 +394,8 @@ def _read_export(file: Path) -> TrainedModel:
 
 
 def _read_tensor_file(file: Path) -> tuple[ModelDescription, Tensors]:
-    with safe_open(file, framework="numpy") as content:
-        text = get_description(content)
-        names = content.keys()
-        tensors = {name: _read_tensor(content, name) for name in names}
+    text, tensors = read_local_tensors(file)
     return verify_description(text, tensors), tensors
-
-
-def _read_tensor(content: Any, name: str) -> NDArray[Any]:
-    """Rows are read at random, so a table gets huge pages, and no row spans two cache lines."""
-    stored = content.get_slice(name)
-    if name != TABLE_NAME or stored.get_dtype() != "F32" or len(stored.get_shape()) != 2:
-        return cast(NDArray[Any], content.get_tensor(name))
-    table = allocate_rows(*stored.get_shape())
-    for start in range(0, len(table), DIGEST_BLOCK_ROW_COUNT):
-        rows = slice(start, min(start + DIGEST_BLOCK_ROW_COUNT, len(table)))
-        table[rows] = stored[rows]
-    return table
 
 
 def verify_description(text: bytes, tensors: Tensors) -> ModelDescription:

@@ -4,7 +4,6 @@ import os
 import re
 import tempfile
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -54,8 +53,3 @@ def check_replaced_file(directory: OutputPath, name: str, prefix: bytes) -> None
         raise InvalidJobError(
             f"cannot export to {directory}: {name} exists and is not a scatterfit export"
         )
-
-
-def get_description(content: Any) -> bytes:
-    """Return the JSON text in the metadata of an open tensor file."""
-    return str((content.metadata() or {}).get(METADATA_KEY, "{}")).encode()

@@ -5,7 +5,7 @@ import logging
 import msgspec
 
 from scatterfit.core.concurrency import gather
-from scatterfit.errors import InvalidJobError
+from scatterfit.errors import InvalidJobError, StoreUnavailableError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.garbage import (
@@ -69,7 +69,14 @@ async def prune_run(
     control = await find_latest_control(run)
     await run.find_latest_commit()
     if abandon and not has_succeeded(run, control):
-        control = await _abandon_run(launcher, run, control, stalled_epoch)
+        try:
+            control = await _abandon_run(launcher, run, control, stalled_epoch)
+        except StoreUnavailableError:  # A full disk refuses the record, but allows deletions.
+            control = await find_latest_control(run)
+            if control.state not in ("cancelled", "stalled"):
+                raise
+            await run.client.delete(await list_directory(run, "inputs"))
+            control = await _abandon_run(launcher, run, control, stalled_epoch)
     if abandon and control.state != "failed" and not await _abandon_promotion(launcher, run):
         _logger.warning("note: nothing was abandoned: run %s has succeeded", run.spec.run_id)
     initial_bytes = await _count_bytes(run)

@@ -128,8 +128,8 @@ def list_models(
     """Return the promoted models of the job `name`, in order of their numbers."""
 
     async def read_entries(connection: Connection) -> list[RegistryEntry | DamagedEntry]:
-        entries = await _open_registry(connection, name).list_entries()
-        return await add_model_settings(connection.client, connection.buckets, entries)
+        entries = await open_served_registry(connection, name).list_entries()
+        return await add_model_settings(connection.restricted_client, connection.buckets, entries)
 
     with open_connection(platform) as connection:
         return run_coroutine(read_entries(connection))
@@ -146,8 +146,9 @@ def export_promoted(
     from scatterfit.service.runs.export import export_final_version  # Only this needs kernels.
 
     async def export_entry(connection: Connection) -> RegistryEntry:
-        entry = await _open_registry(connection, name).select_entry(number)
-        model = await open_retained_model(connection.client, connection.buckets, entry.run_id)
+        entry = await open_served_registry(connection, name).select_entry(number)
+        client = connection.restricted_client
+        model = await open_retained_model(client, connection.buckets, entry.run_id)
         async with open_output(connection, output_directory) as directory:
             await read_model(model, lambda run: export_final_version(run, directory))
         return entry
@@ -196,5 +197,5 @@ def promote(name: str, run_id: str, *, platform: PlatformSource = None) -> Regis
     return operate_on_run(run_id, platform, promote_model, invokes_functions=True)
 
 
-def _open_registry(connection: Connection, name: str) -> Registry:
-    return Registry(connection.client, connection.buckets, name, is_read_only=True)
+def open_served_registry(connection: Connection, name: str) -> Registry:
+    return Registry(connection.restricted_client, connection.buckets, name, is_read_only=True)

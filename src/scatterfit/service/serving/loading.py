@@ -34,7 +34,7 @@ def load_model(
         from scatterfit.service.serving.store_access import open_store_access
 
         with open_store_access(platform, [name]) as access:
-            model = access.load_export(name)
+            model, _ = access.load_export(name)
         check_trust(model.description.model, name, trust_code)
     else:
         model = export.load_model(path, trust_code=trust_code)

@@ -58,8 +58,8 @@ class ModelFollower:
                 last_message = str(error)
 
     def _refresh_model(self) -> None:
-        if (revision := self._source.read_revision()) != self._revision:
-            model = self._source.load_model()
+        if self._source.read_revision() != self._revision:
+            model, revision = self._source.load_model()
             warm_up_model(model)
             self.current = ServedModel(model, describe_signature(model.description))
             run_id = model.description.metadata.get("run_id") or ""

@@ -30,6 +30,7 @@ from scatterfit.models.serving.score_parts import create_schema, list_kept_batch
 from scatterfit.models.serving.serving_input import ListedFiles
 from scatterfit.planner.choice import MEMORY_STEPS_MB
 from scatterfit.planner.environment import Environment
+from scatterfit.service.serving.kept_instants import mark_instants
 from scatterfit.service.serving.store_access import StoredExport
 
 SAMPLED_FILE_COUNT = 8
@@ -90,7 +91,11 @@ def sample_input(
         is_exact=False,
         layout=replace(layout, unit_offsets=()),
     )
-    kept = [part for batch in batches for part in list_kept_batches(batch)]
+    kept = [
+        mark_instants(part, files[index], listed.source)
+        for index, batch in zip(indices, batches, strict=True)
+        for part in list_kept_batches(batch)
+    ]
     schema = create_schema(description, get_features(config).kept_names, kept)
     row_size = measure_row_size(schema, kept) + 8 * len(config.label_names)
     return InputSample(dataset, schema.serialize().to_pybytes(), math.ceil(PART_SIZE / row_size))

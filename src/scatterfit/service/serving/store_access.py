@@ -44,7 +44,9 @@ class StoreAccess:
         return ListedFiles(files, table_schemas, self.source)
 
     def find_tensor_file(self, name: str) -> InputFile:
-        """Return the current version of the file that commits the export `name`."""
+        """Return the current version of the file that commits the export `name`, or that it is."""
+        if name.endswith(".safetensors") and (file := self.bridge.run(self._find_file(name))):
+            return file
         return self._find_export_files(name, [TENSOR_FILE_NAME])[0]
 
     def list_export(self, file: InputFile) -> StoredExport:
@@ -54,19 +56,22 @@ class StoreAccess:
         directory = file.name.rpartition("/")[0]
         return StoredExport(description, (file, *self._find_export_files(directory, names)))
 
-    def load_export(self, name: str) -> TrainedModel:
-        """Download the export `name`, and start again if another one replaces it meanwhile."""
+    def load_export(self, name: str) -> tuple[TrainedModel, InputFile]:
+        """Download the export `name`, and return it with its tensor file.
+
+        This starts again if another export replaces it meanwhile.
+        """
         while True:
             file = self.find_tensor_file(name)
             try:
-                return load_stored_export(self.list_export(file).files, self.source)
+                return load_stored_export(self.list_export(file).files, self.source), file
             except InvalidInputError:
                 if self.find_tensor_file(name) == file:
                     raise
 
     def _find_export_files(self, name: str, file_names: Sequence[str]) -> list[InputFile]:
         async def find_export_file(file_name: str) -> InputFile:
-            path = name if name.endswith(".safetensors") else f"{name.rstrip('/')}/{file_name}"
+            path = f"{name.rstrip('/')}/{file_name}"
             if (file := await self._find_file(path)) is None:
                 raise InvalidInputError(f"{name} is not an exported model: {path} is missing")
             return file
