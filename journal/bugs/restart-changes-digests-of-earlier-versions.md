@@ -7,5 +7,6 @@
 **Cause:** The bias follows from the input's summary, which the restart revises in the shared `Run`.
 
 **Fix:** `Run.select_stage` gives the inputs of the version's own stage, for the digest and for repeated merges.
+A warm start from the last version before a restart had the same mistake, and selects that stage too.
 
 **Test:** `test_version_has_one_digest_before_and_after_the_restart` in `tests/service/test_restarted_run.py`.

@@ -2,11 +2,16 @@
 
 from contextlib import contextmanager
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pytest
 
 import scatterfit
+from scatterfit.config.job import load_job
+from scatterfit.nightly.warm_start import read_base_summary
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.service.operations import operate_on_run
 from scatterfit.storage.interface import Location
 from tests.jobs import INSTANT_EMULATOR
 from tests.platforms.test_toy_platform import ToyPlatform
@@ -97,3 +102,22 @@ def test_it_is_read_promoted_exported_and_continued(caplog):
     assert (second.warm_start_run, second.model_digest) == (result.run_id, expected.model_digest)
     summary = scatterfit.load_model("model").description.summary
     assert summary.positive_rate == pytest.approx(rows.label.mean())
+
+
+def test_warm_start_from_the_first_training_gets_its_summary():
+    """An unfinished run may end at the commit that restarts its training."""
+    write_logs()
+    platform = ToyPlatform()
+    job = create_job("first.csv", "2026-03-01")
+    with limit_sample():
+        run_id = scatterfit.train(job, platform=platform).run_id
+
+    async def read_summaries(_, run):
+        stored = msgspec.json.decode(run.spec.inputs, type=Inputs).train.summary
+        restart = await run.get_commit(4)
+        assert restart.manifest.revision.summary != stored
+        next_job = load_job(job | {"warm_start_run": run_id, "warm_start_version": 3})
+        return await read_base_summary(next_job, run), stored
+
+    summary, expected = operate_on_run(run_id, platform, read_summaries)
+    assert summary == expected

@@ -126,8 +126,11 @@ def inherit_tuned_settings(job: Job, base: Job) -> Job:
 
 async def read_base_summary(job: Job, base: Run) -> InputSummary:
     """Return the summary that `base` has trained with, which a join or a restart has revised."""
+    if version := job.warm_start_version:  # A restart may follow that version.
+        await base.get_commit(version)
+        return base.get_inputs(base.topology.get_stage(version)).train.summary
     inputs = msgspec.json.decode(base.spec.inputs, type=Inputs)
-    may_be_revised = (inputs.join or inputs.train.label_counting) and not job.warm_start_version
+    may_be_revised = inputs.join or inputs.train.label_counting
     revision = await read_model(base, read_revision) if may_be_revised else None
     return (revision or inputs.train).summary
 
