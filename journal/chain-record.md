@@ -75,6 +75,26 @@ The first version let a fraction hold out rows of an hour that it trained again,
 exempts late rows, and passed 50 seeds of 12 nights with ranges. Counting CSV without its features corrupted the heap,
 because the parser had a token for a field without a buffer.
 
+## Counts instead of guesses about files
+
+Testers of 785eb06d showed that rules about paths and filters overruled the counts: which pattern had selected a removed file,
+whether a path had a template, and whether two filters had the same text. Now the files only choose what is read.
+
+| Question | Decided by |
+| --- | --- |
+| Has an added or restored file the rows of a removed one? | The counts of each hour, or of each day without `data.time` |
+| Has an earlier filter kept the rows that the job selects? | Both filters, evaluated on all those rows |
+| Is a new file a copy? | The counts of whole hours and of sets of whole files |
+
+Comparing only the counts under a changed filter was rejected, since every narrower filter would be refused on unchanged files.
+Applying the earlier filters in the workers would separate mixed hours too, but needs a filter for each file and time in the spec.
+
+The price is a read in the submitting process. After a change of the filter, and every night if it has `{date}`, that process
+decodes the time and the filters' columns of the trained files in the job's selection, and downloads text whole. That was not
+measured on a large input. A job with a fixed filter and without rewrites reads nothing more.
+
+`tests/nightly/test_rewritten_chains.py` follows each row through 7 random nights.
+
 ## Figures
 
 Counting takes 45 to 48 ns for a row of 39 fields (measured, three runs on a loaded machine).

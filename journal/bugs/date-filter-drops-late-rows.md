@@ -11,5 +11,9 @@ never trained.
 from those files, and trains the times at which they kept none. `registry.late_rows` decides an hour in which they kept
 some. Records of earlier releases have no filter, and keep their meaning.
 
+The property test then lost a postponed file that arrived together with a compaction, because it inherited the wider
+filter of the replaced file. Where counts confirm a rewritten file, its record now gets the filter with which they were
+taken.
+
 **Test:** `test_file_that_a_filter_has_postponed_is_trained` and
 `test_wider_filter_of_a_trained_file_needs_a_decision_once` in `tests/nightly/test_late_rows.py`.

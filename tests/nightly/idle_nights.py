@@ -107,10 +107,14 @@ def count_rows(dataset):
     return msgspec.json.decode(msgspec.json.encode({ROW_COUNTS.name: counter.get_value()}))
 
 
-async def finish_run(run):
+async def commit_rows(run):
     train = msgspec.json.decode(run.spec.inputs, type=Inputs).train
     await commit_result(run, row_count=train.summary.row_count, profile=count_rows(train))
     await record_success(run, await find_latest_control(run), "worker", 0.0)
+
+
+async def finish_run(run):
+    await commit_rows(run)
     promotion = await promote_run(run, compare_stored_metrics, 0.0)
     assert promotion.is_promoted, promotion.failures
 

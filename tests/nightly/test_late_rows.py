@@ -242,6 +242,13 @@ def test_file_that_a_filter_has_postponed_is_trained(run_night):
     assert get_rows(run_night(4, filter=condition)) == DAYS[3]
 
 
+def test_file_that_a_new_filter_postpones_beside_a_compaction_is_trained(run_night):
+    write_rows(get_path(0, "late"), LATE_ROWS)
+    replace_day(DAYS[0])
+    assert get_rows(run_night(2, filter=f"user NOT IN {tuple(LATE_ROWS)}")) == DAYS[1]
+    assert get_rows(run_night(3)) == DAYS[2] | LATE_ROWS
+
+
 @pytest.mark.parametrize("policy", ["train", "skip"])
 def test_wider_filter_of_a_trained_file_needs_a_decision_once(run_night, policy):
     assert get_rows(run_night(2, filter="user % 5 > 0")) == {t for t in DAYS[1] if t % 5}
@@ -289,6 +296,20 @@ def test_converted_copy_beside_a_trained_file_is_not_trained(run_night, has_late
     assert get_rows(run_night(2)) == DAYS[1] | (LATE_ROWS if has_late_file else set())
     get_path(0, "part").unlink()
     assert get_rows(run_night(3)) == DAYS[2]
+
+
+@pytest.mark.parametrize("train", ["first", "logs/dt={date-1}"])
+@pytest.mark.parametrize("days", [[0], [0, 1], [3]])
+def test_converted_copy_without_times_is_no_holdout(platform, train, days):
+    for day in range(3):
+        path = f"first/{day}" if train == "first" else get_path(day, "part")
+        write_rows(path, DAYS[day])
+        night = idle_nights.run_night(platform, day + 1, train=path if train == "first" else train)
+    write_rows("next", draw_times(4, 400))
+    write_rows("holdout", set().union(*(DAYS[day] for day in days)))
+    recompress_file("holdout")
+    base_run_id = idle_nights.run_night(platform, 4, train="next", holdout="holdout").base_run_id
+    assert base_run_id == (night.run_id if days == [3] else None)
 
 
 def test_merged_copy_under_another_path_is_no_new_input(platform):

@@ -1,12 +1,15 @@
 """Rows that a chain still trains twice or never, or evaluates on. See journal/chain-record.md."""
 
+import asyncio
 from pathlib import Path
 
 import pandas as pd
 import pytest
 from pyarrow import parquet
 
-from tests.nightly.idle_nights import IdlePlatform, draw_times, run_night, write_rows
+from scatterfit.errors import InvalidJobError
+from tests.nightly.idle_nights import IdlePlatform, commit_rows, draw_times, run_night, write_rows
+from tests.nightly.test_chain import submit_night
 from tests.nightly.test_stream_chains import BOTH_LABELS, ROWS, train_night
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.streams import DAY, START
@@ -16,17 +19,22 @@ DAYS = [draw_times(day, 400) for day in range(2)]
 
 
 def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.mark.xfail(
+        strict=True, raises=(AssertionError, pytest.fail.Exception), reason=reason
+    )
 
 
-@expect_failure("without times, a chain has no counts that identify a converted copy")
-def test_converted_copy_without_times_is_no_holdout():
+@expect_failure("only a run with a registry, a base or a range counts its rows")
+def test_converted_copy_of_the_first_run_of_a_manual_chain_is_no_holdout():
     platform = IdlePlatform()
     write_rows("first", DAYS[0])
     write_rows("second", DAYS[1])
     parquet.write_table(parquet.read_table("first"), "holdout", compression="zstd")
-    run_night(platform, 1, train="first")
-    assert run_night(platform, 2, train="second", holdout="holdout").base_run_id is None
+    base = submit_night(platform, 1, {"registry": None}, train="first")
+    asyncio.run(commit_rows(base))
+    tables = {"warm_start_run": base.spec.run_id}
+    with pytest.raises(InvalidJobError, match=r"has trained on rows of data\.holdout"):
+        submit_night(platform, 2, tables, train="second", holdout="holdout")
 
 
 @expect_failure("the record has counts only of whole files and hours")

@@ -28,10 +28,10 @@ class RowCount(NamedTuple):
 
 
 class RowCounts(msgspec.Struct, frozen=True):
-    """The rows with a time that a run has read, including those that a fraction holds out."""
+    """The rows that a run has read, including those that a fraction holds out."""
 
     hours: dict[int, RowCount] = {}
-    """By hours since 1970."""
+    """By hours since 1970. Empty if the files have no instants."""
     files: dict[int, RowCount] = {}
     """By file index."""
 

@@ -28,6 +28,7 @@ from scatterfit.data.sources.patterns import get_listing_prefix, match_key
 from scatterfit.nightly.chain import (
     Chain,
     Reading,
+    RowFilter,
     TrainedFile,
     TrainedRows,
     describe_file,
@@ -105,6 +106,27 @@ class ChainMatcher:
         rows = _list_replaced_rows(timed_files, "instant") if copied_times else ()
         for index, times in copied_times.items():
             self._add_rewritten_rows(index, _select_rows(rows, times), 1.0)
+
+    def replace_filters(self, times: Mapping[int, Intervals], row_filter: RowFilter | None) -> None:
+        """Record that the trained rows of files at `times` are those that `row_filter` keeps.
+
+        The filters of a replaced file may also keep late rows that no count has seen.
+        """
+        readings = {reading: index for index, reading in enumerate(self._chain.readings)}
+
+        def replace_filter(index: int) -> int:
+            reading = replace(self._chain.readings[index], row_filter=row_filter)
+            return readings.setdefault(reading, len(readings))
+
+        for index, intervals in times.items():
+            match = self.matches[index]
+            parts = [
+                replace(part, reading_indices=tuple(map(replace_filter, part.reading_indices)))
+                for part in _select_rows(match.rows, intervals)
+            ]
+            rows = merge_rows(frozenset([*match.remove_times(intervals).rows, *parts]))
+            self.matches[index] = match._replace(rows=rows)
+        self._chain = replace(self._chain, readings=tuple(readings))
 
     def has_new_location(self) -> bool:
         """Return whether the job's paths select no trained file, on whichever date."""

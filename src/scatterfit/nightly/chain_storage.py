@@ -49,10 +49,16 @@ async def _describe_run(
     """Return the arguments of `add_run`."""
     if not is_finished:
         return model.spec, None, None, False
-    return model.spec, await read_row_counts(model), await _read_cutoffs(model), True
+    return model.spec, await _read_counts(model), await _read_cutoffs(model), True
 
 
 async def read_row_counts(model: Run) -> RowCounts | None:
+    """Return the counts of a run that has counted its rows by hour."""
+    counts = await _read_counts(model)
+    return counts if counts and counts.hours else None
+
+
+async def _read_counts(model: Run) -> RowCounts | None:
     if not msgspec.json.decode(model.spec.inputs, type=Inputs).train.has_row_counts:
         return None
     counts = (await read_model(model, read_evaluation)).profile.get(PROFILE_KEY)

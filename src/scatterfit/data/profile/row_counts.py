@@ -44,6 +44,12 @@ def count_hours(batch: RowBatch, features: FeatureSpec) -> dict[int, RowCount]:
     return {hour: c for hour, c in zip(hours.tolist(), counts, strict=True) if c.row_count}
 
 
+def count_untimed_rows(batch: RowBatch, features: FeatureSpec) -> RowCount:
+    """Return the count that the rows of `batch` would have in a file with a dated path."""
+    times = np.zeros(batch.row_count, np.float64)
+    return sum_counts(count_hours(dataclasses.replace(batch, times=times), features).values())
+
+
 def create_row_observer(
     dataset: Dataset, file_index: int, cutoffs: Mapping[str, int]
 ) -> Callable[[RowBatch], RowBatch]:
@@ -52,9 +58,19 @@ def create_row_observer(
     A chain counts a record once: in the run in which the first of its labels is closed.
     """
     features = dataset.columns.features
+    file = dataset.files[file_index]
+
+    def observe_file(batch: RowBatch) -> RowBatch:
+        if not batch.row_count:
+            return batch
+        counts = RowCounts(files={file_index: count_untimed_rows(batch, features)})
+        return dataclasses.replace(batch, observations=(*batch.observations, counts))
+
+    if file.time_kind != "instant":
+        return observe_file
     times = subtract_intervals(
         merge_intervals(*list_closed_times(dataset.config, cutoffs)),
-        merge_intervals(*dataset.files[file_index].trained_intervals),
+        merge_intervals(*file.trained_intervals),
     )
 
     def observe_rows(batch: RowBatch) -> RowBatch:

@@ -23,6 +23,7 @@ from scatterfit.nightly.chain import (
     Chain,
     Reading,
     compute_split_digest,
+    describe_row_filter,
     get_comparable_kind,
     get_file_times,
     unite_instants,
@@ -40,7 +41,7 @@ from scatterfit.service.submission.base_errors import (
     ReplacedFilesError,
     UnusableBaseError,
 )
-from scatterfit.service.submission.copied_files import match_copies
+from scatterfit.service.submission.copied_files import find_untimed_copies, match_copies
 from scatterfit.service.submission.file_scans import (
     FileTimes,
 )
@@ -109,6 +110,7 @@ class Continuation:
             trained = TrainedTimes(self._chain, config, base, files, self._matches, self._source)
             policy = self._job.registry.late_rows if self._job.registry else None
             repeated_times = trained.select_late_rows(copies, policy)
+            self._matcher.replace_filters(trained.confirmed_times, describe_row_filter(config))
             self._matches = trained.matches
             self._trained_counts = trained.trained_counts
             self._prefer_trained_records()
@@ -258,7 +260,9 @@ class Continuation:
         matches = self._confirm_matches(
             files, select_matches(self._config, files, matcher.matches), must_sample=True
         )
-        if shared := [files[index] for index in sorted(matches) if matches[index].is_certain]:
+        shared = [files[index] for index in sorted(matches) if matches[index].is_certain]
+        recounter = Recounter(self._chain, config, base, files, self._source)
+        if shared := shared or find_untimed_copies(files, recounter):
             key = "data.holdout_range" if config.holdout_range else "data.holdout"
             raise UnusableBaseError(
                 f"its chain has trained on rows of {key} ({describe_files(shared)})"

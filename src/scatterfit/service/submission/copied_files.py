@@ -25,6 +25,9 @@ from scatterfit.nightly.chain_matching import (
 from scatterfit.service.submission.file_scans import FileTimes, merge_file_times
 from scatterfit.service.submission.recounting import Copies, Recounter
 
+MAX_UNTIMED_SIZE = 1 << 30
+"""No time shows that such files are new, so every submission reads them whole."""
+
 
 def match_copies(
     chain: Chain,
@@ -60,6 +63,14 @@ def find_copies(
 ) -> Copies:
     """Return the copies among the rows of `files` at `times`."""
     return recounter.find_copies(_select_candidates(chain, config, files, times, False))
+
+
+def find_untimed_copies(files: Sequence[InputFile], recounter: Recounter) -> list[InputFile]:
+    """Return the `files` without instants that are re-encoded copies of trained files."""
+    indices = [i for i, file in enumerate(files) if file.size and file.time_kind != "instant"]
+    if sum(files[index].size for index in indices) > MAX_UNTIMED_SIZE:
+        return []
+    return [files[index] for index in recounter.find_untimed_copies(indices)]
 
 
 def _select_candidates(

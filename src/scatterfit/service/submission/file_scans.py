@@ -1,7 +1,7 @@
 """Reads all rows that listed files have at some times, also under the filters of a chain."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import Step, list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeInterval
-from scatterfit.core.row_counts import RowCount, merge_counts
+from scatterfit.core.row_counts import RowCount, merge_counts, sum_counts
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns, get_features, remove_fields
 from scatterfit.data.formats.interface import RowRequest
@@ -90,6 +90,17 @@ class FileScanner:
 
             return merge_counts(count_hours(batch, get_features(config)) for batch in batches)
 
+        return self.reduce_files(times, config, count_batches, has_values=True)
+
+    def count_untimed_rows(self, indices: Iterable[int], config: DataConfig) -> dict[int, RowCount]:
+        """Return the count of each whole file, with the checksum of its values alone."""
+
+        def count_batches(batches: Iterator[RowBatch]) -> RowCount:
+            from scatterfit.data.profile.row_counts import count_untimed_rows
+
+            return sum_counts(count_untimed_rows(batch, get_features(config)) for batch in batches)
+
+        times = dict.fromkeys(indices, ALL_TIMES)
         return self.reduce_files(times, config, count_batches, has_values=True)
 
     def reduce_files(

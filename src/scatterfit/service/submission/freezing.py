@@ -1,6 +1,7 @@
 """Freezes what a job's result depends on besides its settings: input, features and base run."""
 
 import asyncio
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -8,8 +9,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import Job, apply_tuned_settings, has_same_date
 from scatterfit.core.concurrency import ThreadBridge
-from scatterfit.core.input_files import FileSource
-from scatterfit.data.order.times import get_time_kind
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.nightly.chain import Chain, measure_new_duration
 from scatterfit.nightly.chain_storage import read_chain
 from scatterfit.nightly.levels import add_level_forecast, add_serving_day
@@ -64,11 +64,15 @@ async def freeze_job(job: Job, connection: Connection | None) -> FrozenJob:
     frozen = frozen or FrozenJob(*await _inspect_job(job, client, selection, None))
     duration = measure_new_duration(frozen.base_chain or Chain(), frozen.inputs)
     train = frozen.inputs.train
-    may_be_continued = job.registry is not None or job.data.train_range is not None
-    has_row_counts = may_be_continued and get_time_kind(train.files) == "instant"
-    train = replace(train, has_row_counts=has_row_counts)
+    has_row_counts = bool(job.registry or job.warm_start_run or job.data.train_range)
+    train = replace(train, has_row_counts=has_row_counts and _has_one_time_kind(train.files))
     inputs = replace(frozen.inputs, train=train, new_duration=duration)
     return frozen._replace(inputs=add_serving_day(inputs, frozen.job))
+
+
+def _has_one_time_kind(files: Sequence[InputFile]) -> bool:
+    """Only if all files have instants do the batches have them."""
+    return len({file.time_kind == "instant" for file in files if file.size}) == 1
 
 
 async def _freeze_warm_start(

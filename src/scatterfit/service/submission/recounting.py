@@ -53,6 +53,8 @@ class LateRows(NamedTuple):
     """The rows of `mixed_indices`, minus the trained rows that they replace."""
     trained_counts: dict[int, RowCount]
     """The rows that count as trained in each hour of `mixed_indices`."""
+    confirmed_times: Intervals
+    """The times at which the job selects every trained row, so that any other row is untrained."""
 
 
 class _Difference(NamedTuple):
@@ -115,6 +117,22 @@ class Recounter:
                 if hours:
                     result[index] = intersect_intervals(times[index], self._convert_hours(hours))
         return copies
+
+    def find_untimed_copies(self, indices: Collection[int]) -> list[int]:
+        """Return the files that have exactly the rows of trained files, alone or together."""
+        if not (indices and self._counts.files):
+            return []
+        try:
+            counts = self._scanner.count_untimed_rows(indices, self._config)
+        except InvalidInputError:  # A file that lacks the base's columns is no copy.
+            return []
+        index = _index_subsets(dict(enumerate(self._counts.files)))
+        groups = [*([i] for i in counts), list(counts)]
+        totals = (sum_counts(counts[i] for i in group) for group in groups)
+        copies = (
+            g for g, total in zip(groups, totals, strict=True) if any(index.find_subsets(total))
+        )
+        return sorted(set().union(*copies))
 
     def find_late_rows(
         self, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool
@@ -209,7 +227,11 @@ class Recounter:
             trained_counts[hour] = sum_counts([unchanged, observed]) if is_skipping else unchanged
             mixed_indices[hour] = set(counts)
             row_count_change += observed.row_count - expected.row_count
-        return LateRows(new_indices, mixed_indices, row_count_change, trained_counts)
+        other_hours = (self._counts.hours.keys() - new_indices.keys()) | mixed_indices.keys()
+        confirmed_times = subtract_intervals(self._counted_times, convert_hours(other_hours))
+        return LateRows(
+            new_indices, mixed_indices, row_count_change, trained_counts, confirmed_times
+        )
 
     def _compare_hours(
         self, rewritten: FileTimes, unchanged: FileTimes, has_values: bool
@@ -236,6 +258,7 @@ class Recounter:
             others = {} if sum_counts(files.values()) == trained else unchanged
             expected = self._count_missing_rows(hours, _select_hours(others, hours), True)
             if (difference := _compare_counts(files, sum_counts(expected.values()))).subsets:
+                differences |= dict.fromkeys(hours, _compare_counts({}, RowCount()))
                 differences[hours[0]] = difference
                 continue
             by_hour = {

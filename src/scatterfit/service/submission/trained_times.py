@@ -19,6 +19,7 @@ from scatterfit.data.order.times import merge_intervals
 from scatterfit.nightly.chain import (
     Chain,
     TrainedRows,
+    get_file_times,
 )
 from scatterfit.nightly.chain_counts import widen_to_hours
 from scatterfit.nightly.chain_matching import (
@@ -57,6 +58,8 @@ class TrainedTimes:
         """By file index."""
         self.trained_counts: dict[int, RowCount] = {}
         """By hour, the counts that `registry.late_rows` has replaced."""
+        self.confirmed_times: FileTimes = {}
+        """The times at which a rewritten file has no trained row that the job's filter drops."""
         rows = {index: self._get_trained_rows(index) for index in matches}
         self._filtered_times = compare_filters(chain, config, files, rows, source)
 
@@ -67,6 +70,7 @@ class TrainedTimes:
             *({index: times.mixed_times} for (index, _), times in self._filtered_times.items())
         )
         rewritten, unchanged = self._separate_rewritten_times(filtered, copies.exact_times)
+        self.confirmed_times = copies.exact_times
         if not rewritten:
             return {}
         recounter = self._create_recounter(files)
@@ -100,7 +104,22 @@ class TrainedTimes:
         ambiguous = merge_file_times(mixed, copied, uncounted)
         self._remove_new_times(recounter, new, merge_file_times(ambiguous, repeating.exact_times))
         self.trained_counts = late_rows.trained_counts
-        return ambiguous if policy == "train" else {}
+        repeated = ambiguous if policy == "train" else {}
+        confirmed = dict.fromkeys(rewritten, late_rows.confirmed_times)
+        if self._config.time is None:  # A file is confirmed whole or not at all.
+            confirmed = {
+                index: ALL_TIMES
+                for index in rewritten
+                if not subtract_intervals(
+                    get_file_times(self._config, files[index]), confirmed[index]
+                )
+            }
+        confirmed = merge_file_times(confirmed, new, repeated)
+        confirmed = {i: times for i, times in confirmed.items() if i not in read_before}
+        self.confirmed_times = merge_file_times(
+            copies.exact_times, intersect_file_times(confirmed, rewritten)
+        )
+        return repeated
 
     def _separate_rewritten_times(
         self, filtered: FileTimes, copied: FileTimes

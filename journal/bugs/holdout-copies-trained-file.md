@@ -1,0 +1,17 @@
+# A warm start evaluates on a converted copy of a trained file
+
+**Found by:** a model that audited an earlier release
+
+**Symptom:** With a re-encoded trained file under another path as `data.holdout`, the metrics were too good.
+
+**Cause:** Only rows with instants were counted, and only those counts identify a copy.
+
+**Fix:** A run with a registry, a base or a range also counts each file without instants. The submission compares a
+holdout without instants with those counts, by reading it whole if it has at most 1 GiB.
+
+**Test:** `test_converted_copy_without_times_is_no_holdout` in `tests/nightly/test_late_rows.py`.
+
+Still open are a larger holdout, a copy of a part of a file, a copy after a change of features or bins, and a copy of
+what a run without a registry, a base and a range has trained on. Counting in every job would close the last case at
+about 45 ns a row, and was not built. `test_converted_copy_of_the_first_run_of_a_manual_chain_is_no_holdout` in
+`tests/nightly/test_open_chain_bugs.py` is expected to fail.
