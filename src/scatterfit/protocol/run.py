@@ -53,7 +53,8 @@ class Run:
         self.spec = spec
         """The stored spec, with the restart and the revision of the commits that were read."""
         self.spec_digest = spec_digest
-        buckets = spec.buckets if root == MODEL_ROOT else spec.buckets[: spec.striped_bucket_count]
+        run_buckets = spec.buckets[: spec.striped_bucket_count]
+        buckets = spec.list_model_buckets() if root == MODEL_ROOT else run_buckets
         self.keys = KeyLayout(spec.run_id, buckets, spec.shard_count, root)
         self.is_copy = root == MODEL_ROOT
         """Whether this is the registry's copy of the final model: see model_copies.py."""
@@ -94,6 +95,12 @@ class Run:
         if (revision := self._revisions.get(stage.base_round_index)) is None:
             return self._inputs
         return replace(self._inputs, train=revise_dataset(self._inputs.train, revision))
+
+    def select_stage(self, round_index: int) -> "Run":
+        """Return a view whose `spec` has the inputs of a round's stage, whatever follows that."""
+        inputs = self.get_inputs(self.topology.get_stage(round_index))
+        spec = replace(self.spec, inputs=msgspec.Raw(msgspec.json.encode(inputs)))
+        return Run(self.client, spec, self.spec_digest)
 
     def get_manifest_copies(self, round_index: int) -> RecordCopies:
         """The first evaluation has the key of the result, also if it restarts the training."""
