@@ -12,4 +12,7 @@ negatives.
 types for a shared expression, as a warm start can, the join is described again with those. A job with expressions and
 `data.row_id` pays for one more sample of its keys.
 
+If the join has wider types, as when only the holdout has `013`, the training takes those of the filter. Describing the join again
+with the narrower ones was rejected, because it also reads files that the chain has trained on, which they may not fit.
+
 **Test:** the tests of the join in `tests/data/expressions/test_file_independence.py`.

@@ -11,6 +11,7 @@ import pandas as pd
 import pytest
 
 import scatterfit
+from scatterfit.data.join import creation
 from scatterfit.service.submission.inputs import inspect_inputs
 from tests.data.expressions.test_format_independence import create_job, read_hashed_rows
 from tests.streams import create_data, generate_rows, split_streams
@@ -122,3 +123,30 @@ def test_join_labels_the_rows_that_duckdb_selects_whichever_file_shows_the_type(
     result = scatterfit.train_reference(job)
     expected = duckdb.sql("SELECT count(), count_if(clicked) FROM rows WHERE publisher <> '13'")
     assert [(result.row_count, result.labels["clicked"].positive_count)] == expected.fetchall()
+
+
+@pytest.mark.parametrize("wider_name", ["train", "holdout"])
+def test_join_and_training_filter_alike_if_only_one_sample_shows_the_type(wider_name, monkeypatch):
+    rows = generate_rows(4000, day_count=2).assign(converted=False, publisher="13")
+    start = 3500 if wider_name == "holdout" else 1500
+    rows.loc[start : start + 199, "publisher"] = "013"
+    impressions, events = split_streams(rows)
+    if wider_name == "train":  # As if the join's sample had missed those rows.
+        sample_types = creation.sample_types
+        monkeypatch.setattr(
+            creation, "sample_types", lambda files, *others: sample_types(files[:1], *others)
+        )
+    data = create_data(
+        write_files("train", impressions.loc[:2999], 3),
+        {"clicked": events["clicked"]},
+        holdout=write_files("holdout", impressions.loc[3000:], 1),
+        filter="publisher = '13'",
+        segments=["site"],
+        label_cutoff="2026-04-01",
+    )
+    job = {"data": data, "model": {"parameter_count": 10_000}, "training": {"tune": False}}
+    result = scatterfit.train_reference(job)
+    kept = rows[rows.publisher == "13"]
+    assert result.labels["clicked"].positive_count == kept.loc[:2999].clicked.sum()
+    assert result.labels["clicked"].unmatched_event_count == rows.clicked.sum() - kept.clicked.sum()
+    assert sum(part.row_count for part in result.segment_metrics) == len(kept.loc[3000:])

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.features import ROW_ID_KEY
+from scatterfit.config.features import ROW_ID_KEY, FeatureSpec
 from scatterfit.config.job import Job, list_input_patterns, list_patterns
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
@@ -24,7 +24,7 @@ from scatterfit.data.sources.listing import create_repetition_error
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.data.times.selection import select_by_time
-from scatterfit.errors import InvalidJobError
+from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.interface.family import get_row_options
 from scatterfit.protocol.inputs import Inputs, StoreFileSource, read_input_range
 from scatterfit.service.submission.compilation import wait_for_imports
@@ -129,9 +129,15 @@ async def inspect_inputs(
 
 
 def _inspect_selection(
-    job: Job, selection: Selection, source: FileSource, base: DataConfig | None
+    job: Job,
+    selection: Selection,
+    source: FileSource,
+    base: DataConfig | None,
+    join_types: FeatureSpec | None = None,
 ) -> Inputs:
+    """`join_types` are those of an earlier attempt, whose join has sampled other ones."""
     wait_for_imports()
+    from scatterfit.data.expressions.shared_types import adopt_join_types
     from scatterfit.data.holdout.split import choose_holdout_key
     from scatterfit.data.inspection.files import inspect_samples
     from scatterfit.data.inspection.partition_copies import has_partition_copies
@@ -148,7 +154,8 @@ def _inspect_selection(
     may_tune = job.training.tune and job.model.type in TUNED_TYPES and not base
     labelling = Labelling(source)
     if config.row_id:
-        labelling = prepare_labels(config, selection, source, may_tune)
+        join_config = replace(config, features=join_types or config.features)
+        labelling = prepare_labels(join_config, selection, source, may_tune)
     has_delay = config.label_delay_seconds and config.label_columns
     if has_delay or (config.label_cutoff and not config.events):
         from scatterfit.data.times.label_cutoff import resolve_cutoff
@@ -160,6 +167,17 @@ def _inspect_selection(
     sampler = Sampler(selection.train, labelling.source)
     inspection = inspect_samples(sampler, config, options, job.training.seed, base)
     train, rows = inspection[:2]
+    if labelling.join:
+        features = get_features(train.config)
+        if typed := adopt_join_types(features, get_features(labelling.join.rows.config)):
+            train = replace(train, config=replace(train.config, features=typed))
+        elif join_types is None:
+            return _inspect_selection(job, selection, source, base, features)
+        else:
+            raise InvalidInputError(
+                "two samples give the columns of data.filter, data.time or data.row_id different "
+                "types; set data.column_types"
+            )
     if train.is_exact and labelling.is_exact:
         summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
