@@ -7,7 +7,8 @@ the prediction.
 
 **Cause:** Unknown. A fragmented heap is suspected: on 560 million rows, the heap grew from 50 to 111 MB.
 
-**Status:** open. The planner's [margin](../worker-memory.md) covers the measured difference, but a
+**Status:** open. The planner's [margin](../worker-memory.md) covers the measured difference, and a
+kill now gives planned workers [more memory](../memory-growth.md), but a
 `workers.memory_mb` that a job sets near the prediction does not. The size of a task does not explain it: two workers
 that trained 140 million rows in four rounds peaked at 1,199 MB, against a predicted 1,266 MB, while their heaps grew
 from 72 to at most 133 MB (one run, 8 distinct files, a link of 400 MB/s). Pauses, which cause hedges and long barriers, explain

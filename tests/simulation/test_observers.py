@@ -111,11 +111,6 @@ def test_the_watchdog_records_the_stall_of_an_overdue_run_within_two_checks():
     assert run.get_status().state == "stalled"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a tick with a pending request does not count as starved",
-)
 def test_a_starved_worker_whose_requests_are_slow_replaces_itself():
     faults = [Fault("slow_cpu", at_seconds=seconds) for seconds in (3, 3.1)]
     faults.append(Fault("late_write", methods=("get",), seconds=2, max_count=math.inf))

@@ -33,7 +33,8 @@ def deploy_stack(
         typer.Option(metavar="URL", help="An s3:// directory for `score --output`. Repeatable."),
     ] = None,
     kms_key: Annotated[
-        list[str] | None, typer.Option(metavar="ARN", help="A KMS key of the logs. Repeatable.")
+        list[str] | None,
+        typer.Option(metavar="ARN", help="A KMS key of logs or scores. Repeatable."),
     ] = None,
     glue_table: Annotated[
         list[str] | None,

@@ -14,14 +14,13 @@ from scatterfit.storage.credentials import summarize_aws_error
 
 
 class LambdaCaller(LambdaLauncher):
-    """Each method blocks, tries once, and raises `FunctionError` if Lambda rejects it."""
+    """Each method blocks, and raises `FunctionError` if Lambda rejects it."""
 
     def call_function(self, event: object, memory_mb: int, lifetime_seconds: int) -> str:
         """Return the handler's result. Raises `WorkerImageError` if the function fails."""
         name = get_function_name(self._function, memory_mb, lifetime_seconds)
+        response = self._invoke_when_active(name, event, is_synchronous=True)
         with _translate_errors(f"invoke {name}"):
-            client = self._get_client(is_synchronous=True)
-            response = client.invoke(FunctionName=name, Payload=msgspec.json.encode(event))
             payload = response["Payload"].read()
         if "FunctionError" in response:
             raise WorkerImageError(create_invocation_failure(payload, memory_mb).message)

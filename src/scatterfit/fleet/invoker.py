@@ -147,14 +147,23 @@ class LambdaLauncher:
         return _Response(is_rejected=False, failure=failure)
 
     def _send_event(self, name: str, event: object) -> None:
+        self._invoke_when_active(name, event, is_synchronous=False)
+
+    def _invoke_when_active(self, name: str, event: object, is_synchronous: bool) -> Any:
+        """Return Lambda's response once it has activated the function, or raise `FunctionError`."""
         # Importing botocore takes 0.2 s, and most workers never invoke.
         from botocore.exceptions import BotoCoreError, ClientError
 
-        request = {"FunctionName": name, "Payload": msgspec.json.encode(event)}
-        for attempt in range(1, ACTIVATION_ATTEMPT_COUNT + 1):
+        request = {
+            "FunctionName": name,
+            "InvocationType": "RequestResponse" if is_synchronous else "Event",
+            "Payload": msgspec.json.encode(event),
+        }
+        attempt = 0
+        while True:
+            attempt += 1
             try:
-                self._get_client(is_synchronous=False).invoke(InvocationType="Event", **request)
-                return
+                return self._get_client(is_synchronous).invoke(**request)
             except (BotoCoreError, ClientError) as error:
                 code = error.response["Error"]["Code"] if isinstance(error, ClientError) else None
                 if code not in _PENDING_CODES or attempt == ACTIVATION_ATTEMPT_COUNT:

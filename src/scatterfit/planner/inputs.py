@@ -98,6 +98,8 @@ class InputProfile:
     order: RowOrder = FILE_ORDER
     is_restart_certain: bool = False
     join: LabelJoin | None = field(default=None, compare=False)
+    holdout_skew: Skew | None = None
+    """That of a separate holdout with lists, which may be longer than those of training rows."""
 
 
 def profile_inputs(
@@ -118,7 +120,14 @@ def profile_inputs(
         size = inputs.holdout.layout.decoded_size
         profile = replace(profile, decoded_size=max(profile.decoded_size, size))
     return InputProfile(
-        train.summary, skew, profile, holdout, train.order, train.skips_training, inputs.join
+        train.summary,
+        skew,
+        profile,
+        holdout,
+        train.order,
+        train.skips_training,
+        inputs.join,
+        holdout_skew=inputs.holdout.skew if inputs.holdout else None,
     )
 
 

@@ -47,6 +47,7 @@ from scatterfit.planner.rows import (
 )
 from scatterfit.planner.sizes import (
     Payloads,
+    count_holdout_hash_buckets,
     estimate_payloads,
     estimate_peak_bytes,
     estimate_slice_bytes,
@@ -238,6 +239,8 @@ class _RunModel:
             payloads = self._estimate_payloads(
                 max(self._max_fraction, self._get_evaluated_fraction())
             )
+            holdout_count = count_holdout_hash_buckets(self._model, self._inputs, fleet.shard_count)
+            payloads = replace(payloads, touched_count=max(payloads.touched_count, holdout_count))
         peak_bytes = estimate_peak_bytes(
             self._model, train, payloads, fleet, self._budget, fractions
         )

@@ -70,6 +70,20 @@ class Payloads:
         return self.version_bytes - self.delta_bytes
 
 
+def _count_hash_buckets(model: ModelProfile, feature_count: float) -> float:
+    return -model.hash_bucket_count * math.expm1(-feature_count / model.hash_bucket_count)
+
+
+def count_holdout_hash_buckets(
+    model: ModelProfile, inputs: InputProfile, shard_count: int
+) -> float:
+    """Return those that one shard of a separate holdout touches, or 0 if its skew is unknown."""
+    if inputs.holdout_skew is None:
+        return 0.0
+    row_count = inputs.holdout.row_count / shard_count
+    return _count_hash_buckets(model, inputs.holdout_skew.estimate_feature_count(row_count))
+
+
 @lru_cache(maxsize=64)
 def estimate_payloads(
     model: ModelProfile,
@@ -87,7 +101,7 @@ def estimate_payloads(
 
     def count_hash_buckets(row_count: float, probability: float = 1.0) -> float:
         feature_count = probability * inputs.skew.estimate_feature_count(row_count)
-        return -hash_bucket_count * math.expm1(-feature_count / hash_bucket_count)
+        return _count_hash_buckets(model, feature_count)
 
     probability = 1.0
     if encoding.is_quantized and encoding.sampling_threshold:

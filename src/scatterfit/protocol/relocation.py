@@ -1,6 +1,6 @@
 """Opens a run in a copy of its store, or in one that has other buckets than its spec names."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -37,7 +37,7 @@ async def relocate_spec(
             for old, new in new_names.items()
             if old not in buckets
             and new not in spec.buckets
-            and await _is_copy(client, old, new, [prefix, *_list_log_keys(spec, old)[:1]])
+            and await _is_copy(client, old, new, prefix, _list_log_keys(spec, old)[:1])
         }
     elif len(buckets) < len(spec.buckets):
         raise CorruptObjectError(
@@ -59,14 +59,18 @@ def remove_added_bucket(spec: RunSpec) -> RunSpec:
     return replace(spec, buckets=spec.buckets[:1], has_added_bucket=False)
 
 
-async def _is_copy(client: StoreClient, old: str, new: str, prefixes: Sequence[str]) -> bool:
+async def _is_copy(
+    client: StoreClient, old: str, new: str, prefix: str, log_keys: Sequence[str]
+) -> bool:
     """Return whether the bucket `new` replaces `old`: unless only `old` has objects of the run."""
-    for prefix in prefixes:
+    lookups: list[tuple[Callable[[Location], Awaitable[object]], str]]
+    lookups = [(client.list_objects, prefix), *((client.head, key) for key in log_keys)]
+    for find_objects, key in lookups:
         with suppress(BucketNotFoundError):
-            if await client.list_objects(Location(new, prefix)):
+            if await find_objects(Location(new, key)):
                 return True
         try:
-            if await client.list_objects(Location(old, prefix)):
+            if await find_objects(Location(old, key)):
                 return False
         except StoreUnavailableError:
             raise

@@ -41,6 +41,7 @@ class MemoryStore:
         self._write_object(location, bytes(data))
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
+        assert prefix.key[-1:] in ("", "/"), f"S3Store would list {prefix.key}/ instead"
         return sorted(
             info
             for (bucket, key), (_, info) in self.objects.items()

@@ -7,11 +7,14 @@ from types import SimpleNamespace
 import botocore.session
 import pytest
 from botocore.stub import ANY, Stubber
+from msgspec.structs import replace
+from pyiceberg.utils.config import Config
 from typer.testing import CliRunner
 
 import scatterfit
 from scatterfit.cli.commands import app
 from scatterfit.config.job import load_job_template
+from scatterfit.data.sources import iceberg
 from scatterfit.errors import DeploymentError, InvalidJobError
 from scatterfit.platforms.aws import operations, stack
 from scatterfit.platforms.aws.template import DESCRIPTION, create_template
@@ -188,3 +191,42 @@ def test_command_reports_the_checks_of_doctor(monkeypatch, state, exit_status):
     result = CliRunner().invoke(app, ["deploy", "--image", DEPLOYMENT.image])
     assert result.exit_code == exit_status
     assert result.stdout.count("\n") == 1 and result.stderr.endswith(f"{state}\n")
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "refused_key"),
+    [
+        ("GLUE__ID", "210987654321", "glue.id"),
+        ("GLUE__REGION", "us-east-1", "glue.region"),
+        ("CLIENT__REGION", "us-east-1", "client.region"),
+        ("GLUE__ID", "123456789012", None),
+        ("GLUE__REGION", "eu-west-1", None),
+    ],
+)
+def test_glue_catalog_of_another_account_or_region_is_refused(
+    monkeypatch, name, value, refused_key
+):
+    monkeypatch.setenv("PYICEBERG_CATALOG__PROD__TYPE", "glue")
+    monkeypatch.setenv(f"PYICEBERG_CATALOG__PROD__{name}", value)
+    job = load_job_template(JOB | {"data": {"train": "iceberg://prod/ads.clicks"}})
+    if refused_key:
+        with pytest.raises(InvalidJobError, match=f"{refused_key} = '{value}'"):
+            add_scheduled_jobs(DEPLOYMENT, [job])
+    else:
+        assert add_scheduled_jobs(DEPLOYMENT, [job]).glue_tables == ("iceberg://prod/ads.clicks",)
+
+
+@pytest.mark.parametrize("catalog_name", ["prod", "glue_catalog", "Glue-Catalog", "a_b-c"])
+def test_functions_find_the_catalog_that_their_variables_define(monkeypatch, catalog_name):
+    deployment = replace(DEPLOYMENT, glue_tables=(f"iceberg://{catalog_name}/ads.clicks",))
+    function = create_template(deployment)["Resources"]["Watchdog"]["Properties"]
+    for name, value in function["Environment"]["Variables"].items():
+        monkeypatch.setenv(name, value)
+
+    def load_catalog(name):
+        assert Config().get_catalog_config(name) == {"type": "glue"}
+        table = SimpleNamespace(metadata_location="s3://ads/v1.metadata.json")
+        return SimpleNamespace(load_table=lambda identifier: table)
+
+    monkeypatch.setattr(iceberg, "load_catalog", load_catalog)
+    assert iceberg.fetch_metadata_name(catalog_name, "ads.clicks") == "s3://ads/v1.metadata.json"

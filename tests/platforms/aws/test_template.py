@@ -83,6 +83,18 @@ def test_alarms_notify_the_topic_and_a_silent_watchdog_is_a_breach():
     alarms = [resource["Properties"] for resource in list_resources("CloudWatch::Alarm")]
     assert [alarm["AlarmActions"] for alarm in alarms] == [[{"Ref": "AlarmTopic"}]] * 2
     assert [alarm["TreatMissingData"] for alarm in alarms] == ["notBreaching", "breaching"]
+    assert alarms[1]["Metrics"][0]["Expression"] == "FILL(invocations, 0) - FILL(errors, 0)"
+
+
+@pytest.mark.parametrize("score_locations", [(), ("s3://out/scores",)])
+def test_role_may_encrypt_with_the_given_keys_only_if_it_writes_scores(score_locations):
+    deployment = msgspec.structs.replace(DEPLOYMENT, score_locations=score_locations)
+    role = create_template(deployment)["Resources"]["FunctionRole"]["Properties"]
+    statements = role["Policies"][0]["PolicyDocument"]["Statement"]
+    actions = [
+        name for item in statements if KMS_KEY in item["Resource"] for name in item["Action"]
+    ]
+    assert actions == ["kms:Decrypt", *["kms:GenerateDataKey"] * len(score_locations)]
 
 
 def test_functions_allow_recursion_and_are_not_retried():

@@ -91,11 +91,12 @@ def _inspect_once(
         is_resident=sampler.is_exact,
         layout=sampler.layout,
     )
-    if order_seed is not None:
-        check_weights(dataset, rows)
+    if order_seed is not None or columns.list_count:  # The lists of a holdout may be longer.
         stride = 1 + rows.row_count // SKEW_ROW_COUNT
         skew = measure_skew(select_rows(rows, slice(None, None, stride)))
         dataset = replace(dataset, skew=skew)
+    if order_seed is not None:
+        check_weights(dataset, rows)
         dataset = choose_order(dataset, samples, order_seed, sampler.source)
     dataset = replace(dataset, config=replace(config, train=(), holdout=()))
     return Inspection(dataset, rows, samples, sampler)

@@ -31,6 +31,7 @@ from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.transforms import IdentityTransform, VoidTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DateType, PrimitiveType, TimestampType, TimestamptzType
+from pyiceberg.utils.config import Config
 
 from scatterfit.config.times import MICROSECONDS_PER_DAY
 from scatterfit.data.schema import ColumnFinder
@@ -57,11 +58,19 @@ _BOUND_TYPES = {
 }
 
 
+def resolve_catalog_name(name: str) -> str:
+    """PyIceberg names a catalog of its environment variables with a hyphen for each underscore."""
+    hyphenated_name = name.replace("_", "-")
+    get_properties = Config().get_catalog_config
+    return hyphenated_name if get_properties(hyphenated_name) and not get_properties(name) else name
+
+
 def fetch_metadata_name(catalog_name: str, identifier: str) -> str:
     """Return the path or s3:// URL of a table's current metadata file, from its catalog."""
     name = f"iceberg://{catalog_name}/{identifier}"
     try:
-        location = load_catalog(catalog_name).load_table(identifier).metadata_location
+        catalog = load_catalog(resolve_catalog_name(catalog_name))
+        location = catalog.load_table(identifier).metadata_location
     except Exception as error:  # The errors of the catalogs' clients have no common base class.
         raise InvalidInputError(f"{name}: PyIceberg cannot load the table: {error}") from None
     return resolve_location(location, name, is_in_store=location.startswith("s3"))

@@ -42,7 +42,8 @@ def create_alarm_resources(deployment: Deployment) -> dict[str, Json]:
             AlarmName=f"{name}-watchdog",
             AlarmDescription=f"The watchdog has stopped or keeps failing: see /{namespace}.",
             Metrics=[
-                {"Id": "successes", "Expression": "invocations - errors"},
+                # Without FILL, CloudWatch judges a period without data by the periods before it.
+                {"Id": "successes", "Expression": "FILL(invocations, 0) - FILL(errors, 0)"},
                 *map(_query_watchdog_metric, ("Invocations", "Errors")),
             ],
             ComparisonOperator="LessThanThreshold",

@@ -41,6 +41,7 @@ def create_function_role(deployment: Deployment, function_names: Iterable[str]) 
         ("s3:DeleteObject",): deletable,
         ("s3:GetObject",): [f"arn:aws:s3:::{path}" for path in sorted(log_objects)],
         ("kms:Decrypt",): list(deployment.kms_key_arns),
+        ("kms:GenerateDataKey",): list(deployment.kms_key_arns) if scores else [],
         ("kms:Decrypt", "kms:GenerateDataKey"): list(filter(None, [deployment.bucket_kms_key_arn])),
         ("glue:GetTable",): _list_glue_arns(deployment),
         ("lambda:InvokeFunction",): [{"Fn::Sub": function_arn + name} for name in function_names],

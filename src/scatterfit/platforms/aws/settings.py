@@ -20,7 +20,8 @@ _IMAGE_URI = re.compile(
     r"[a-z0-9._/-]+(:[\w.-]+|@sha256:[0-9a-f]{64})"
 )
 _LOG_LOCATION = re.compile(r"s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[^*?${}\x00-\x1f]*)?")
-_GLUE_TABLE = r"\Aiceberg://[A-Za-z0-9_-]+/[A-Za-z0-9_-]+\.[A-Za-z0-9_-]+\Z"
+_GLUE_TABLE = r"\Aiceberg://[A-Za-z0-9]+([_-][A-Za-z0-9]+)*/[A-Za-z0-9_-]+\.[A-Za-z0-9_-]+\Z"
+"""The catalog becomes part of an environment variable, in which `__` is a separator."""
 _KMS_KEY_ARN = r"\Aarn:aws:kms:[a-z0-9-]+:\d{12}:key/[a-z0-9-]+\Z"
 _POLICY_ARN = r"\Aarn:aws:iam::(\d{12}|aws):policy/[\w+=,.@/-]+\Z"
 _TAG_KEY = re.compile(r"(?!(?i:aws:))[\w .:/=+@-]{1,128}")
@@ -40,7 +41,7 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
     score_locations: tuple[str, ...] = ()
     """The s3:// buckets or directories under which workers may write the output of `score`."""
     kms_key_arns: tuple[Annotated[str, msgspec.Meta(pattern=_KMS_KEY_ARN)], ...] = ()
-    """The keys that encrypt the logs, if they use SSE-KMS."""
+    """The keys that encrypt the logs or the `score_locations`, if they use SSE-KMS."""
     glue_tables: tuple[Annotated[str, msgspec.Meta(pattern=_GLUE_TABLE)], ...] = ()
     """The tables in the stack's Glue catalog that scheduled jobs may read, each as
     `iceberg://CATALOG/DATABASE.TABLE`."""
@@ -72,7 +73,7 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
     """The key that encrypts new objects in the stack's buckets, instead of SSE-S3."""
 
     def __post_init__(self) -> None:
-        region = self._parse_image()[1]
+        region = parse_image_uri(self.image)[1]
         if self.bucket_kms_key_arn and self.bucket_kms_key_arn.split(":")[3] != region:
             raise ValueError(f"the key {self.bucket_kms_key_arn} must be in the region {region}")
         for key, value in self.tags.items():
@@ -96,7 +97,7 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
 
     def get_platform(self) -> PlatformConfig:
         """Return the platform. Bucket names are static, so a later stack can import them."""
-        account, region = self._parse_image()
+        account, region = parse_image_uri(self.image)
         buckets = (f"{self.name}-{account}-{region}-{index}" for index in range(self.bucket_count))
         return PlatformConfig(
             store=StoreConfig(buckets=tuple(buckets), region=region),
@@ -107,10 +108,12 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
             ),
         )
 
-    def _parse_image(self) -> tuple[str, str]:
-        if (match := _IMAGE_URI.fullmatch(self.image)) is None:
-            raise ValueError(
-                f"image {self.image!r} must be ACCOUNT.dkr.ecr.REGION.amazonaws.com/REPOSITORY "
-                "followed by :TAG or @sha256:DIGEST"
-            )
-        return match["account"], match["region"]
+
+def parse_image_uri(image: str) -> tuple[str, str]:
+    """Return the account and the region of an image in ECR, or raise `ValueError`."""
+    if (match := _IMAGE_URI.fullmatch(image)) is None:
+        raise ValueError(
+            f"image {image!r} must be ACCOUNT.dkr.ecr.REGION.amazonaws.com/REPOSITORY "
+            "followed by :TAG or @sha256:DIGEST"
+        )
+    return match["account"], match["region"]

@@ -19,7 +19,7 @@ from scatterfit.data.sources.selection import translate_import_errors
 from scatterfit.data.sources.table_formats import ICEBERG
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.aws.operations import apply_deployment, check_scheduled_job
-from scatterfit.platforms.aws.settings import Deployment
+from scatterfit.platforms.aws.settings import Deployment, parse_image_uri
 from scatterfit.service.scheduling.operations import schedule
 
 DEFAULT_PLATFORM_PATH = Path("platform.toml")
@@ -51,7 +51,8 @@ def add_scheduled_jobs(deployment: Deployment, jobs: Sequence[Job]) -> Deploymen
             raise InvalidJobError(
                 f"several jobs have name = {job.name!r}, and a name has only one schedule"
             )
-    glue_tables = sorted({*deployment.glue_tables, *filter(_is_glue_table, _list_tables(jobs))})
+    job_tables = [url for url in _list_tables(jobs) if _is_glue_table(deployment, url)]
+    glue_tables = sorted({*deployment.glue_tables, *job_tables})
     values = msgspec.to_builtins(deployment) | {"glue_tables": glue_tables}
     values["allows_model_deletion"] |= any(job.registry and job.registry.keep_count for job in jobs)
     return convert_table(values, Deployment, "deploy")
@@ -62,9 +63,23 @@ def _list_tables(jobs: Sequence[Job]) -> set[str]:
     return {match[0] for match in map(CATALOG_URL.match, patterns) if match}
 
 
-def _is_glue_table(url: str) -> bool:
+def _is_glue_table(deployment: Deployment, url: str) -> bool:
+    """Raises `InvalidJobError` for a table in another Glue catalog than the stack's own."""
     with translate_import_errors(ICEBERG, url):
         from pyiceberg.utils.config import Config
 
-    properties = Config().get_catalog_config(url.split("/")[2]) or {}
-    return str(properties.get("type")).lower() == "glue"
+        from scatterfit.data.sources.iceberg import resolve_catalog_name
+
+    properties = Config().get_catalog_config(resolve_catalog_name(url.split("/")[2])) or {}
+    if str(properties.get("type")).lower() != "glue":
+        return False
+    account, region = parse_image_uri(deployment.image)
+    region_key = "glue.region" if properties.get("glue.region") else "client.region"
+    for key, expected in (("glue.id", account), (region_key, region)):
+        if (value := properties.get(key)) and str(value) != expected:
+            raise InvalidJobError(
+                f"{url}: the catalog has {key} = {value!r}, but the stack's functions read only "
+                f"the Glue catalog of account {account} in {region}; deploy the stack where the "
+                "table is, or register the table in that catalog"
+            )
+    return True

@@ -11,6 +11,7 @@ from scatterfit.config.platform import FunctionConfig, check_function_exists
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.core.concurrency import gather
 from scatterfit.errors import FunctionError, InvalidJobError, StoreError, WorkerImageError
+from scatterfit.fleet.invoker import ACTIVATION_ATTEMPT_COUNT, ACTIVATION_POLL_SECONDS
 from scatterfit.planner.measurements import Measurements, store_measurements
 from scatterfit.platforms.interface import Platform
 from scatterfit.service.connection import Connection
@@ -22,6 +23,7 @@ MIN_AMPLE_QUOTA = 100
 """The planner's fleets for default deadlines fit this, with their successors."""
 RESPONSE_TIMEOUT_SECONDS = 60
 """The first cold start of a new image can take 15 s or more."""
+CALL_TIMEOUT_SECONDS = RESPONSE_TIMEOUT_SECONDS + ACTIVATION_ATTEMPT_COUNT * ACTIVATION_POLL_SECONDS
 REQUEST_TIMEOUT_SECONDS = 5
 MATCHED_VERSIONS = ("scatterfit", "kernels")
 
@@ -52,13 +54,13 @@ async def _check_function(
     request, checks = await _create_request(connection, job) if job else (Diagnose(), [])
     platform = connection.platform
     try:
-        async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
+        async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
             text = await platform.call_action(request, *_select_function(platform.function, job))
         report = msgspec.json.decode(text, type=FunctionReport)
     except (WorkerImageError, msgspec.DecodeError) as error:
         return None, [Check("image", "failed", str(error), IMAGE_REMEDY), *checks]
     except (FunctionError, InvalidJobError, TimeoutError) as error:
-        detail = str(error) or f"the function did not respond within {RESPONSE_TIMEOUT_SECONDS} s"
+        detail = str(error) or f"the function did not respond within {CALL_TIMEOUT_SECONDS:g} s"
         remedy = (
             "run `scatterfit deploy` with an image that Lambda may pull, allow this user "
             "lambda:InvokeFunction, and leave one invocation of the concurrency quota free"

@@ -197,7 +197,9 @@ def _apply_search(
         heads=tuple(tuned_heads) if len(tuned_heads) > 1 else (),
         **largest_values,
     )
-    holdout = inputs.holdout and add_crosses(inputs.holdout, tuned.crosses, rows)
+    holdout = inputs.holdout and replace(
+        add_crosses(inputs.holdout, tuned.crosses, rows), skew=inputs.holdout.skew
+    )
     return Inputs(add_crosses(train, tuned.crosses, rows), holdout, tuned)
 
 

@@ -40,7 +40,7 @@ async def hand_over_when_starved(
 ) -> NoReturn:
     """Start a successor and exit, since the successor may be queued behind this invocation.
 
-    A busy worker needs the CPU if it has no pending request, or if it wakes up late.
+    A busy worker needs the CPU if no request is pending, it wakes up late or a thread is runnable.
     A tick counts as two at most, so that a pause of the process is not starvation. During the
     startup a thread must also be runnable, because imports wait for the container image.
     """
@@ -59,7 +59,7 @@ async def hand_over_when_starved(
             starved_seconds = max(0.0, starved_seconds - IDLE_DECAY_FRACTION * seconds)
         elif not (progress.is_past_startup() or runtime.is_waiting_for_cpu()):
             continue
-        elif is_late or not client.pending_request_count:
+        elif is_late or not client.pending_request_count or runtime.is_waiting_for_cpu():
             starved_seconds += seconds
     async with TaskScope() as scope:
         scope.start(row_lock.acquire())  # Invoking needs CPU time, so no further task starts.
