@@ -114,6 +114,41 @@ def test_json_may_have_nulls_and_lists_of_different_lengths(served):
     assert (response["id"], response["model_version"]) == ("7", model.description.model_digest)
 
 
+def test_client_that_offers_http2_gets_its_predictions(served):
+    model, address = served
+    columns = {"price": [2.5], "ad": [3], "site": ["a.com"], "tags": [[1, 2]]}
+    body = encode_inputs(*((name, "BYTES", [1], data) for name, data in columns.items()))
+    headers = {
+        "Connection": "Upgrade, HTTP2-Settings",
+        "Upgrade": "h2c",
+        "HTTP2-Settings": "AAMAAABk",
+    }
+    with closing(http.client.HTTPConnection(address, timeout=120)) as connection:
+        for _ in range(2):
+            connection.request("POST", INFER_PATH, body, headers)
+            outputs = json.load(connection.getresponse())["outputs"]
+            assert [output["data"] for output in outputs] == model.predict(columns).T.tolist()
+
+
+@pytest.mark.parametrize("is_binary", [True, False])
+def test_independent_client_may_send_nan_and_padded_lists(served, is_binary):
+    model, address = served
+    arrays = {
+        "price": np.array([np.nan, np.inf]),
+        "ad": np.array([3, 4]),
+        "site": np.array(["a.com"], object),
+        "tags": np.array([["1", "2"], ["3", ""]], object),
+    }
+    inputs = []
+    for name, array in arrays.items():
+        tensor = triton.InferInput(name, list(array.shape), np_to_triton_dtype(array.dtype))
+        inputs.append(tensor.set_data_from_numpy(array, binary_data=is_binary))
+    with triton.InferenceServerClient(address) as client:
+        predictions = client.infer("ctr", inputs).as_numpy("prediction_label")
+    columns = {"price": [None, np.inf], "ad": [3, 4], "site": "a.com", "tags": [[1, 2], [3]]}
+    np.testing.assert_array_equal(predictions, model.predict(columns, label="label"))
+
+
 @pytest.mark.parametrize(
     ("body", "headers", "status", "message"),
     [

@@ -10,7 +10,12 @@ import pyarrow.compute as pc
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.columns import replace_views
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
-from scatterfit.data.arrow.maps import get_map_value_type, is_map_type, look_up_key
+from scatterfit.data.arrow.maps import (
+    find_lacking_maps,
+    get_map_value_type,
+    is_map_type,
+    look_up_key,
+)
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import (
     ColumnFinder,
@@ -61,9 +66,8 @@ class ColumnSelector:
             array = batch.column(self._names[source.column_index])
             if source.field_name is not None:
                 path, is_complete = self._resolve_path(name, array.type, source.field_name)
-                array = self._extract_field(array, path, is_complete)
-                if not is_complete and (value := get_serving_values(self._config).get(name)):
-                    array = pa.repeat(value, batch.num_rows)
+                default = get_serving_values(self._config).get(name)
+                array = self._extract_field(array, path, is_complete, default)
             arrays[name] = array
         return arrays
 
@@ -77,7 +81,9 @@ class ColumnSelector:
         for name, (index, field_name) in self._paths.items():
             path, is_complete = self._resolve_path(name, schema.field(index).type, field_name)
             fields = tuple(takewhile(lambda part: not isinstance(part, _MapKey), path))
-            paths.append((index, fields if is_complete or fields != path else None))
+            # A serving value needs the nulls of the innermost parent.
+            is_read = is_complete or (bool(path) and name in get_serving_values(self._config))
+            paths.append((index, fields if is_read or fields != path else None))
         return paths
 
     def describe_column(self, name: str) -> str:
@@ -132,21 +138,48 @@ class ColumnSelector:
         paths = get_features(self._config).object_paths
         return f"{fold_name(name)}.MAP" in (path.replace("[].", "") for path in paths)
 
-    def _extract_field(self, array: pa.Array, path: FieldPath, is_complete: bool) -> pa.Array:
-        """A field is null where a parent is null. The field of a list of structs is a list."""
+    def _extract_field(
+        self, array: pa.Array, path: FieldPath, is_complete: bool, default: str | None
+    ) -> pa.Array:
+        """A field is null where a parent is null. The field of a list of structs is a list.
+
+        A struct or a map that lacks the field has the serving value `default`.
+        """
         if path and _has_key(array.type, path[0]):
-            return self._extract_field(look_up_key(array, path[0]), path[1:], is_complete)
+            members = look_up_key(array, path[0])
+            values = self._extract_field(members, path[1:], is_complete, default)
+            if default:
+                return _fill_rows(values, find_lacking_maps(array, path[0]), default)
+            return values
         if is_list_type(array.type) and (path or not is_complete):
             offsets, elements = flatten_lists(array)
-            values = self._extract_field(elements, path, is_complete)
+            values = self._extract_field(elements, path, is_complete, default)
             # Before feature version 3, the field of a null list was an empty list.
             has_nulls = array.null_count and get_features(self._config).version >= 3
             mask = array.is_null() if has_nulls else None
             return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
         if not path:
-            return array if is_complete else pa.nulls(len(array))
+            if is_complete:
+                return array
+            has_default = default and pa.types.is_struct(array.type)
+            return (
+                pc.if_else(array.is_valid(), default, None) if has_default else pa.nulls(len(array))
+            )
         field = pc.struct_field(array, [array.type.get_field_index(path[0])])
-        return self._extract_field(field, path[1:], is_complete)
+        return self._extract_field(field, path[1:], is_complete, default)
+
+
+def _fill_rows(array: pa.Array, mask: pa.Array, text: str) -> pa.Array:
+    """Return `array` with `text` in the rows of `mask`. Its other values then become text too."""
+    if not mask.true_count:
+        return array
+    kind = pa.large_string()
+    value = (
+        pa.scalar([text], pa.large_list(kind))
+        if is_list_type(array.type)
+        else pa.scalar(text, kind)
+    )
+    return pc.if_else(mask, value, array.cast(value.type))
 
 
 def filter_rows(array: pa.Array, is_kept: pa.Array) -> pa.Array:

@@ -48,8 +48,19 @@ def flatten_map(array: pa.Array) -> tuple[NDArray[np.int64], pa.Array, pa.Array]
 
 def look_up_key(array: pa.Array, key: str) -> pa.Array:
     """Return the value of `key` in each map of `array`, or null."""
+    values, indices = _locate_key(array, key)
+    return replace_views(values).take(pa.array(indices, mask=indices < 0))
+
+
+def find_lacking_maps(array: pa.Array, key: str) -> pa.Array:
+    """Return whether each row of `array` is a map without `key`. A null row is not."""
+    return pc.and_(array.is_valid(), pa.array(_locate_key(array, key)[1] < 0))
+
+
+def _locate_key(array: pa.Array, key: str) -> tuple[pa.Array, NDArray[np.int64]]:
+    """Return the values of all entries, and for each row the index of `key` in them, or -1."""
     offsets, keys, values = flatten_map(array)
     matches = pc.indices_nonzero(pc.equal(keys.cast(pa.large_string()), key)).to_numpy()
     indices = np.full(len(array), -1)
     indices[np.searchsorted(offsets, matches.astype(np.int64), side="right") - 1] = matches
-    return replace_views(values).take(pa.array(indices, mask=indices < 0))
+    return values, indices

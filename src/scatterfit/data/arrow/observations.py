@@ -14,6 +14,7 @@ from scatterfit.data.arrow.columns import STRING_TYPES, get_plain_values, get_st
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map, is_map_type
 from scatterfit.data.arrow.row_hashing import Arrays
+from scatterfit.data.features.columns import LIST_PATH, MISSING_PATH
 from scatterfit.data.features.fractions import list_watched_names, observe_fractions
 from scatterfit.data.features.notations import NULL_MARKERS
 from scatterfit.data.features.spellings import ObservedSpellings, SpellingObserver
@@ -45,6 +46,15 @@ def observe_columns(
             yield ObservedValues("object_paths", name, _list_member_kinds(name, array, features))
         elif file_format != "parquet":
             yield ObservedValues("null_words", name, list_null_words(array))
+
+
+def observe_inputs(arrays: Arrays, features: FeatureSpec) -> Iterator[ObservedValues]:
+    """Yield the `object_paths` of the selected columns that no field's profile describes."""
+    for name in filter(arrays.__contains__, {*features.column_types, *features.cross_only_names}):
+        array = arrays[name]
+        paths = [MISSING_PATH] * bool(array.null_count) + [LIST_PATH] * is_list_type(array.type)
+        if paths:
+            yield ObservedValues("object_paths", fold_name(name), paths)
 
 
 def list_null_words(strings: pa.Array) -> list[str]:

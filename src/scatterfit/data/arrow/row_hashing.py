@@ -30,7 +30,7 @@ from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list
 from scatterfit.data.arrow.row_times import convert_times
 from scatterfit.data.features import column_kernels
 from scatterfit.data.features.bins import hash_numeric_field
-from scatterfit.data.features.columns import ListColumnError
+from scatterfit.data.features.columns import ListColumnError, is_list_column
 from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
 from scatterfit.data.features.lists import (
     SHARED_HASH_KEY,
@@ -270,6 +270,10 @@ class RowHasher:
         """A missing value counts as an empty list, because a batch of nulls may have no type."""
         if name in self._bin_hashes:
             return wrap_in_lists(self._hash_member(name))
+        context = self._context
+        is_stored = not (context.has_label or name in context.config.derived)
+        if is_stored and is_list_column(context.features, name):
+            self._convert_column(name, _check_not_serialized)
         return self._hash_lists(name, SHARED_HASH_KEY)
 
     def _hash_lists(self, name: str, hash_key: int) -> HashLists:

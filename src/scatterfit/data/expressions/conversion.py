@@ -280,9 +280,11 @@ def _check_scale(array: pa.Array, target: DuckDBPyType) -> None:
         is_rounded = pc.not_equal(pc.round(values, scale), values)
     elif pa.types.is_floating(array.type) or array.type == pa.large_string():
         values = _convert_to_float(array)
-        errors = pc.abs(pc.subtract(pc.round(values, scale), values))
-        tolerances = pc.multiply(pc.abs(values), _FLOAT_TOLERANCE)
-        is_rounded = pc.greater(errors, pc.add(tolerances, 0.1 ** (scale + _GUARD_DIGIT_COUNT)))
+        # Arrow's rounding to more than 10 decimal places is inexact.
+        units = pc.multiply(values, 10.0**scale)
+        errors = pc.abs(pc.subtract(pc.floor(pc.add(units, 0.5)), units))
+        tolerances = pc.multiply(pc.abs(units), _FLOAT_TOLERANCE)
+        is_rounded = pc.greater(errors, pc.add(tolerances, 0.1**_GUARD_DIGIT_COUNT))
     else:
         return
     if is_rounded.true_count:

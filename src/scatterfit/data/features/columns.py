@@ -8,7 +8,12 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, create_released_spec
 from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowOptions
+from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidInputError
+
+LIST_PATH = "LIST"
+MISSING_PATH = "MISSING"
+"""In `FeatureSpec.object_paths`, these follow a column that crosses or expressions read."""
 
 
 class ListColumnError(InvalidInputError):
@@ -40,6 +45,23 @@ def get_features(config: DataConfig) -> FeatureSpec:
     """Return the spec that inspection resolved, or else the one that release 0.1.0 implies."""
     numeric_count, _ = config.get_field_counts()
     return config.features or create_released_spec(tuple(config.list_field_names()), numeric_count)
+
+
+def is_sparse_column(config: DataConfig, name: str) -> bool:
+    """Return whether the input column `name` is known to have had missing values in training."""
+    features = get_features(config)
+    if f"{fold_name(name)}.{MISSING_PATH}" in features.object_paths:
+        return True
+    profiles = () if name in config.derived else features.profiles
+    return any(profile.name == name and profile.missing_share for profile in profiles)
+
+
+def is_list_column(features: FeatureSpec, name: str) -> bool:
+    """Return whether the input column `name` is known to have had lists in training."""
+    if name in features.column_types:
+        return features.column_types[name].endswith("]")
+    is_field = any(field.name == name for field in features.list_fields)
+    return is_field or f"{fold_name(name)}.{LIST_PATH}" in features.object_paths
 
 
 def remove_fields(config: DataConfig) -> DataConfig:

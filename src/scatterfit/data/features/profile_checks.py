@@ -23,6 +23,8 @@ MIN_DISTINCT_COUNT = 30
 """The rows of one request repeat a value. Only so many distinct values are a sample of a field."""
 SAMPLE_ROW_COUNT = 256
 """The least rows of a prediction that are compared, if it has that many."""
+SAMPLE_LIST_LENGTH = 64
+"""The most values of one list that are compared. A cross can have a million in each row."""
 MAX_NOTED_FIELD_COUNT = 10
 FIRST_CHECK_COUNT = 10
 REQUEST_CHECK_INTERVAL = 1000
@@ -131,7 +133,7 @@ class ShiftDetector:
                 stride *= 2
                 kept = kept and [select_rows(concatenate_batches(kept), slice(None, None, 2))]
             if (start := -first_row % stride) < batch.row_count:
-                kept.append(select_rows(batch, slice(start, None, stride)))
+                kept.append(_sample_hashes(select_rows(batch, slice(start, None, stride))))
             yield batch
         if 0 < row_count < MIN_ROW_COUNT:
             kept = [concatenate_batches([*self._unchecked_rows, *kept])]
@@ -156,6 +158,23 @@ class ShiftDetector:
         frequent_counts = np.bincount(self._frequent_indices, occurrences, field_count).tolist()
         field_keys = (keys[start:end] for start, end in pairwise(bounds))
         return map(_ValueCounts, field_keys, present_counts.tolist(), frequent_counts)
+
+
+def _sample_hashes(rows: RowBatch) -> RowBatch:
+    """Return only the arrays that every reader fills, with evenly spaced values of long lists."""
+    if rows.list_lengths is None or rows.list_hashes is None:
+        return RowBatch(rows.labels, rows.hashes)
+    lengths = rows.list_lengths.ravel().astype(np.int64)
+    counts = np.minimum(lengths, SAMPLE_LIST_LENGTH)
+    lists = np.arange(len(counts)).repeat(counts)
+    ranks = np.arange(len(lists)) - (counts.cumsum() - counts)[lists]
+    indices = (lengths.cumsum() - lengths)[lists] + ranks * lengths[lists] // counts[lists]
+    return RowBatch(
+        rows.labels,
+        rows.hashes,
+        list_lengths=np.minimum(rows.list_lengths, SAMPLE_LIST_LENGTH),
+        list_hashes=rows.list_hashes[indices],
+    )
 
 
 def _create_keys(field_indices: NDArray[np.intp], hashes: NDArray[np.uint32]) -> NDArray[np.int64]:

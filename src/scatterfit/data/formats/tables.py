@@ -17,6 +17,7 @@ from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.observations import (
     observe_categories,
     observe_columns,
+    observe_inputs,
     observe_spellings,
 )
 from scatterfit.data.arrow.parquet_projection import list_added_names
@@ -135,12 +136,13 @@ class TableConverter:
         """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
         features = self._context.features
         observed: list[object] = []
+        stored = self.selector.select_columns(batch)
         if self._context.has_label:
             observed += observe_columns(batch, features, bool(self._evaluator), self._format)
+            observed += observe_inputs(stored, features)
         offset = 0
         failures: list[RowFailure] = []
-        selections = self._select_rows(batch, failures)
-        stored = self.selector.select_columns(batch) if self._replaced_names else {}
+        selections = self._select_rows(batch, dict(stored), failures)
         for arrays, source_rows in starmap(self._apply_time_ranges, selections):
             row_count = len(source_rows) - 1
             check_list_columns(arrays, self._context)
@@ -183,13 +185,13 @@ class TableConverter:
         return self._evaluator.list_filter_outcomes(arrays, len(batch), absences)
 
     def _select_rows(
-        self, batch: pa.RecordBatch, failures: list[RowFailure]
+        self, batch: pa.RecordBatch, arrays: Arrays, failures: list[RowFailure]
     ) -> Iterator[tuple[Arrays, Indices]]:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one.
 
-        The rows that an expression cannot read are added to `failures` instead.
+        `arrays` has the selected columns of `batch`. The rows that an expression cannot read are
+        added to `failures` instead.
         """
-        arrays = self.selector.select_columns(batch)
         source_rows = np.arange(len(batch) + 1)
         if self._evaluator is None:
             yield arrays, source_rows

@@ -1,5 +1,6 @@
 """The messages of the Open Inference Protocol, with its extension for binary tensors."""
 
+import json
 import math
 from collections.abc import Iterator, Mapping
 from itertools import chain
@@ -9,8 +10,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.data.features.columns import get_features
-from scatterfit.data.schema import list_source_names
+from scatterfit.data.features.columns import get_features, is_list_column
+from scatterfit.data.formats.frames.members import is_json_text, is_missing
+from scatterfit.data.formats.frames.object_columns import resolve_object_paths
+from scatterfit.data.schema import fold_name, list_source_names
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.serving.export import ModelDescription
 
@@ -19,6 +22,10 @@ HEADER_LENGTH = "Inference-Header-Content-Length"
 MAX_VALUE_COUNT = 1 << 22
 """Of a request, after the tensors with one row are repeated."""
 VALUE_SIZE = 16
+MAX_DEPTH = 32
+"""Of the lists and objects in one element. Arrow's limit for a type is twice as high."""
+CONTENT_TYPES = ("str", "np", "pd", "datetime")
+"""Those of MLServer's content types that leave each value as it is."""
 
 _DTYPES = {
     "BOOL": "?",
@@ -40,6 +47,18 @@ class _Parameters(msgspec.Struct, frozen=True):
     binary_data_size: Annotated[int, msgspec.Meta(ge=0)] | None = None
     binary_data: bool | None = None
     binary_data_output: bool = False
+    content_type: str | None = None
+    classification: int = 0
+    shared_memory_region: str | None = None
+
+    def __post_init__(self) -> None:
+        """These parameters would give the data of a tensor another meaning."""
+        if self.content_type and self.content_type not in CONTENT_TYPES:
+            raise ValueError(
+                f"content_type is {self.content_type!r:.40}, expected one of {CONTENT_TYPES}"
+            )
+        if self.classification or self.shared_memory_region:
+            raise ValueError("classification and shared_memory_region are not supported")
 
 
 class _Input(msgspec.Struct):
@@ -62,11 +81,26 @@ class InferenceRequest(msgspec.Struct):
     parameters: _Parameters | None = None
 
 
+class _Column(NamedTuple):
+    """What an input held in training."""
+
+    is_list: bool = False
+    has_nan: bool = False
+    """Whether an expression tells its NaN from null."""
+    is_category: bool = False
+
+
 class Signature(NamedTuple):
     """The metadata of a model's tensors, by name."""
 
     inputs: dict[str, dict[str, Any]]
     outputs: dict[str, dict[str, Any]]
+    columns: dict[str, _Column]
+    """By the name of each input, and by its folded name."""
+
+    def get_column(self, name: str) -> _Column:
+        """Match `name` as `predict` does."""
+        return self.columns.get(name) or self.columns.get(fold_name(name), _Column())
 
 
 _NO_PARAMETERS = _Parameters()
@@ -77,20 +111,26 @@ def describe_signature(description: ModelDescription) -> Signature:
     """The datatype of an input is a suggestion, because a value means the same in each."""
     config = description.data
     features = get_features(config)
-    list_names = {field.name for field in features.list_fields}
+    numeric_names = {field.name for field in features.fields if field.kind == "numeric"}
+    category_names = {*config.list_feature_columns()} - {*numeric_names, *config.derived}
 
     def describe_tensor(name: str, is_float: bool, is_list: bool) -> dict[str, Any]:
         datatype = "FP64" if is_float else "BYTES"
         return {"name": name, "datatype": datatype, "shape": [-1] * (1 + is_list)}
 
     inputs = {}
+    columns = {}
     for name in list_source_names(config, has_label=False):
         kind = features.column_types.get(name, "").upper()
         is_float = name in config.numeric or kind.startswith(("FLOAT", "DOUBLE"))
-        inputs[name] = describe_tensor(name, is_float, name in list_names or kind.endswith("]"))
+        has_nan = not {"NaN", "[].NaN"}.isdisjoint(resolve_object_paths(features, name)[0])
+        columns[name] = _Column(is_list_column(features, name), has_nan, name in category_names)
+        columns.setdefault(fold_name(name), columns[name])
+        inputs[name] = describe_tensor(name, is_float, columns[name].is_list)
     has_classes = description.model.task == "multiclass"
     names = description.list_prediction_names()
-    return Signature(inputs, {name: describe_tensor(name, True, has_classes) for name in names})
+    outputs = {name: describe_tensor(name, True, has_classes) for name in names}
+    return Signature(inputs, outputs, columns)
 
 
 def decode_request(
@@ -99,20 +139,25 @@ def decode_request(
     """Return the request and its columns for `predict`. Raises `InvalidInputError`."""
     try:
         offset = len(body) if header_length is None else int(header_length)
-        request = _decoder.decode(body[:offset])
+        if offset < 0:
+            raise ValueError(f"{HEADER_LENGTH} is {offset}")
+        request = _decode_header(body[:offset])
     except (ValueError, RecursionError) as error:
         raise InvalidInputError(f"the body is not an inference request: {error}") from None
     row_count = _count_rows(request.inputs)
     columns = {}
     for tensor in request.inputs:
         size = (tensor.parameters or _NO_PARAMETERS).binary_data_size
+        column = signature.get_column(tensor.name)
         try:
-            values = _decode_values(tensor, None if size is None else body[offset : offset + size])
-        except (ValueError, TypeError) as error:
+            content = None if size is None else body[offset : offset + size]
+            values = _decode_values(tensor, content, column)
+            if tensor.datatype == "FP16" and column.is_category:
+                _check_exact_categories(values)
+            columns[tensor.name] = _arrange_rows(values, tensor, row_count, column)
+        except (ValueError, TypeError, OverflowError) as error:
             raise InvalidInputError(f"input {tensor.name!r}: {error}") from None
         offset += size or 0
-        is_list = len(signature.inputs.get(tensor.name, {}).get("shape", ())) == 2
-        columns[tensor.name] = _arrange_rows(values, tensor.shape, row_count, is_list)
     if offset != len(body):
         raise InvalidInputError(f"the body has {len(body)} bytes, but its header declares {offset}")
     if len(columns) < len(request.inputs):
@@ -120,12 +165,23 @@ def decode_request(
     return request, columns
 
 
+def _decode_header(text: bytes) -> InferenceRequest:
+    try:
+        return _decoder.decode(text)
+    except msgspec.DecodeError:
+        if b"NaN" not in text and b"Infinity" not in text:
+            raise
+    message = json.loads(text.decode())  # Triton's client writes those tokens, unlike msgspec.
+    msgspec.json.encode(message)  # Raises a `ValueError` for a lone surrogate, as the decoder does.
+    return msgspec.convert(message, InferenceRequest)
+
+
 def _count_rows(tensors: list[_Input]) -> int:
     counts = {tensor.shape[0] for tensor in tensors if tensor.shape} - {1}
     if len(counts) > 1:
         raise InvalidInputError(f"the inputs have {sorted(counts)} rows, expected one count or 1")
     row_count = max(counts, default=1)
-    value_count = row_count * sum(map(_count_row_values, tensors))
+    value_count = sum(_count_values(tensor, max(row_count, 1)) for tensor in tensors)
     if value_count > MAX_VALUE_COUNT:
         raise InvalidInputError(
             f"the request has {value_count} values, more than the limit of {MAX_VALUE_COUNT}"
@@ -133,16 +189,31 @@ def _count_rows(tensors: list[_Input]) -> int:
     return row_count
 
 
-def _count_row_values(tensor: _Input) -> int:
-    """A long string or nested value that is repeated counts as several values."""
-    size = 0
+def _count_values(tensor: _Input, row_count: int) -> int:
+    """A long string that is repeated counts as several values."""
+    count = _count_elements(tensor) if tensor.datatype == "BYTES" else 0
     if tensor.shape[:1] in ([], [1]):
         size = (tensor.parameters or _NO_PARAMETERS).binary_data_size or 0
         size += len(msgspec.json.encode(tensor.data))
-    return max(1, size // VALUE_SIZE, *tensor.shape[1:])
+        count = row_count * max(count, size // VALUE_SIZE)
+    return max(count, row_count * max([1, *tensor.shape[1:]]))
 
 
-def _decode_values(tensor: _Input, content: bytes | None) -> Any:
+def _count_elements(tensor: _Input) -> int:
+    """Return the number of values in the JSON data, without the containers that have any."""
+    values = tensor.data or []
+    count = 0
+    for _ in range(MAX_DEPTH):
+        if {list, dict}.isdisjoint(map(type, values)):
+            return count + len(values)
+        containers = [value for value in values if value and isinstance(value, list | dict)]
+        count += len(values) - len(containers)
+        members = (item.values() if isinstance(item, dict) else item for item in containers)
+        values = list(chain.from_iterable(members))
+    raise InvalidInputError(f"input {tensor.name!r} has more than {MAX_DEPTH} levels of nesting")
+
+
+def _decode_values(tensor: _Input, content: bytes | None, column: _Column) -> Any:
     """Return a flat list or array."""
     if tensor.datatype not in _DTYPES:
         raise ValueError(f"the datatype is {tensor.datatype!r}, expected one of {list(_DTYPES)}")
@@ -156,10 +227,27 @@ def _decode_values(tensor: _Input, content: bytes | None) -> Any:
                 raise ValueError(f"the rows of its data do not have the shape {tensor.shape}")
             values = list(chain.from_iterable(values))
         values = msgspec.convert(values, _JSON_TYPES[dtype.kind])
-        values = np.array(values, dtype) if tensor.datatype in ("FP16", "FP32") else values
+        if tensor.datatype in ("FP16", "FP32"):
+            values = _round_floats(values, dtype, column)
     if len(values) != math.prod(tensor.shape):
         raise ValueError(f"it has {len(values)} values, but the shape {tensor.shape}")
     return values
+
+
+def _round_floats(values: list[float | None], dtype: np.dtype[Any], column: _Column) -> Any:
+    """Return an array, or a list of its scalars if the model tells a null from NaN."""
+    array = np.array(values, dtype)
+    if not column.has_nan:
+        return array
+    return [None if value is None else number for value, number in zip(values, array, strict=True)]
+
+
+def _check_exact_categories(values: Any) -> None:
+    """Float16 has too few digits to tell which decimal a rounded value stands for."""
+    numbers = np.unique(np.array(values, np.float16))
+    for number in numbers[np.isfinite(numbers)]:
+        if float(str(number)) != float(number) and not float(number).is_integer():
+            raise ValueError(f"the category {number!s} is inexact in FP16; send FP32, FP64 or BYTES")
 
 
 def _split_strings(content: bytes) -> Iterator[str | bytes]:
@@ -176,15 +264,40 @@ def _split_strings(content: bytes) -> Iterator[str | bytes]:
             yield content[start:end]
 
 
-def _arrange_rows(values: Any, shape: list[int], row_count: int, is_list: bool) -> Any:
-    if len(shape) < 2 or (shape[1] == 1 and not is_list):
+def _arrange_rows(values: Any, tensor: _Input, row_count: int, column: _Column) -> Any:
+    shape = tensor.shape
+    if len(shape) < 2 or (shape[1] == 1 and not column.is_list):
         if len(values) == row_count:
             return values
         return values * row_count if isinstance(values, list) else values.repeat(row_count)
     count, width = shape
+    if (
+        width == 1
+        and tensor.datatype == "BYTES"
+        and (text := next(filter(is_json_text, values), None))
+    ):
+        raise ValueError(
+            f"{text!r:.40} may be a serialized list. Send the elements of each list, and pad "
+            "them to a length of 2 if this text is one"
+        )
     if isinstance(values, list):
-        return [values[row * width : (row + 1) * width] for row in range(count)]
-    return values.reshape(shape)
+        rows = (values[row * width : (row + 1) * width] for row in range(count))
+    elif values.dtype.kind == "f" and np.isnan(values).any():
+        rows = values.reshape(shape)
+    else:
+        return values.reshape(shape)
+    return [_remove_padding(row, column) for row in rows]
+
+
+def _remove_padding(row: Any, column: _Column) -> Any:
+    """Expressions would read the trailing nulls and empty strings as elements."""
+    end = len(row)
+    is_nan_null = not column.has_nan
+    while end and (
+        is_missing(last := row[end - 1], is_nan_null) or (type(last) is str and not last)
+    ):
+        end -= 1
+    return row[:end]
 
 
 def encode_response(

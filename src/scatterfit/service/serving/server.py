@@ -48,7 +48,9 @@ def serve(
         follower = ModelFollower(source, metrics)
         config = uvicorn.Config(
             create_application(follower, metrics, name, int(max_request_mb * 2**20)),
+            http="h11",  # httptools discards the body of a request that offers an upgrade.
             log_config=None,
+            log_level="error",  # Each such request would log two warnings.
             access_log=False,
             proxy_headers=False,
             lifespan="off",

@@ -4,8 +4,7 @@ import sys
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from datetime import date, time, timedelta
-from functools import cache
-from itertools import accumulate
+from itertools import accumulate, chain
 from types import NoneType
 from typing import Any
 from uuid import UUID
@@ -18,29 +17,26 @@ from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import replace_view_types
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.formats.frames.json_objects import (
-    find_replacing_keys,
-    has_value,
-    list_object_keys,
+from scatterfit.data.formats.frames.json_objects import format_objects
+from scatterfit.data.formats.frames.members import ABSENT, get_member, is_missing
+from scatterfit.data.formats.frames.object_columns import (
+    JSON_TEXT,
+    ObjectFields,
+    get_object_fields,
+    is_json_column,
+    resolve_object_paths,
     select_members,
+    select_paths,
 )
+from scatterfit.data.formats.frames.object_columns import TABLE_NAME as TABLE_NAME
 from scatterfit.data.formats.frames.short_forms import (
     broadcast_column,
     consume_iterators,
     count_rows,
 )
-from scatterfit.data.json_paths import check_renamed_key, split_sibling_keys
-from scatterfit.data.schema import (
-    ColumnFinder,
-    fold_name,
-    get_serving_values,
-    is_optional,
-    list_source_names,
-)
+from scatterfit.data.schema import ColumnFinder, get_serving_values, list_source_names
 from scatterfit.data.sources.local import translate_os_errors
 from scatterfit.errors import InvalidInputError
-
-TABLE_NAME = "the table"
 
 _LIST_TYPES = (list, tuple, set, np.ndarray)
 
@@ -82,17 +78,50 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
     names = select_names(list(map(str, frame)))
     if isinstance(frame, Mapping):
         frame = _broadcast_columns(frame, names)
+    columns = {str(key): frame[key] for key in frame if str(key) in names}
+    return pa.table(_convert_columns(columns, config, has_label)).to_reader()
+
+
+def _convert_columns(
+    columns: Mapping[str, Any], config: DataConfig, has_label: bool
+) -> dict[str, pa.Array]:
+    """A model gets an array for each name that it reads from Python objects, and no other keys."""
+    features = get_features(config)
+    keys = list(columns)
+    finder = ColumnFinder(keys, TABLE_NAME)
+    members: dict[str, dict[str, pa.Array]] = {key: {} for key in keys}
+    is_training = has_label and config.features is None
+    for name in () if is_training else list_source_names(config, has_label):
+        path = finder.find_path(name)
+        if path is None or (path.field_name and features.version < 3):
+            continue  # Only `ColumnSelector` has that version's rule for null lists.
+        key = keys[path.column_index]
+        values = columns[key]
+        if isinstance(values, list | tuple) or str(getattr(values, "dtype", "")) == "object":
+            members[key][name] = _convert_member(values, name, path.field_name, config)
     arrays: dict[str, pa.Array] = {}
-    for key in frame:
-        if str(key) in names:
-            members = _convert_members(frame[key], str(key), names, config, has_label)
-            arrays |= members or {str(key): convert_named_column(frame[key], key, config)}
-    return pa.table(arrays).to_reader()
+    for key, values in columns.items():
+        paths = select_paths(features.object_paths, key)
+        arrays |= members[key] or {key: _convert_column(values, paths)}
+    return arrays
 
 
-def convert_named_column(values: Any, key: object, config: DataConfig) -> pa.Array:
-    """Convert `values` with the maps and the NaN that the column `key` had in training."""
-    return _convert_column(values, _select_paths(get_features(config).object_paths, key))
+def _convert_member(values: Any, name: str, path: str | None, config: DataConfig) -> pa.Array:
+    features = get_features(config)
+    if path is not None:
+        values = values.tolist() if np.ma.isMaskedArray(values) else values
+        values = select_members(values, name, path, config, get_serving_values(config).get(name))
+    if name in features.column_types and is_json_column(features, name):
+        values = list(map(format_objects, values))
+    return convert_named_column(values, name, config)
+
+
+def convert_named_column(values: Any, name: str, config: DataConfig) -> pa.Array:
+    """Convert `values` with the maps, members and NaN that the column `name` had in training."""
+    features = get_features(config)
+    paths = select_paths(features.object_paths, name)
+    paths += resolve_object_paths(features, name)[0] if "." in name else ()
+    return _convert_column(values, paths, get_object_fields(features, name))
 
 
 def _broadcast_columns(frame: Mapping[Any, Any], names: list[str]) -> dict[Any, Any]:
@@ -112,53 +141,6 @@ def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
         pq.write_table(table, path)
 
 
-def _convert_members(
-    values: Any, key: str, keys: list[str], config: DataConfig, has_label: bool
-) -> dict[str, pa.Array]:
-    """Return the job's columns in the Python objects `values` if training read JSON, or none."""
-    features = get_features(config)
-    has_objects = isinstance(values, list | tuple) or str(getattr(values, "dtype", "")) == "object"
-    if not has_objects or "JSON" not in _select_paths(features.object_paths, key):
-        return {}
-    required_names = {profile.name for profile in features.profiles if not profile.missing_share}
-    finder = ColumnFinder(keys, TABLE_NAME)
-    get_object_keys = cache(lambda: list_object_keys(values))
-    arrays = {}
-    for name in list_source_names(config, has_label):
-        if (path := finder.find_path(name)) and keys[path.column_index] == key:
-            is_list = features.column_types.get(name, "").endswith("[]")
-            known_keys = features.json_keys.get(name.removesuffix(f".{path.field_name}"), ())
-            members = select_members(values, path.field_name, is_list, known_keys)
-            is_absent = all(member is None for member in members)
-            if is_absent and (value := get_serving_values(config).get(name)):
-                arrays[name] = pa.repeat(value, len(members))
-                continue
-            if is_absent and (name in required_names or any(map(_is_json_text, values))):
-                # The selector raises an error for a renamed key, and for unparsed objects.
-                batch = pa.record_batch({key: _convert_column(values, [])})
-                ColumnSelector([key], TABLE_NAME, config, [name]).select_columns(batch)
-            field = path.field_name or ""
-            if field in known_keys and not is_optional(name, config):
-                if not has_value(members):
-                    new_keys = find_replacing_keys(get_object_keys(), field, known_keys)
-                    check_renamed_key(TABLE_NAME, name, new_keys)
-                elif features.version >= 5 and any(member is None for member in members):
-                    _check_partial_rename(values, name, field, known_keys)
-            arrays[name] = _convert_objects(members, [])
-    return arrays
-
-
-def _check_partial_rename(values: Any, name: str, field: str, known_keys: Sequence[str]) -> None:
-    """A new key that occurs beside `field` was added. Any other one may be its new name."""
-    new_keys, added_keys = split_sibling_keys(values, field)
-    if field in added_keys:
-        check_renamed_key(TABLE_NAME, name, new_keys.difference(known_keys, added_keys))
-
-
-def _is_json_text(value: Any) -> bool:
-    return isinstance(value, str | bytes) and value.lstrip()[:1] in ("{", "[", b"{", b"[")
-
-
 def is_data_frame(frame: Any, library: str) -> bool:
     """This imports nothing. Another thread may be in the middle of importing `library`."""
     return isinstance(frame, getattr(sys.modules.get(library), "DataFrame", ()))
@@ -168,70 +150,65 @@ def _convert_polars_frame(frame: Any, paths: Sequence[str]) -> pa.Table:
     # Unlike the stream, this has no dictionaries of string views, which Parquet cannot write.
     table = frame.to_arrow()
     for index, column in enumerate(frame.get_columns()):
-        if column.dtype == sys.modules["polars"].Object:  # Polars exports their addresses.
-            array = _convert_column(column.to_list(), _select_paths(paths, column.name))
+        if column.dtype == sys.modules["polars"].Object:
+            array = _convert_column(column, select_paths(paths, column.name))
             table = table.set_column(index, column.name, array)
     return table
 
 
-def _select_paths(paths: Sequence[str], key: object) -> list[str]:
-    prefix = f"{fold_name(str(key))}."
-    return [path.removeprefix(prefix) for path in paths if path.startswith(prefix)]
-
-
-def _convert_column(values: Any, paths: list[str]) -> pa.Array:
+def _convert_column(values: Any, paths: list[str], fields: ObjectFields | None = None) -> pa.Array:
+    library = type(values).__module__.partition(".")[0]
+    if library == "polars":
+        is_object = values.dtype == sys.modules["polars"].Object  # Polars exports their addresses.
+        values = values.to_list() if is_object else values.to_arrow()
+    if isinstance(values, pa.Array | pa.ChunkedArray):
+        return values
     categories = getattr(getattr(values, "dtype", None), "categories", None)
     if getattr(categories, "inferred_type", None) in ("interval", "period"):  # As from `pd.cut`.
         values = values.map(str, na_action="ignore")
     if isinstance(values, Mapping):  # The columns of a struct.
-        fields = [_convert_column(values[key], _select_paths(paths, key)) for key in values]
-        return pa.table(fields, list(map(str, values))).to_struct_array()
-    is_typed = isinstance(values, pa.Array | pa.ChunkedArray) or (
-        getattr(values, "dtype", object) != np.dtype(object)
-    )
-    if type(values).__module__.partition(".")[0] == "pandas":  # NaN is its notation for null.
+        arrays = [_convert_column(values[key], select_paths(paths, key)) for key in values]
+        return pa.table(arrays, list(map(str, values))).to_struct_array()
+    if library == "pandas":  # NaN is its notation for null.
         paths = [path for path in paths if path != "NaN"]
-    if is_typed:
+    if getattr(values, "dtype", object) != np.dtype(object):
         return pa.array(values, from_pandas="NaN" not in paths)
-    return _convert_objects(values.tolist() if np.ma.isMaskedArray(values) else list(values), paths)
+    values = values.tolist() if np.ma.isMaskedArray(values) else list(values)
+    return _convert_objects(values, paths, fields)
 
 
-def _convert_objects(values: list[Any], paths: list[str]) -> pa.Array:
+def _convert_objects(values: list[Any], paths: list[str], fields: ObjectFields | None) -> pa.Array:
     """Convert each value as if it were alone. Values of several types become their text.
 
     Arrow would infer one type from the first values, and so round an integer among floats, cut
-    a datetime among dates, and split a string among lists into its characters.
+    a datetime among dates, and split a string among lists into its characters. Without `fields`,
+    as in training, a struct has every key of any object.
     """
     kinds = set(map(type, values)) - {NoneType}
     if any(issubclass(kind, np.ma.MaskedArray) for kind in kinds):  # DuckDB's lists with a null.
         values = [value.tolist() if np.ma.isMaskedArray(value) else value for value in values]
-        return _convert_objects(values, paths)
+        return _convert_objects(values, paths, fields)
     is_nan_null = "NaN" not in paths
     if len(kinds) > 1 or "MAP" in paths:
-        values = [None if _is_missing(value, is_nan_null) else value for value in values]
+        values = [None if is_missing(value, is_nan_null) else value for value in values]
         kinds = set(map(type, values)) - {NoneType}
     has_pairs = kinds == {list} and any(values)  # pandas has lists of pairs for maps.
     if ("MAP" in paths or has_pairs) and all(map(_is_map, values)):
-        return _convert_maps(values, _select_paths(paths, "value"))
+        return _convert_maps(values, select_paths(paths, "value"), fields)
     if kinds == {np.ndarray}:
         dtypes = {value.dtype for value in values if value is not None}
-        if len(dtypes) == 1 and np.dtype(object) not in dtypes:
+        if len(dtypes) == 1 and dtypes.pop().kind not in "OM":
             return pa.array(values, from_pandas="[].NaN" not in paths)
     if any(issubclass(kind, _LIST_TYPES) for kind in kinds):
         lists = [v if isinstance(v, _LIST_TYPES) else [v] * (v is not None) for v in values]
         elements = [element for value in lists for element in value]
-        array = _convert_objects(elements, _select_paths(paths, "[]"))
+        array = _convert_objects(elements, select_paths(paths, "[]"), fields)
         offsets = [0, *accumulate(map(len, lists))]
         return pa.LargeListArray.from_arrays(offsets, array, mask=_find_nulls(values))
-    if kinds and all(issubclass(kind, Mapping) for kind in kinds):
-        keys = list(dict.fromkeys(key for value in values for key in value or ()))
-        if not keys:  # Without a field, `from_arrays` has no length.
-            return pa.array([None if value is None else {} for value in values], pa.struct([]))
-        fields = [
-            _convert_objects([(v or {}).get(key) for v in values], _select_paths(paths, key))
-            for key in keys
-        ]
-        return pa.StructArray.from_arrays(fields, list(map(str, keys)), mask=_find_nulls(values))
+    if any(issubclass(kind, Mapping) for kind in kinds):
+        if fields == JSON_TEXT:
+            return _convert_objects(list(map(format_objects, values)), paths, fields)
+        return _convert_structs(values, paths, fields)
     if kinds == {np.datetime64}:  # Arrow converts days only in a typed array.
         return pa.array(np.array([np.datetime64(value) for value in values]), from_pandas=True)
     if kinds == {int, float} and all(abs(v) < 2**53 for v in values if type(v) is int):
@@ -242,25 +219,44 @@ def _convert_objects(values: list[Any], paths: list[str]) -> pa.Array:
     return pa.array(list(map(_format_value, values)), pa.large_string())
 
 
+def _convert_structs(
+    values: list[Any], paths: list[str], fields: Mapping[str, ObjectFields] | None
+) -> pa.Array:
+    for value in values:
+        if not isinstance(value, dict | NoneType | Mapping):
+            raise pa.ArrowTypeError(f"a column has both objects and the value {value!r:.40}")
+    objects = [value or {} for value in values]
+    keys = list(dict.fromkeys(chain.from_iterable(objects)) if fields is None else fields)
+    if not keys:  # Without a field, `from_arrays` has no length.
+        return pa.array([None if value is None else {} for value in values], pa.struct([]))
+    arrays = []
+    for key in keys:
+        if fields is None:
+            members = [value.get(key) for value in objects]
+        else:
+            members = [get_member(value, key, ignores_case=True) for value in objects]
+            members = [None if member is ABSENT else member for member in members]
+        member_fields = None if fields is None else fields[key]
+        arrays.append(_convert_objects(members, select_paths(paths, key), member_fields))
+    return pa.StructArray.from_arrays(arrays, list(map(str, keys)), mask=_find_nulls(values))
+
+
 def _is_map(value: Any) -> bool:
     if isinstance(value, list):
         return all(isinstance(pair, tuple) and len(pair) == 2 for pair in value)
     return value is None or isinstance(value, Mapping)
 
 
-def _convert_maps(values: list[Any], value_paths: list[str]) -> pa.Array:
+def _convert_maps(
+    values: list[Any], value_paths: list[str], fields: ObjectFields | None
+) -> pa.Array:
     """Convert dicts or lists of pairs. A struct would lose each row's key order and null values."""
     maps = [value.items() if isinstance(value, Mapping) else value or () for value in values]
-    keys = _convert_objects([key for pairs in maps for key, _ in pairs], [])
-    items = _convert_objects([item for pairs in maps for _, item in pairs], value_paths)
+    keys = _convert_objects([key for pairs in maps for key, _ in pairs], [], None)
+    items = _convert_objects([item for pairs in maps for _, item in pairs], value_paths, fields)
     offsets = [0, *accumulate(map(len, maps))]
     keys = keys if len(keys) else pa.array([], pa.string())  # Keys cannot have the null type.
     return pa.MapArray.from_arrays(offsets, keys, items, mask=_find_nulls(values))
-
-
-def _is_missing(value: Any, is_nan_null: bool) -> bool:
-    is_nan = is_nan_null and isinstance(value, float | np.floating) and value != value
-    return bool(is_nan or type(value).__name__ in ("NAType", "NaTType"))
 
 
 def _find_nulls(values: list[Any]) -> pa.Array:

@@ -1,14 +1,16 @@
 """The short forms of a request: lists of dicts, matrices, and one value for all rows."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
-from itertools import chain
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Sized
+from itertools import accumulate, chain, filterfalse
 from operator import itemgetter
 from typing import Any
 
 import numpy as np
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.schema import format_names, list_source_names
+from scatterfit.data.features.columns import is_sparse_column
+from scatterfit.data.formats.frames.object_columns import TABLE_NAME, select_members
+from scatterfit.data.schema import ColumnFinder, fold_name, format_names, list_source_names
 from scatterfit.errors import InvalidInputError
 
 _LIST_TYPES = (list, tuple, set, np.ndarray)
@@ -17,7 +19,7 @@ _LIST_TYPES = (list, tuple, set, np.ndarray)
 def convert_rows(source: Any, config: DataConfig) -> Any:
     """Return a list of dicts or a matrix as a mapping of columns, and anything else unchanged."""
     if isinstance(source, list | tuple) and source and isinstance(source[0], Mapping):
-        return _transpose_rows(source, config.serving_values)
+        return _add_sparse_columns(_transpose_rows(source, config), len(source), config)
     if not isinstance(source, np.ndarray) or source.ndim != 2:
         return source
     names = list_source_names(config, has_label=False)
@@ -28,7 +30,7 @@ def convert_rows(source: Any, config: DataConfig) -> Any:
     return dict(zip(names, source.T, strict=True))
 
 
-def _transpose_rows(rows: Sequence[Any], defaults: Mapping[str, Any]) -> dict[Any, Sequence[Any]]:
+def _transpose_rows(rows: Sequence[Any], config: DataConfig) -> dict[Any, Sequence[Any]]:
     """As in JSON lines, a row that lacks a key has its serving value, or else a missing value."""
     keys = list(rows[0])
     if len(keys) > 1 and set(map(type, rows)) == {dict} and len(set(map(len, rows))) == 1:
@@ -39,8 +41,55 @@ def _transpose_rows(rows: Sequence[Any], defaults: Mapping[str, Any]) -> dict[An
     for row in rows:
         if not isinstance(row, Mapping):
             raise InvalidInputError(f"a row is {row!r:.40}, expected a dict like the first one")
-    keys = list(dict.fromkeys(chain.from_iterable(rows)))
-    return {key: [row.get(key, defaults.get(key)) for row in rows] for key in keys}
+    names = list_source_names(config, has_label=True)
+    defaults = {name: str(value) for name, value in config.serving_values.items()}
+    rows = _select_keys(rows, dict.fromkeys(chain.from_iterable(map(_list_prefixes, names))))
+    columns: dict[Any, Sequence[Any]] = {
+        key: [row.get(key, defaults.get(key)) for row in rows]
+        for key in dict.fromkeys(chain.from_iterable(rows))
+    }
+    for name in names:
+        parents = [key for key in _list_prefixes(name)[:-1] if key in columns]
+        has_several_keys = len(parents) + (name in columns) > 1
+        if has_several_keys or (parents and name in defaults):  # A row may lack the parent.
+            members = select_members(rows, name, name, config, defaults.get(name))
+            columns[name] = [
+                row.get(name, member) for row, member in zip(rows, members, strict=True)
+            ]
+    # An error about an absent column lists these keys.
+    folded_keys = set(map(fold_name, columns))
+    other_keys = [key for key in keys if fold_name(str(key)) not in folded_keys]
+    return dict.fromkeys(other_keys, [None] * len(rows)) | columns or {"": [None] * len(rows)}
+
+
+def _list_prefixes(name: str) -> list[str]:
+    """Return the keys under which a row may have the column `name`, ending with that name."""
+    return list(accumulate(name.split("."), "{}.{}".format))
+
+
+def _select_keys(rows: Sequence[Any], keys: Collection[str]) -> list[dict[str, Any]]:
+    """Return `rows` with only `keys`. Letter case is ignored in a row that lacks the exact key."""
+    folded_keys = {fold_name(key): key for key in keys}
+    names = {
+        row_key: name
+        for row_key in set(chain.from_iterable(rows))
+        if (name := row_key if row_key in keys else folded_keys.get(fold_name(str(row_key))))
+    }
+    return [
+        {name: row.get(name, row[key]) for key in row if (name := names.get(key))} for row in rows
+    ]
+
+
+def _add_sparse_columns(
+    columns: dict[Any, Sequence[Any]], row_count: int, config: DataConfig
+) -> dict[Any, Sequence[Any]]:
+    """A key that was never missing in training stays required, so that a misspelling fails."""
+    names = [name for name in list_source_names(config, has_label=False) if name not in columns]
+    finder = ColumnFinder(list(map(str, columns)) if names else [], TABLE_NAME)
+    for name in filterfalse(config.serving_values.__contains__, names):
+        if finder.find_path(name) is None and is_sparse_column(config, name):
+            columns[name] = [None] * row_count
+    return columns
 
 
 def count_rows(columns: Iterable[Any]) -> int | None:

@@ -16,6 +16,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.data.formats.delimited.parser import DecodedRows, TextParser, view_bytes
 from scatterfit.data.formats.jsonl import json_kernels
 from scatterfit.data.formats.jsonl.json_kernels import PADDING, Bytes, Integers
+from scatterfit.data.formats.jsonl.json_syntax import OPEN_BRACE
 from scatterfit.data.formats.jsonl.key_presence import RenameDetector
 from scatterfit.data.formats.jsonl.nested_keys import observe_keys
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError, OverlongRowError
@@ -83,6 +84,7 @@ class JsonDecoder:
         self._tree = _KeyTree({name: name for name in names}, hashed_keys)
         self._defaults = default_values or {}
         self._partition_names = list(find_partition_values(file_name, names))
+        self._serving_names = self._defaults.keys() - self._partition_names
         self._input_names = set(input_types)
         self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
         self._absent_names = absent_names
@@ -134,7 +136,7 @@ class JsonDecoder:
 
     def _decode_columns(self, text: Bytes, members: Mapping[str, Integers]) -> dict[str, pa.Array]:
         self._unquoted_names = set(self._defaults)
-        columns = self._decode_members(text, members, self._tree, self._list_names)
+        columns = self._decode_members(text, members, self._tree, self._list_names, True)
         if self._rename_detector:
             self._rename_detector.check_batch(text, members, columns)
         self._absences = {}  # A caller keeps those of earlier batches.
@@ -146,10 +148,8 @@ class JsonDecoder:
             for name in self._partition_names
             if not members[name].any() and columns[name].null_count == len(columns[name])
         ]
-        for name, value in self._defaults.items():
-            default = pa.scalar(value or None, pa.large_string())
-            defaults = pc.if_else(members[name] == 0, default, None)
-            columns[name] = _coalesce_arrays(columns[name], defaults)
+        for name in self._defaults.keys() - self._serving_names:
+            columns[name] = self._fill_default(columns[name], name, members[name] == 0)
         for name in self._list_names:
             columns[name] = _convert_to_lists(columns[name])
         list_names = {name for name in columns if pa.types.is_large_list(columns[name].type)}
@@ -161,19 +161,38 @@ class JsonDecoder:
         return {name: array for name, array in columns.items() if name not in omitted_names}
 
     def _decode_members(
-        self, text: Bytes, members: Mapping[str, Integers], tree: _KeyTree, list_names: set[str]
+        self,
+        text: Bytes,
+        members: Mapping[str, Integers],
+        tree: _KeyTree,
+        list_names: set[str],
+        is_object: NDArray[np.bool_] | bool,
     ) -> dict[str, pa.Array]:
-        """A key that contains dots takes precedence over the path that it spells."""
+        """A key that contains dots takes precedence over the path that it spells.
+
+        A serving value replaces only a key that an object lacks, and neither null nor its members.
+        """
         columns: dict[str, pa.Array] = {}
         for key, child in tree.children.items():
             columns |= self._decode_parents(text, members[key], child, list_names)
         for name, path in tree.paths.items():
+            spans = members[path]
             if name not in columns:
-                columns[name] = self._decode_values(text, members[path], name)
-            elif members[path].any():
-                values = self._decode_values(text, members[path], name)
-                columns[name] = _coalesce_arrays(values, columns[name])
+                columns[name] = self._decode_values(text, spans, name)
+            elif spans.any():
+                nested = columns[name]
+                nested = (
+                    pc.if_else(spans == 0, nested, None) if name in self._serving_names else nested
+                )
+                columns[name] = _coalesce_arrays(self._decode_values(text, spans, name), nested)
+            if name in self._serving_names:
+                is_absent = is_object & (spans == 0) & (members[path.partition(".")[0]] == 0)
+                columns[name] = self._fill_default(columns[name], name, is_absent)
         return columns
+
+    def _fill_default(self, array: pa.Array, name: str, is_absent: NDArray[np.bool_]) -> pa.Array:
+        default = pa.scalar(self._defaults[name] or None, pa.large_string())
+        return _coalesce_arrays(array, pc.if_else(is_absent, default, None))
 
     def _decode_parents(
         self, text: Bytes, parents: Integers, tree: _KeyTree, list_names: set[str]
@@ -189,7 +208,8 @@ class JsonDecoder:
         spans = np.empty((len(tree.keys), len(parents)), np.int64)
         json_kernels.scan_objects(text, parents, tree.table, spans)
         members = dict(zip(tree.keys, spans, strict=True))
-        columns = self._decode_members(text, members, tree, list_names)
+        is_object = (parents != 0) & (text[parents >> 32] == OPEN_BRACE)
+        columns = self._decode_members(text, members, tree, list_names, is_object)
         for name in list_names.intersection(columns):
             empty_lists = _create_lists(offsets, pa.nulls(len(elements), "large_string"), is_array)
             columns[name] = _coalesce_arrays(columns[name], empty_lists)

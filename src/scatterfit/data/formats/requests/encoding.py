@@ -44,6 +44,8 @@ MAX_ROW_COUNT = 20_000
 """Beyond this, the fixed cost of `TableConverter` is negligible, and its memory is bounded."""
 MAX_BOXED_VALUE_COUNT = 20_000
 MAX_LAYOUT_COUNT = 64
+MAX_CACHED_KEYS_SIZE = 1 << 18
+"""The characters in the keys of a request whose layout is retained."""
 
 _CODES = {
     np.dtype(name): ord(code)
@@ -229,9 +231,13 @@ class RequestEncoder:
         try:
             return self._layouts[keys]
         except KeyError:
-            if len(self._layouts) >= MAX_LAYOUT_COUNT:
-                self._layouts.clear()
-            return self._layouts.setdefault(keys, self._create_layout(list(map(str, keys))))
+            names = list(map(str, keys))
+        layout = self._create_layout(names)
+        if len(self._layouts) >= MAX_LAYOUT_COUNT:
+            self._layouts.clear()
+        if sum(map(len, names)) <= MAX_CACHED_KEYS_SIZE:
+            self._layouts[keys] = layout
+        return layout
 
     def _create_layout(self, keys: list[str]) -> _Layout | None:
         """Struct fields, parsed JSON and named time zones need conversions of their own."""

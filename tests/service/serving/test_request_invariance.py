@@ -1,0 +1,206 @@
+"""Any division of rows into requests, in any order and form, gives the predictions of a file.
+
+The oracle is a Parquet file in which plain Python has resolved each absent key.
+"""
+
+import json
+import random
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import scatterfit
+from scatterfit.service.serving.inference_protocol import decode_request, describe_signature
+
+STRINGS = pa.list_(pa.string())
+FLAT_TYPES = {
+    "ad": pa.int64(),
+    "price": pa.float64(),
+    "bonus": pa.int64(),
+    "region": pa.string(),
+    "slot": pa.int64(),
+    "viewed": STRINGS,
+    "queries": STRINGS,
+    "page.position": pa.int64(),
+    "page.site.kind": pa.string(),
+    "page.site.rank": pa.int64(),
+    "cart.id": pa.list_(pa.int64()),
+    "tags.color": pa.string(),
+}
+SITE_TYPE = pa.struct({"kind": pa.string(), "rank": pa.int64()})
+NESTED_TYPES = {name: kind for name, kind in FLAT_TYPES.items() if "." not in name} | {
+    "page": pa.struct({"position": pa.int64(), "site": SITE_TYPE}),
+    "cart": pa.list_(pa.struct({"id": pa.int64()})),
+    "tags": pa.map_(pa.string(), pa.string()),
+}
+SERVING_VALUES = {
+    "slot": 1,
+    "page.position": 2,
+    "page.site.rank": 3,
+    "cart.id": 1,
+    "tags.color": "b",
+}
+DERIVED = {"count": "len(viewed)", "last": "viewed[-1]", "extra": "coalesce(bonus, 9) + slot"}
+
+
+def generate_record(rng):
+    def generate_object(**members):
+        """Omit some keys, set some to null, and add one that the model does not read."""
+        kept = {key: rng.choice([value] * 4 + [None]) for key, value in members.items()}
+        kept = {key: value for key, value in kept.items() if rng.random() < 0.8}
+        return kept | {"other": "a"} if rng.random() < 0.5 else kept
+
+    def generate_words():
+        return rng.choices("abcd", k=rng.randrange(4))
+
+    site = generate_object(kind=rng.choice("abc"), rank=rng.randrange(4))
+    return {"label": int(rng.random() < 0.4), "ad": rng.randrange(6)} | generate_object(
+        price=rng.randrange(8) / 4,
+        bonus=rng.randrange(3),
+        region=rng.choice("abc"),
+        slot=rng.randrange(3),
+        viewed=generate_words(),
+        queries=generate_words(),
+        page=generate_object(position=rng.randrange(4), site=site),
+        cart=[generate_object(id=rng.randrange(4)) for _ in range(rng.randrange(3))],
+        tags=generate_object(color=rng.choice("abc")),
+    )
+
+
+def resolve_value(value, keys, default):
+    if value is None or not keys:
+        return value
+    if isinstance(value, list):
+        return [resolve_value(item, keys, default) for item in value]
+    return resolve_value(value[keys[0]], keys[1:], default) if keys[0] in value else default
+
+
+def flatten_records(records, serving_values):
+    rows = [
+        {name: resolve_value(row, name.split("."), serving_values.get(name)) for name in FLAT_TYPES}
+        for row in records
+    ]
+    rows = [
+        row | {"cart.id": [ids] if isinstance(ids := row["cart.id"], int) else ids} for row in rows
+    ]
+    return pa.Table.from_pylist(rows, pa.schema(FLAT_TYPES))
+
+
+def write_records(path, records):
+    Path(path).write_text("".join(json.dumps(record) + "\n" for record in records))
+    return path
+
+
+def train_model(rng, file_format, serving_values):
+    records = [generate_record(rng) for _ in range(600)]
+    write_records("train.jsonl", records)
+    schema = pa.schema(NESTED_TYPES | {"label": pa.int64()})
+    pq.write_table(pa.Table.from_pylist(records, schema), "train.parquet")
+    derived = {name: DERIVED[name] for name in ["extra", *rng.sample(["count", "last"], 1)]}
+    data = {
+        "train": f"train.{file_format}",
+        "numeric": ["price"],
+        "categorical": ["ad", "viewed", *(name for name in FLAT_TYPES if "." in name), *derived],
+        "crosses": [["ad", "region"], ["queries", rng.choice(["ad", "viewed"])]],
+        "derived": derived,
+        "serving_values": serving_values,
+    }
+    model = {"type": rng.choice(["linear", "fm", "deepfm"]), "parameter_count": 80_000}
+    scatterfit.train_reference({"data": data, "model": model, "training": {"tune": False}}, "model")
+    return scatterfit.load_model("model")
+
+
+def encode_column(rng, name, values):
+    """A padded tensor has no null list, and no trailing null element."""
+    is_padded = all(isinstance(row, list) and None not in row[-1:] for row in values)
+    if not is_padded or rng.random() < 0.2:
+        return {"name": name, "datatype": "BYTES", "shape": [len(values)], "data": values}
+    width = max(map(len, values)) + rng.randrange(2)
+    data = [row + [rng.choice(["", None])] * (width - len(row)) for row in values]
+    return {"name": name, "datatype": "BYTES", "shape": [len(values), width], "data": data}
+
+
+def serve_columns(model, rng, columns):
+    inputs = [encode_column(rng, name, values) for name, values in columns.items()]
+    body = json.dumps({"inputs": inputs}).encode()
+    return model.predict(decode_request(body, None, describe_signature(model.description))[1])
+
+
+def list_sources(rng, records, table):
+    """Return the forms of `records`, of which `table` has the resolved columns."""
+    flat_rows = table.to_pylist()
+    columns = {name: table[name] for name in table.column_names}
+    # A file must have each required key in some row, which a null row provides.
+    null_row = dict.fromkeys(["ad", *NESTED_TYPES])
+    return {
+        "records": records,
+        "mixed records": [rng.choice(pair) for pair in zip(records, flat_rows, strict=True)],
+        "upper case": [
+            {rng.choice([key, key.upper()]): value for key, value in row.items()} for row in records
+        ],
+        "file": write_records("rows.jsonl", [*records, null_row, COMPLETE_RECORD]),
+        "lists": table.to_pydict(),
+        "Arrow table": table,
+        "Arrow columns": columns,
+        "Polars columns": pl.from_arrow(table).to_dict(),
+        "pandas": pd.DataFrame(table.to_pydict(), dtype=object),
+    }
+
+
+COMPLETE_RECORD = {
+    "page": {"position": 1, "site": {"kind": "a", "rank": 1}},
+    "tags": {"color": "a"},
+}
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("file_format", ["parquet", "jsonl"])
+def test_row_has_the_prediction_of_the_file_in_any_request(file_format, seed):
+    rng = random.Random(f"{file_format} {seed}")
+    serving_values = dict(rng.sample(sorted(SERVING_VALUES.items()), 3 + 2 * seed))
+    model = train_model(rng, file_format, serving_values)
+    records = [generate_record(rng) for _ in range(90)]
+    table = flatten_records(records, serving_values)
+    pq.write_table(table, "rows.parquet")
+    expected = model.predict("rows.parquet")
+    assert len(set(expected)) > 80
+    unsent = rng.sample(range(len(records)), len(records))
+    while unsent:
+        indices = [unsent.pop() for _ in range(min(rng.choice([1, 1, 1, 2, 3, 12]), len(unsent)))]
+        part = [records[index] for index in indices]
+        flat = table.take(indices)
+        for form, source in list_sources(rng, part, flat).items():
+            predictions = model.predict(source)[: len(part) if form == "file" else None]
+            np.testing.assert_array_equal(predictions, expected[indices], f"{form}: {part}")
+        columns = flat.to_pydict()
+        np.testing.assert_array_equal(serve_columns(model, rng, columns), expected[indices])
+        if all({"page", "tags"} <= row.keys() for row in part):
+            nested = {key: [row[key] for row in part] for key in ("page", "tags")}
+            nested |= {key: columns[key] for key in columns if key.split(".")[0] not in nested}
+            np.testing.assert_array_equal(serve_columns(model, rng, nested), expected[indices])
+    labels = np.array([row["label"] for row in records])
+    loss = -np.log(np.where(labels, expected, 1 - expected)).mean()
+    labelled = table.append_column("label", pa.array(labels))
+    for source in (labelled, labelled.to_pylist()):
+        assert scatterfit.evaluate(model, source).labels["label"].log_loss == pytest.approx(loss)
+
+
+def test_typed_file_without_a_field_has_its_serving_value_where_the_parent_is_not_null():
+    rng = random.Random(0)
+    model = train_model(rng, "parquet", SERVING_VALUES)
+    types = NESTED_TYPES | {
+        "page": pa.struct({"other": pa.string(), "site": pa.struct({"kind": pa.string()})}),
+        "cart": pa.list_(pa.struct({"other": pa.string()})),
+    }
+    table = pa.Table.from_pylist([generate_record(rng) for _ in range(60)], pa.schema(types))
+    records = [row | {"tags": row["tags"] and dict(row["tags"])} for row in table.to_pylist()]
+    records = [row | {"tags": {} if row["tags"] == [] else row["tags"]} for row in records]
+    expected = model.predict(flatten_records(records, SERVING_VALUES))
+    pq.write_table(table, "rows.parquet")
+    for source in ("rows.parquet", table, table.to_pylist(), pl.from_arrow(table).to_dicts()):
+        np.testing.assert_array_equal(model.predict(source), expected)
