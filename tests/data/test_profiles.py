@@ -1,11 +1,18 @@
 """Field profiles, and the notes about constant and shifted fields."""
 
+import asyncio
+
 import numpy as np
 import pyarrow as pa
 import pytest
 from pyarrow import parquet
 
 import scatterfit
+from scatterfit.config.data import DataConfig
+from scatterfit.config.job import Job
+from scatterfit.data.features.profile_checks import ShiftDetector
+from scatterfit.models.serving.serving_input import iterate_input_batches
+from scatterfit.service.submission.inputs import inspect_inputs
 
 ROW_COUNT = 20_000
 
@@ -98,3 +105,17 @@ def test_training_notes_constant_fields_and_a_shifted_holdout(
     constant_note, holdout_note = caplog.messages
     assert constant_note.endswith("training rows: 'country', 'empty' (always missing)")
     assert holdout_note == "note: unlike in training, in the holdout 'os' has 100% unseen values"
+
+
+def test_values_of_earlier_nights_are_not_unseen(tmp_path, caplog):
+    config = None
+    for weekday in ("mon", "tue", "wed"):
+        path = tmp_path / f"{weekday}.parquet"
+        parquet.write_table(pa.table({"label": [0, 1] * 200, "weekday": [weekday] * 400}), path)
+        job = Job(data=DataConfig(train=(str(path),), categorical=("weekday",)))
+        config = asyncio.run(inspect_inputs(job, None, config)).train.config
+    for weekday in ("mon", "tue", "wed", "thu"):
+        caplog.clear()
+        batches = iterate_input_batches({"weekday": [weekday] * 200}, config)
+        list(ShiftDetector(config.features).observe_batches(batches))
+        assert ("100% unseen values" in caplog.text) == (weekday == "thu")

@@ -87,7 +87,7 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.bin_indices or range(first, first + len(self.boundaries) + 1)
 
 
-class FieldProfile(msgspec.Struct, frozen=True, kw_only=True):
+class FieldProfile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What inspection has seen of one field in the training input."""
 
     name: str
@@ -101,6 +101,8 @@ class FieldProfile(msgspec.Struct, frozen=True, kw_only=True):
     """The hashes of the most frequent values, as little-endian uint32."""
     frequent_share: float
     """The share of the values, without missing ones, that have one of `frequent_hashes`."""
+    inherited_hashes: bytes = b""
+    """The other frequent values of the earlier runs in a warm-start chain, the newest first."""
 
 
 class SegmentColumn(msgspec.Struct, frozen=True):

@@ -2,9 +2,12 @@
 
 from collections.abc import Iterable, Iterator
 
+import numpy as np
+
 from scatterfit.core.advances import report_advance
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
+from scatterfit.data.list_limits import sample_list_values
 
 
 def iterate_minibatches(batches: Iterable[RowBatch], size: int) -> Iterator[RowBatch]:
@@ -22,6 +25,19 @@ def iterate_minibatches(batches: Iterable[RowBatch], size: int) -> Iterator[RowB
         previous = block
     if previous is not None:
         yield previous
+
+
+def iterate_padded_blocks(batches: Iterable[RowBatch], size: int) -> Iterator[tuple[RowBatch, int]]:
+    """Yield exactly `size` rows at a time, with the number of those that are not padding."""
+    for block in _iterate_blocks(batches, size):
+        row_count = block.row_count
+        if row_count < size:
+            padding = select_rows(
+                sample_list_values(select_rows(block, slice(0, 1)), 1),
+                np.zeros(size - row_count, np.int64),
+            )
+            block = concatenate_batches([block, padding])
+        yield block, row_count
 
 
 def _iterate_blocks(batches: Iterable[RowBatch], size: int) -> Iterator[RowBatch]:

@@ -13,7 +13,7 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError
-from scatterfit.models.serving.export import warm_up_model
+from scatterfit.models.serving.export import predict_request, warm_up_model
 from scatterfit.service.serving.inference_protocol import decode_request, describe_signature
 from tests.service.serving.logs import export_model, generate_rows
 
@@ -122,6 +122,13 @@ def test_drift_check_retains_few_hashes_of_a_long_cross(model):
     model.predict(ROW | lists | {"ad": [1] * 20})
     request = ROW | lists | {"ad": [1] * 300}
     assert measure_peak_size(lambda: model.predict(request)) < 100 << 20  # All take over 500 MB.
+
+
+def test_request_whose_crosses_exceed_the_limit_is_refused(model):
+    request = ROW | {"viewed": [list(range(1000))], "queries": [list(map(str, range(1000)))]}
+    assert len(predict_request(model, request | {"ad": [1, 2]}, 3_000_000)) == 2
+    with pytest.raises(InvalidInputError, match="more than the limit of 3000000 values"):
+        predict_request(model, request | {"ad": [1] * 2000}, 3_000_000)
 
 
 def test_request_on_the_general_path_does_not_affect_later_ones():

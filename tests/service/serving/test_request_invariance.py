@@ -187,7 +187,7 @@ def test_row_has_the_prediction_of_the_file_in_any_request(file_format, seed):
     loss = -np.log(np.where(labels, expected, 1 - expected)).mean()
     labelled = table.append_column("label", pa.array(labels))
     for source in (labelled, labelled.to_pylist()):
-        assert scatterfit.evaluate(model, source).labels["label"].log_loss == pytest.approx(loss)
+        assert scatterfit.evaluate(model, source).metrics.log_loss == pytest.approx(loss)
 
 
 def test_typed_file_without_a_field_has_its_serving_value_where_the_parent_is_not_null():

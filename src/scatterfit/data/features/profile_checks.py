@@ -11,7 +11,8 @@ from scatterfit.config.features import FeatureSpec, Field, FieldProfile
 from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
-from scatterfit.data.features.profiles import hash_flag, index_list_values
+from scatterfit.data.features.profiles import hash_flag, index_list_values, list_known_hashes
+from scatterfit.data.list_limits import sample_list_values
 
 MIN_ROW_COUNT = 100
 """Fewer rows or values give no note."""
@@ -82,7 +83,7 @@ class ShiftDetector:
         """Those of earlier calls, which were too few. Concurrent calls may drop some of them."""
         self._request_count = 0
         self._first_row_count = 0
-        arrays = [np.frombuffer(profile.frequent_hashes, "<u4") for profile in features.profiles]
+        arrays = list(map(list_known_hashes, features.profiles))
         self._frequent_indices = np.arange(len(arrays)).repeat(list(map(len, arrays)))
         hashes = np.concatenate([np.empty(0, np.uint32), *arrays])
         self._frequent_keys = _create_keys(self._frequent_indices, hashes)
@@ -161,19 +162,10 @@ class ShiftDetector:
 
 
 def _sample_hashes(rows: RowBatch) -> RowBatch:
-    """Return only the arrays that every reader fills, with evenly spaced values of long lists."""
-    if rows.list_lengths is None or rows.list_hashes is None:
-        return RowBatch(rows.labels, rows.hashes)
-    lengths = rows.list_lengths.ravel().astype(np.int64)
-    counts = np.minimum(lengths, SAMPLE_LIST_LENGTH)
-    lists = np.arange(len(counts)).repeat(counts)
-    ranks = np.arange(len(lists)) - (counts.cumsum() - counts)[lists]
-    indices = (lengths.cumsum() - lengths)[lists] + ranks * lengths[lists] // counts[lists]
+    """Return only the arrays that every reader fills, in a size that the lists do not affect."""
+    rows = sample_list_values(rows, SAMPLE_LIST_LENGTH)
     return RowBatch(
-        rows.labels,
-        rows.hashes,
-        list_lengths=np.minimum(rows.list_lengths, SAMPLE_LIST_LENGTH),
-        list_hashes=rows.list_hashes[indices],
+        rows.labels, rows.hashes, list_lengths=rows.list_lengths, list_hashes=rows.list_hashes
     )
 
 

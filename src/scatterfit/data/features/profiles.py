@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, Field, FieldProfile
@@ -13,6 +14,8 @@ from scatterfit.data.features.notations import MISSING_NOTATIONS, get_value_mask
 from scatterfit.data.features.spelling_codes import CODE_SHIFT
 
 MAX_FREQUENT_COUNT = 64
+MAX_INHERITED_COUNT = 256
+"""More than the hours of a week."""
 MIN_FREQUENT_OCCURRENCE_COUNT = 5
 BLOCK_COUNT = 16
 """A large input is sampled at this many positions. A frequent value occurs at more than one."""
@@ -72,6 +75,23 @@ def profile_fields(features: FeatureSpec, sample: RowBatch) -> tuple[FieldProfil
         missing_count = int(next(empty_counts)) if field.is_list else sample.row_count - len(hashes)
         profiles.append(_profile_field(field.name, hashes, sample.row_count, missing_count))
     return tuple(profiles)
+
+
+def list_known_hashes(profile: FieldProfile) -> Hashes:
+    """Return the distinct values that were frequent in a run or in its warm-start chain."""
+    return np.frombuffer(profile.frequent_hashes + profile.inherited_hashes, "<u4")
+
+
+def inherit_profiles(features: FeatureSpec, base: FeatureSpec) -> FeatureSpec:
+    """Return `features` with the known values of the fields that continue those of `base`."""
+    pairs = zip(base.fields, base.profiles, strict=False)  # An early release has no profiles.
+    known_hashes = {field.hash_key: list_known_hashes(profile) for field, profile in pairs}
+    profiles = []
+    for field, profile in zip(features.fields, features.profiles, strict=True):
+        hashes = known_hashes.get(field.hash_key, np.empty(0, "<u4"))
+        hashes = hashes[np.isin(hashes, list_known_hashes(profile), invert=True)]
+        profiles.append(replace(profile, inherited_hashes=hashes[:MAX_INHERITED_COUNT].tobytes()))
+    return replace(features, profiles=tuple(profiles))
 
 
 def _profile_field(name: str, hashes: Hashes, row_count: int, missing_count: int) -> FieldProfile:

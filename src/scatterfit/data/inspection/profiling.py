@@ -3,12 +3,13 @@
 import numpy as np
 from msgspec.structs import replace
 
+from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector, note_constant_fields
-from scatterfit.data.features.profiles import profile_fields
+from scatterfit.data.features.profiles import inherit_profiles, profile_fields
 from scatterfit.data.features.segments import choose_segments
 from scatterfit.data.inspection.row_overlap import measure_overlap
 
@@ -17,7 +18,9 @@ MAX_PROFILE_ROW_COUNT = 16_384
 _SEED = 0x5CA77E2F17
 
 
-def add_profiles(train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None) -> Dataset:
+def add_profiles(
+    train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None, base: DataConfig | None = None
+) -> Dataset:
     """Return `train` with profiles, segments and overlap, and note constant and shifted fields."""
     features = get_features(train.config)
     sample = subsample_rows(rows)
@@ -26,6 +29,7 @@ def add_profiles(train: Dataset, rows: RowBatch, holdout_rows: RowBatch | None) 
         profiles = profile_fields(features, rows)  # A rare second value may be in the other rows.
     segments = choose_segments(train.config.segments, [holdout_rows] if holdout_rows else [])
     features = replace(features, profiles=profiles, segments=segments)
+    features = inherit_profiles(features, get_features(base)) if base else features
     note_constant_fields(features, train.is_exact)
     if holdout_rows:
         ShiftDetector(features).note_shifts(subsample_rows(holdout_rows), "the holdout")

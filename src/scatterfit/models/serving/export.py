@@ -27,6 +27,7 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.formats.frames.short_forms import convert_rows
+from scatterfit.data.list_limits import limit_list_values
 from scatterfit.data.profile.observed_values import apply_profile
 from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError, InvalidJobError
@@ -245,6 +246,19 @@ def predict_batches(
     if len(parts) == 1:
         return parts[0]
     return np.concatenate(parts or [np.empty((0, len(indices)) if len(indices) > 1 else 0)])
+
+
+def predict_request(
+    model: TrainedModel, columns: dict[str, Any], max_list_value_count: int
+) -> NDArray[np.float64]:
+    """Like `TrainedModel.predict`, with a limit on the values of all lists and their crosses.
+
+    The kernel for small requests has a lower limit of its own.
+    """
+    if (predictions := model._predict_request(columns, None)) is not None:
+        return predictions
+    batches = limit_list_values(model._read_batches(columns, None), max_list_value_count)
+    return predict_batches(model, batches)
 
 
 def warm_up_model(model: TrainedModel) -> None:

@@ -19,6 +19,7 @@ from starlette.responses import JSONResponse, Response
 from starlette.routing import Route
 
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving.export import predict_request
 from scatterfit.service.serving.inference_protocol import (
     HEADER_LENGTH,
     decode_request,
@@ -28,6 +29,8 @@ from scatterfit.service.serving.model_follower import ModelFollower, ServedModel
 
 MAX_INLINE_SIZE = 64 << 10
 """A smaller body takes less time than two handoffs between threads."""
+MAX_LIST_VALUE_COUNT = 1 << 25
+"""Of a request's hashed rows. A cross multiplies the lengths of its lists."""
 LATENCY_BUCKETS = [factor * 10.0**power for power in range(-4, 1) for factor in (1, 2.5, 5)]
 
 
@@ -100,7 +103,7 @@ class _Endpoints:
         message, columns = decode_request(
             body, request.headers.get(HEADER_LENGTH), served.signature
         )
-        predictions = served.model.predict(columns)
+        predictions = predict_request(served.model, columns, MAX_LIST_VALUE_COUNT)
         self._rows.inc(len(predictions))
         names = served.signature.outputs
         outputs = dict(zip(names, predictions.T if len(names) > 1 else [predictions], strict=True))

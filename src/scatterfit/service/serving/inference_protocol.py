@@ -247,7 +247,9 @@ def _check_exact_categories(values: Any) -> None:
     numbers = np.unique(np.array(values, np.float16))
     for number in numbers[np.isfinite(numbers)]:
         if float(str(number)) != float(number) and not float(number).is_integer():
-            raise ValueError(f"the category {number!s} is inexact in FP16; send FP32, FP64 or BYTES")
+            raise ValueError(
+                f"the category {number!s} is inexact in FP16; send FP32, FP64 or BYTES"
+            )
 
 
 def _split_strings(content: bytes) -> Iterator[str | bytes]:

@@ -205,7 +205,7 @@ def _inspect_selection(
     if train.order.shuffles_blocks and not train.order.file_periods:
         train = replace(train, summary=replace(train.summary, is_shuffled=True))
     train = replace(train, summary=replace(train.summary, has_gate=job.registry is not None))
-    inputs = Inputs(add_profiles(train, rows, holdout_rows), holdout)
+    inputs = Inputs(add_profiles(train, rows, holdout_rows, base), holdout)
     if may_tune and labelling.has_real_labels:
         inputs = tune_inputs(job, inputs, inspection)
     inputs = replace(inputs, join=labelling.join, estimated_cutoffs=dict(labelling.cutoffs))

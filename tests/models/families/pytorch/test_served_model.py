@@ -10,6 +10,7 @@ from scatterfit.errors import InvalidInputError, ModelError
 from tests.jobs import run_command, write_job
 from tests.models.families.pytorch.click_jobs import create_job, edit_module, write_clicks
 from tests.models.families.pytorch.helpers import build_model, create_config, generate_batch
+from tests.service.serving.logs import export_model, generate_rows
 
 pytest.importorskip("torch")
 KINDS = ("plain", "tied", "shared", "reordered", "constrained", "non_persistent", "plain_attribute")
@@ -27,6 +28,17 @@ def test_predictions_for_the_holdout_have_the_reported_log_loss(tmp_path, kind, 
     labels = pd.read_csv(tmp_path / "holdout.csv").label
     log_loss = -np.log(np.where(labels, predictions, 1 - predictions)).mean()
     assert log_loss == pytest.approx(metrics.log_loss, abs=1e-5)
+
+
+def test_row_has_the_same_bits_in_a_request_of_any_size(tmp_path):
+    rows = generate_rows(2000)
+    rows["viewed"] = [[ad, 1, 2][: index % 4] for index, ad in enumerate(rows.ad)]
+    data = {"train": rows, "categorical": ["ad", "site", "viewed"]}
+    model = export_model(tmp_path, data, {"type": "dcn"})
+    expected = model.predict(rows[:700])
+    for start, row_count in [*((row, 1) for row in range(30)), (31, 2), (40, 7), (333, 130)]:
+        predictions = model.predict(rows[start : start + row_count])
+        np.testing.assert_array_equal(predictions, expected[start : start + row_count])
 
 
 def test_constant_non_persistent_buffer_is_not_exported(tmp_path):

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from scatterfit.config.model import ModelConfig
+from scatterfit.core.advances import report_advance
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arrays import Floats
@@ -32,9 +33,11 @@ from scatterfit.models.families.pytorch.user_code import (
     import_builder,
     translate_errors,
 )
-from scatterfit.models.minibatches import iterate_minibatches
+from scatterfit.models.minibatches import iterate_minibatches, iterate_padded_blocks
 
 INFERENCE_BATCH_SIZE = 512
+PREDICTION_BATCH_SIZE = 128
+"""The rounding of a matrix product depends on its row count, so `predict` always has this one."""
 
 _import_settings: dict[Hashable, Settings] = {}
 """By builder and source digests. Only the first import of an installed module runs its code."""
@@ -129,8 +132,10 @@ class Network:
 
     def iterate_predictions(self, batches: Iterable[RowBatch]) -> Iterator[NDArray[np.float64]]:
         """Yield probabilities, rows of class probabilities or values, as `model.task` defines."""
-        for outputs, _ in self.iterate_outputs(batches):
-            yield TASKS[self.config.task].compute_predictions(outputs)
+        for block, row_count in iterate_padded_blocks(batches, PREDICTION_BATCH_SIZE):
+            [(outputs, _)] = self.iterate_outputs([block])
+            report_advance()
+            yield TASKS[self.config.task].compute_predictions(outputs)[:row_count]
 
     def export_tensors(self) -> dict[str, NDArray[Any]]:
         """Return the module's `state_dict` as arrays."""
