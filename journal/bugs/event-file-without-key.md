@@ -1,4 +1,4 @@
-# A JSON file of events without the key is refused
+# A JSON file of events without the key was refused
 
 **Found by:** a model that tested release 785eb06d.
 
@@ -7,6 +7,7 @@ lack.
 
 **Cause:** No record has the key, as after a rename.
 
-**Status:** open.
+**Fix:** `data.optional_columns` applies to the key of events too, as the error says. Accepting such a file by default was
+rejected, because one of several writers may have renamed the key. A key of the events' filter still cannot be optional.
 
-**Test:** `tests/data/join/test_join_refusals.py::test_a_json_file_whose_events_have_no_key_is_accepted`
+**Test:** `tests/data/join/test_join_refusals.py::test_a_json_file_of_events_may_lack_an_optional_key`

@@ -29,6 +29,7 @@ EXCLUDED_KEYS = {
     "data.spellings": "it selects value rules before a run starts",
     "data.features": "inspection sets it",
     "data.is_holdout": "inspection sets it",
+    "data.undelayed_labels": "inspection sets it",
     "data.path_templates": "load_job sets it",
     "data.table_schemas": "inspection sets it",
 }

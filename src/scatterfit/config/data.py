@@ -130,7 +130,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     crosses: Annotated[tuple[ColumnNames, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)] = ()
     """Lists of columns. Each list adds a feature: the combination of those columns' values."""
     optional_columns: ColumnNames = ()
-    """The columns that count as missing in a file that lacks them."""
+    """The columns that count as missing in a file that lacks them, including the key of events."""
     segments: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_SEGMENT_COLUMN_COUNT)] = ()
     """The columns whose most frequent values each get holdout metrics of their own."""
     numeric_field_count: FieldCount = CRITEO_FIELD_COUNTS[0]
@@ -149,6 +149,9 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """Set by inspection, never by a job file. None in what release 0.1.0 stored."""
     is_holdout: bool = False
     """Without effect, and never set by a job file. Stored specs have this key."""
+    undelayed_labels: tuple[str, ...] = ()
+    """Set by inspection, never by a job file. The labels of `events`, to which
+    `label_delay_seconds` does not apply even in an input that has them as columns."""
     table_schemas: dict[str, bytes] = msgspec.field(default_factory=dict)
     """Set by inspection, never by a job file. The Arrow schema of each input table."""
     path_templates: dict[str, tuple[str, datetime.date | None]] = msgspec.field(
@@ -225,6 +228,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         keys = msgspec.structs.asdict(self.events[name])
         del keys["window_seconds"]
         keys["table_schemas"] = self.table_schemas
+        keys["optional_columns"] = tuple({keys["key"]}.intersection(self.optional_columns))
         return DataConfig(train=keys.pop("input"), row_id=keys.pop("key"), **keys)
 
     @property

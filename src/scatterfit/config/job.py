@@ -171,6 +171,7 @@ def describe_settings(job: Job) -> dict[str, Any]:
     settings["data"].pop("features", None)
     settings["data"].pop("table_schemas", None)
     settings["data"].pop("path_templates", None)
+    settings["data"].pop("undelayed_labels", None)
     if settings["training"].pop("tuned"):  # As a job, these settings must give the same model.
         settings["training"]["tune"] = False
     if job.model.type in BUILT_IN_TYPES:  # The package of another type may not be installed here.
@@ -334,7 +335,7 @@ def load_job_template(
         raise InvalidJobError("training.tuned is set by tuning: remove it from the job")
     if job.data.path_templates and not isinstance(source, Job):
         raise InvalidJobError("data.path_templates is set by load_job: remove it from the job")
-    for key in ("features", "is_holdout", "table_schemas"):
+    for key in ("features", "is_holdout", "undelayed_labels", "table_schemas"):
         if getattr(job.data, key):
             raise InvalidJobError(f"data.{key} is set by inspection: remove it from the job")
     try:

@@ -119,8 +119,9 @@ def test_keys_that_partly_differ_are_refused(row_types, event_types, message):
         assert join_events(ids=event_ids, row_ids=row_ids).unmatched_event_count == 360
 
 
-@pytest.mark.xfail(strict=True, reason="a table of events cannot declare an optional column")
-def test_a_json_file_whose_events_have_no_key_is_accepted():
+def test_a_json_file_of_events_may_lack_an_optional_key():
     Path("clicked").mkdir()
     Path("clicked/organic.jsonl").write_text('{"time": "2026-03-02T06:00:00"}\n')
-    assert join_events().unmatched_event_count == 1
+    with pytest.raises(InvalidInputError, match=r"list it in data\.optional_columns"):
+        join_events()
+    assert join_events(optional_columns=["id"]).unmatched_event_count == 1

@@ -177,9 +177,14 @@ def test_milliseconds_as_seconds_are_refused(keys):
 
 
 @pytest.mark.parametrize("delay_hour_count", [12, 48])
-@pytest.mark.parametrize("holdout_keys", [{"holdout_range": ["2026-03-04", "2026-03-05"]}, {}])
-def test_each_head_is_evaluated_on_its_closed_rows(delay_hour_count, holdout_keys):
+@pytest.mark.parametrize("holdout_kind", ["range", "joined", "labelled"])
+def test_each_head_is_evaluated_on_its_closed_rows(delay_hour_count, holdout_kind):
     rows = generate_rows()
+    holdout_keys = (
+        {"holdout_range": ["2026-03-04", "2026-03-05"]} if holdout_kind == "range" else {}
+    )
+    if holdout_kind == "labelled":
+        rows["clicked"] = rows["serial"] % 3 == 0
     is_holdout = rows["instant"] >= "2026-03-04"
     write_file(rows[~is_holdout], "logs/a", "parquet")
     write_file(rows[is_holdout], "logs/b" if holdout_keys else "holdout/b", "parquet")
@@ -198,8 +203,8 @@ def test_each_head_is_evaluated_on_its_closed_rows(delay_hour_count, holdout_key
     data |= holdout_keys or {"holdout": "holdout"}
     model = {"type": "deepfm", "parameter_count": 20_000}
     result = scatterfit.train_reference({"data": data, "model": model, "training": {"tune": False}})
-    for name, hour_count in (("clicked", 1), ("label", delay_hour_count)):
-        end = pd.Timestamp("2026-03-05") - pd.Timedelta(hours=hour_count)
+    for name, hour_count in (("clicked", holdout_kind != "labelled"), ("label", delay_hour_count)):
+        end = pd.Timestamp("2026-03-05") - pd.Timedelta(hours=int(hour_count))
         closed = rows[is_holdout & (rows["instant"] <= end)]
         labels = closed["serial"] % 3 == 0 if name == "clicked" else closed["label"]
         metrics = result.labels[name].metrics

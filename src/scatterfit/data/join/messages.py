@@ -53,7 +53,7 @@ class EventTimes(msgspec.Struct, array_like=True, kw_only=True):
     events: memoryview
     """Those that have a key."""
     matches: memoryview
-    """The first event in each row's window, unless it follows the cutoff."""
+    """The first event in each row's window, or else one shortly before it, up to the cutoff."""
     delays: memoryview
     """The bins of those events minus those of their rows."""
     shifted_row_count: int

@@ -98,7 +98,8 @@ class EventTimeCounter:
 
     def summarize_times(self, row_times: Integers, nearest_delays: Integers) -> EventTimes:
         """The arguments have a value for each candidate. See `match_events`."""
-        is_inside = nearest_delays >= self._rule.lower
+        min_delay = min(self._rule.lower, 0) - MIN_ZONE_OFFSET
+        is_inside = nearest_delays >= min_delay
         row_times, first_delays = row_times[is_inside], nearest_delays[is_inside]
         event_times = row_times + first_delays
         is_known = event_times < self._end_time
@@ -106,8 +107,8 @@ class EventTimeCounter:
         matches, delays = BinCounter(), BinCounter()
         matches.add_times(event_times[is_known], self._bin_size)
         delays.add_times((event_times - bin_starts)[is_known], self._bin_size)
-        is_shifted = nearest_delays < min(self._rule.lower, 0) - MIN_ZONE_OFFSET
-        is_shifted &= nearest_delays >= -MAX_ZONE_DIFFERENCE
+        is_shifted = ~is_inside & (nearest_delays >= -MAX_ZONE_DIFFERENCE)
+        is_prompt = (first_delays >= self._rule.lower) & (first_delays <= MIN_ZONE_OFFSET)
         return EventTimes(
             bin_size=self._bin_size,
             rows=self._rows.encode_counts(),
@@ -116,5 +117,5 @@ class EventTimeCounter:
             matches=matches.encode_counts(),
             delays=delays.encode_counts(),
             shifted_row_count=int(np.count_nonzero(is_shifted)),
-            prompt_row_count=int(np.count_nonzero(first_delays <= MIN_ZONE_OFFSET)),
+            prompt_row_count=int(np.count_nonzero(is_prompt)),
         )

@@ -41,7 +41,7 @@ def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -
     names = config.label_names
     flags = _copy_flags(batch, len(names))
     if open_start is not None and batch.times is not None:
-        for name in config.label_columns:
+        for name in set(config.label_columns).difference(config.undelayed_labels):
             flags[:, names.index(name)] |= np.uint8(OPEN) * ~(batch.times < open_start)
     for name, condition_name in config.conditional_labels.items():
         index = names.index(name)

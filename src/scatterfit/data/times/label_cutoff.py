@@ -26,7 +26,7 @@ def resolve_cutoff(
 ) -> tuple[DataConfig, list[InputFile]]:
     """Return `config` with its cutoff, and the holdout files that may have closed rows.
 
-    A holdout is used whole if it has no times, or if it `has_event_labels`, which have their own
+    A holdout is used whole if it has no times, or if labels of events have their own
     windows. Raises `InvalidInputError` if all training rows are open.
     """
     _check_keys(config, train)
@@ -38,6 +38,7 @@ def resolve_cutoff(
     if config.label_cutoff is None:
         config = replace(config, label_cutoff=format_time(find_percentile(samples)))
         log_note(f"data.label_cutoff defaults to {config.label_cutoff}")
+    config = replace(config, undelayed_labels=tuple(config.events))
     open_start = get_open_start(config)
     assert open_start is not None
     if not (samples[0].times < open_start).any():
@@ -47,7 +48,7 @@ def resolve_cutoff(
             "so no label is complete; train on older rows, or set data.label_cutoff to the time up "
             'to which the labels are known, such as "{date}"'
         )
-    if has_event_labels or not has_holdout_times:
+    if has_event_labels or config.events or not has_holdout_times:
         return config, holdout
     closed_files = (exclude_times(file, [(open_start, MAX_TIME)]) for file in holdout)
     return config, list(filter(None, closed_files)) if (samples[1].times < open_start).any() else []

@@ -106,6 +106,7 @@ def _select_labels(
             for name, table in config.events.items()
             if name in events
         },
+        undelayed_labels=tuple(config.events),
         label_cutoff=label_cutoff,
         max_skipped_row_count=config.max_skipped_row_count,
         shuffle=False,
