@@ -112,7 +112,8 @@ async def _store_chain_record(client: StoreClient, buckets: Sequence[str], run_i
         locations = [location for holder in holders for location in holder.keys.chain_copies]
         base_id = model.spec.job.warm_start_run
         if base_id and not any(await map_concurrently(client.head, locations)):
-            chain = await read_chain(await open_model(client, buckets, base_id))
+            base = await open_model(client, buckets, base_id)
+            chain = await read_chain(base, is_finished=model.spec.job.warm_start_version is None)
             data = encode_record(replace(chain, listed_count=0))
             for holder in holders:
                 await create_missing_copies(client, holder.keys.chain_copies, Chain, data)
