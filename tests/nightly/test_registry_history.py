@@ -121,11 +121,12 @@ def test_verdicts_waits_forecasts_and_models_do_not_depend_on_deletions():
 
 @pytest.mark.parametrize("shape", ["late rows", "late rows by path", "no bounds", "repeated dates"])
 def test_forecast_is_for_the_weekday_of_the_date(shape, monkeypatch):
-    data = {"train": "logs/{date-2}"} if shape == "late rows by path" else RANGES
+    data = RANGES | {"train_range": ["{date-9}", "{date-1}"]}
+    data = {"train": "logs/{date-2}"} if shape == "late rows by path" else data
     history = History(lag_day_count=2, time="ts", **data)
     if shape == "no bounds":
         monkeypatch.setattr("scatterfit.data.times.declared.MAX_SCANNED_SIZE", 0)
-    for day in range(19):
+    for day in range(20):
         times = draw_times(day, 400) | draw_times(
             max(0, day - 3), 2 * shape.startswith("late"), seed=1
         )
