@@ -39,4 +39,4 @@ Workers sum the labels of each hour, and the fit sorts its sample by time and sc
 | Drifting crosses | 1.34 | 1.09 |
 | Weekly cycle and a trend | 0.85 | **0.85** |
 
-None of the 23 workloads is refused, and in time order none moved away from 1 by more than 0.01.
+The last row was [fixed later](bugs/weekly-cycle-hides-trend.md). None of the 23 workloads is refused, and in time order none moved away from 1 by more than 0.01.

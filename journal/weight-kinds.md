@@ -21,7 +21,7 @@ The gain as a fraction of that of the single rows, on one shard and three seeds:
 I had expected the declaration to make the undone epochs safe. It did not: true counts with a weak signal became worse than
 a constant. Ordinary trials cannot choose, because a later row is always an unseen combination. So a fifth of the impressions is
 subtracted from the counts and scored. Warm starts, networks and large inputs still take the epochs from the unit weight, and so
-keep that risk. Networks were not measured.
+keep that risk. Networks were not measured. [A later fix](bugs/counts-take-untuned-epochs.md) covers warm starts and large inputs.
 
 Expanding the counts into single rows in the reader would close the remaining gap. It was not built, because row counts, the step
 decay, the holdout fraction and the planner all assume stored rows.

@@ -41,3 +41,4 @@ with the calibration on independent rows):
 **Status:** Fixed for a price that [jumps](../input-profile.md#bins-of-a-chain), also between two earlier ranges
 (`test_chain_adds_bins_for_each_range_that_it_jumps_to`). One that continues the previous night's range without a gap has
 exactly the values of a counter, and gets its bins one night later.
+`test_price_that_moves_to_an_adjoining_range_gets_bins_at_once` is expected to fail.

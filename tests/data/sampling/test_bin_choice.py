@@ -116,6 +116,14 @@ def test_chain_adds_bins_for_each_range_that_it_jumps_to(starts):
     assert len(features.fields[0].boundaries) <= MAX_BOUNDARY_COUNT
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a counter has the same values")
+def test_price_that_moves_to_an_adjoining_range_gets_bins_at_once():
+    features = None
+    for start in (100, 110, 120):
+        features = choose_features(start + 10 * FRACTIONS, features)
+    assert len(set(hash_values(features, 120 + 10 * FRACTIONS))) >= 32
+
+
 def test_missed_night_gives_a_counter_no_bins():
     features = None
     for start in (100, 110, 120, 140):

@@ -71,6 +71,12 @@ def test_offset_reaches_the_level_of_later_rows(seed, levels, holdout_level, bas
     assert basis in (None, fit.basis)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="there is only one holdout")
+def test_offset_does_not_fit_the_rows_of_the_metrics():
+    offsets = [fit_levels(0, -0.03 * DAYS, level).offset for level in (-0.39, -0.45)]
+    assert offsets[0] == offsets[1]
+
+
 def test_late_rise_without_a_holdout_counts_as_a_sale():
     assert fit_levels(0, 0.34 * (DAYS >= 11)).basis == "all rows"
 
