@@ -104,13 +104,30 @@ def test_late_original_supersedes_a_listed_retry_that_is_not_trained():
     Path("rows").mkdir()
     ROWS[ROWS.clicked].to_parquet("clicked")
     rows = ROWS.drop(columns=BOTH_LABELS)
-    is_late = rows.ts.between(START + 8.1 * DAY, START + 8.2 * DAY)
+    is_late = rows.ts.between(START + 8.1 * DAY, START + 8.9 * DAY) & (rows.id % 8 == 0)
     rows.assign(ts=rows.ts + pd.to_timedelta(is_late * 1, "s")).to_parquet("rows/first")
     train_night(platform, 9, ["clicked"])
     rows[is_late].to_parquet("rows/late")
     result = train_night(platform, 10, ["clicked"])[0]
     expected_count = ROWS.clicked[(ROWS.ts - START).dt.days == 8].sum()
     assert result.labels["clicked"].positive_count == expected_count
+
+
+@pytest.mark.parametrize(("name", "offset_seconds"), [("a", 0), ("z", -1)])
+def test_late_duplicates_in_a_compacted_file_with_a_trained_row_are_dropped(name, offset_seconds):
+    platform = ToyPlatform()
+    Path("rows").mkdir()
+    ROWS[ROWS.clicked].to_parquet("clicked")
+    rows = ROWS.drop(columns=BOTH_LABELS)
+    is_separate = rows.id.isin([100, 12_000])
+    rows[~is_separate].to_parquet("rows/main")
+    rows[is_separate].to_parquet(f"rows/{name}")
+    first_ids = train_night(platform, 9, ["clicked"])[1]["clicked"]
+    replayed = rows[rows.ts.between(START + 2.1 * DAY, START + 2.2 * DAY)]
+    replayed = replayed.assign(ts=replayed.ts + pd.Timedelta(offset_seconds, "s"))
+    pd.concat([rows[is_separate], replayed]).to_parquet(f"rows/{name}")
+    ids = train_night(platform, 10, ["clicked"])[1]["clicked"]
+    assert sorted(first_ids + ids) == list(rows.id[rows.ts < START + 9 * DAY])
 
 
 def compact_rows(max_arrival_day):

@@ -86,8 +86,9 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     """Whether to continue from the last promoted model. A run that repeats its rows, as with a date
     range in a path, starts from scratch regardless. `data.train_range` skips those rows instead."""
     late_rows: Literal["train", "skip"] | None = None
-    """For rewritten files that may mix late rows with trained ones, also after a deletion: whether
-    to `train` on their hours again, or to `skip` late rows. By default, the run is refused."""
+    """For files that may mix late rows with trained ones, as after a rewrite or a wider filter:
+    whether to `train` on their hours again, or to `skip` late rows. By default, the run is
+    refused."""
     require_comparison: bool = True
     """Whether to refuse a model if the incumbent cannot be scored on the new holdout. With false,
     such a model only has to meet the other bounds. A comparison that is possible always counts."""

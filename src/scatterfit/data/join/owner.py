@@ -39,7 +39,7 @@ from scatterfit.data.join.record_kernels import (
     Integers,
     decode_records,
 )
-from scatterfit.data.join.source import count_sent_flags
+from scatterfit.data.join.source import count_sent_flags, get_late_flag
 from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.join.time_counts import EventTimeCounter
 from scatterfit.kernels.arrays import view_read_only
@@ -62,6 +62,7 @@ class Owner:
         self._sent_flag_count = count_sent_flags(join)
         self._first_new_entry = join.trained_file_count << (join.file_shift + self._sent_flag_count)
         self._trained_end_time = join.trained_end_time
+        self._late_flag = get_late_flag(join)
         self._stream_indices = {name: index for index, name in enumerate(join.events, 1)}
         self._rules = {name: _create_rule(config, name) for name in join.events}
         hour_counts = zip(*(part.event_hour_counts for part in self._parts), strict=True)
@@ -130,7 +131,12 @@ class Owner:
                 end_position = 1 + (int(records[-1, ENTRY]) >> self._sent_flag_count)
                 self._training_count += int(np.count_nonzero(records[:, ENTRY] & TRAINING_FLAG))
                 count, entries = owner_kernels.insert_rows(
-                    self._candidates, count, records, self._first_new_entry, self._trained_end_time
+                    self._candidates,
+                    count,
+                    records,
+                    self._first_new_entry,
+                    self._trained_end_time,
+                    self._late_flag,
                 )
                 duplicates.append(entries)
                 for name, rule in self._rules.items():

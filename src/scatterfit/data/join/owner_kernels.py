@@ -100,6 +100,7 @@ def insert_rows(
     records: Integers,
     first_new_entry: int,
     trained_end_time: int,
+    late_flag: int,
 ) -> tuple[int, Integers]:
     """Add the candidates among `records` to `count` others, and clear their entries in `records`.
 
@@ -123,12 +124,17 @@ def insert_rows(
             count += 1
             slots[slot] = count
         else:
-            is_trained = rows[row, ENTRY] < first_new_entry <= records[index, ENTRY]
-            is_trained &= rows[row, TIME] < trained_end_time
-            is_earlier = records[index, TIME] < rows[row, TIME] and not is_trained
-            selected[duplicate_count] = rows[row, ENTRY] if is_earlier else records[index, ENTRY]
+            is_stored_new = rows[row, ENTRY] >= first_new_entry or rows[row, ENTRY] & late_flag != 0
+            is_new = records[index, ENTRY] >= first_new_entry
+            is_new |= records[index, ENTRY] & late_flag != 0
+            supersedes = records[index, TIME] < rows[row, TIME]
+            if is_new and not is_stored_new and rows[row, TIME] < trained_end_time:
+                supersedes = False
+            elif is_stored_new and not is_new and records[index, TIME] < trained_end_time:
+                supersedes = True
+            selected[duplicate_count] = rows[row, ENTRY] if supersedes else records[index, ENTRY]
             duplicate_count += 1
-            if not is_earlier:
+            if not supersedes:
                 records[index, ENTRY] = 0
                 continue
         for column in range(4):

@@ -83,7 +83,12 @@ def _add_details(details: StreamDetails, batch: RowBatch, origin: KeyOrigin) -> 
 
 def count_sent_flags(join: LabelJoin) -> int:
     """Return the low bits of an entry that a source sets. The others would only take space."""
-    return FLAG_BIT_COUNT if join.rows.config.label_columns else 1
+    return (FLAG_BIT_COUNT if join.rows.config.label_columns else 1) + bool(join.late_times)
+
+
+def get_late_flag(join: LabelJoin) -> int:
+    """Return the sent flag of the records at `join.late_times`, or 0 if there are none."""
+    return bool(join.late_times) << count_sent_flags(join) - 1
 
 
 class Source:
@@ -151,6 +156,9 @@ class Source:
         for index, name in enumerate(self._join.rows.config.label_columns):
             values = batch.labels if batch.label_flags is None else batch.label_flags[:, index]
             entries |= (values > 0) * get_label_flag(self._config.label_names.index(name))
+        if late_times := self._join.late_times.get(origin.file_index):
+            is_late = np.ravel(late_times).searchsorted(times, "right") % 2 == 1
+            entries[is_late] |= get_late_flag(self._join)
         if file := self._train_files.get(origin.file.name):
             rows: slice | Integers = slice(None)
             if file.excluded_intervals:

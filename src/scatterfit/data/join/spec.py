@@ -10,6 +10,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileRange, InputFile
 from scatterfit.data.formats.interface import Layout
 from scatterfit.data.join.entries import FLAG_BIT_COUNT
+from scatterfit.data.order.intervals import Intervals
 from scatterfit.data.order.plan import Stream
 
 TYPICAL_RECORD_SIZE = 15
@@ -60,6 +61,8 @@ class LabelJoin(msgspec.Struct, frozen=True):
     has_details: bool = False
     """Whether the summaries have the counts that find lost events and changed keys. The answers of
     an earlier release lack them, and a repair must reproduce their bytes."""
+    late_times: dict[int, Intervals] = {}
+    """By the index of one of the trained files, the times of its records that are not trained."""
 
     def list_inputs(self) -> list[KeyInput]:
         """Return the streams by their index, of which 0 is the rows."""
@@ -85,4 +88,4 @@ class LabelJoin(msgspec.Struct, frozen=True):
     @property
     def file_shift(self) -> int:
         """A row's position is its file's index, shifted by this, plus its `RowBatch.positions`."""
-        return 63 - FLAG_BIT_COUNT - len(self.rows.files).bit_length()
+        return 63 - FLAG_BIT_COUNT - bool(self.late_times) - len(self.rows.files).bit_length()

@@ -113,7 +113,7 @@ class Continuation:
             self._matcher.replace_filters(trained.confirmed_times, describe_row_filter(config))
             self._matches = trained.matches
             self._trained_counts = trained.trained_counts
-            self._prefer_trained_records()
+            self._prefer_trained_records(trained)
             self._exclude_trained_times(trained, repeated_times)
             if not repeated_times:
                 self._check_repeated_share()
@@ -216,15 +216,20 @@ class Continuation:
         recounter = Recounter(self._chain, self._config, base, files, self._source)
         return match_copies(self._chain, self._config, files, recounter, matcher, time_range)
 
-    def _prefer_trained_records(self) -> None:
+    def _prefer_trained_records(self, trained: TrainedTimes) -> None:
         """A late record with a trained id must be the duplicate, whatever its time and its name."""
         names = {self._selection.train[index].name for index in self._matches}
         files = sorted(self._selection.listed_rows, key=lambda file: file.name not in names)
         times = unite_instants(self._chain.files)
+        end_time = int(min(times[-1][1] if times else math.inf, 2**62))
+        late = {
+            self._selection.train[i].name: t for i, t in trained.select_late_times(end_time).items()
+        }
         self._selection = self._selection._replace(
             listed_rows=files,
             trained_file_count=sum(file.name in names for file in files),
-            trained_end_time=int(min(times[-1][1] if times else math.inf, 2**62)),
+            trained_end_time=end_time,
+            late_times={i: late[file.name] for i, file in enumerate(files) if file.name in late},
         )
 
     def _exclude_trained_times(self, trained: TrainedTimes, repeated_times: FileTimes) -> None:

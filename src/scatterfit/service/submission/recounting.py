@@ -250,7 +250,7 @@ class Recounter:
     def _compare_days(self, rewritten: FileTimes, unchanged: FileTimes) -> dict[int, _Difference]:
         """The paths of the same rows can state an hour in one night, and only a day in another."""
         counts = _group_by_hour(self._count_files(rewritten, has_values=True))
-        differences = {}
+        differences: dict[int, _Difference] = {}
         for day in sorted({hour // 24 for hour in counts}):
             hours = self._list_compared_hours(day)
             files = {i: count for hour in hours for i, count in counts.get(hour, {}).items()}

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.order.intervals import intersect_intervals
+from scatterfit.data.order.intervals import Intervals, intersect_intervals
 
 
 class Selection(NamedTuple):
@@ -18,7 +18,8 @@ class Selection(NamedTuple):
     events: Mapping[str, list[InputFile]] = {}
     trained_file_count: int = 0
     trained_end_time: int = 0
-    """For these two, see `LabelJoin`."""
+    late_times: Mapping[int, Intervals] = {}
+    """For these three, see `LabelJoin`."""
 
 
 def unite_ranges(listing: Iterable[InputFile], selected: Iterable[InputFile]) -> list[InputFile]:

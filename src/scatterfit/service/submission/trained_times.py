@@ -15,7 +15,7 @@ from scatterfit.data.order.intervals import (
     intersect_intervals,
     subtract_intervals,
 )
-from scatterfit.data.order.times import merge_intervals
+from scatterfit.data.order.times import MAX_TIME, merge_intervals
 from scatterfit.nightly.chain import (
     Chain,
     TrainedRows,
@@ -105,7 +105,7 @@ class TrainedTimes:
         self._remove_new_times(recounter, new, merge_file_times(ambiguous, repeating.exact_times))
         self.trained_counts = late_rows.trained_counts
         repeated = ambiguous if policy == "train" else {}
-        confirmed = dict.fromkeys(rewritten, late_rows.confirmed_times)
+        confirmed: FileTimes = dict.fromkeys(rewritten, late_rows.confirmed_times)
         if self._config.time is None:  # A file is confirmed whole or not at all.
             confirmed = {
                 index: ALL_TIMES
@@ -168,6 +168,18 @@ class TrainedTimes:
         if self._files[index].time_kind != "instant" or not is_whole:
             return ()
         return tuple(part for part in match.rows if part.is_certain)
+
+    def select_late_times(self, end_time: float) -> FileTimes:
+        """Return the times before `end_time` at which a matched file has only untrained rows."""
+        times = {
+            index: subtract_intervals(
+                get_file_times(self._config, self._files[index]),
+                merge_intervals(self.get_times(index), [(end_time, MAX_TIME)]),
+            )
+            for index in self.matches
+            if self._get_trained_rows(index)
+        }
+        return merge_file_times(times)
 
     def get_times(self, index: int, label_index: int | None = None) -> Intervals:
         """Return the times at which a head, or any, has trained on the selected rows of a file."""
