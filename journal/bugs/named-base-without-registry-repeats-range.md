@@ -7,7 +7,6 @@
 **Cause:** Only a job with a registry left out trained times, and only its tasks counted rows.
 
 **Fix:** Every job with `train_range` does both. Counting costs about 45 ns a row (measured earlier, in [the record's
-design](../chain-record.md)). The rows of a base that `warm_start_version` names count as uncertain, so they are trained
-again and never held out. Reading the counts of such an unfinished base would have failed.
+design](../chain-record.md)).
 
 **Test:** `test_named_base_without_a_registry_skips_the_trained_times` in `tests/nightly/test_chain.py`.

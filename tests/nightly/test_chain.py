@@ -11,9 +11,12 @@ from pyarrow import csv, parquet
 import scatterfit
 from scatterfit.config.job import load_job
 from scatterfit.config.times import parse_instant
+from scatterfit.core.statistics import Statistics
+from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.chain_storage import read_chain
 from scatterfit.protocol.inputs import Inputs
+from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.service.connection import Connection
 from scatterfit.service.scheduling.submission import submit_scheduled_job
@@ -30,6 +33,7 @@ from tests.nightly.idle_nights import (
     read_times,
     write_rows,
 )
+from tests.service.idle_runs import write_slices
 
 DAY = "logs/dt={date-1}"
 RANGE = {"time": "ts", "train_range": ["{date-4}", "{date}"]}
@@ -116,6 +120,24 @@ def test_named_base_without_a_registry_skips_the_trained_times(run_night, platfo
     inputs = submit_night(platform, 5, tables, **RANGE).spec.inputs
     trained = read_times(msgspec.json.decode(inputs, type=Inputs).train)[0]
     assert set(map(get_day, trained)) == {4}
+
+
+def test_warm_start_from_an_unfinished_run_trains_on_its_rows(run_night, platform, monkeypatch):
+    async def commit_version(run):
+        fields = {"parent_digest": run.latest.digest, "commit_time": 0.0}
+        fields["slice_digests"] = await write_slices(run, Statistics())
+        await run.commit(Manifest(run_id=run.spec.run_id, round_index=1, **fields))
+
+    run_night(4, **RANGE)
+    unfinished = submit_night(platform, 5, **RANGE)
+    asyncio.run(commit_version(unfinished))
+    monkeypatch.setattr("scatterfit.nightly.warm_start.KERNEL_VERSION", KERNEL_VERSION + 1)
+    tables = {"warm_start_run": unfinished.spec.run_id, "warm_start_version": 1}
+    run = submit_night(platform, 5, tables, **RANGE)
+    trained = read_times(msgspec.json.decode(run.spec.inputs, type=Inputs).train)[0]
+    assert set(map(get_day, trained)) == {4}
+    asyncio.run(finish_run(run))
+    assert list_days(run_night(6, **RANGE)) == [5]
 
 
 def test_chain_refuses_another_label(run_night):

@@ -105,21 +105,23 @@ async def _continue_chain(
     job: Job, selection: Selection, base: Run, source: FileSource
 ) -> FrozenJob:
     check_date_range(job, base.spec.job)
-    chain = await read_chain(base, is_finished=job.warm_start_version is None)
+    is_finished = job.warm_start_version is None
+    chain = await read_chain(base, is_finished)
     continuation = await asyncio.to_thread(Continuation, job, selection, chain, source)
     selection = await asyncio.to_thread(continuation.select_unseen_rows, base.spec)
     summary = await read_base_summary(job, base)
     job, inputs = adopt_base(*await _inspect_job(job, base.client, selection, base), base, summary)
-    inputs = await add_level_forecast(inputs, job.date if job.hour is None else None, base)
+    if is_finished:  # Otherwise the base has no result, and so no fitted levels.
+        inputs = await add_level_forecast(inputs, job.date if job.hour is None else None, base)
     train = await asyncio.to_thread(continuation.limit_held_out_rows, inputs.train)
     chain = await asyncio.to_thread(continuation.update_record)
     return FrozenJob(await pin_unnamed_base(job, base), replace(inputs, train=train), chain)
 
 
-async def _read_base_data(base: Run) -> DataConfig:
+async def _read_base_data(job: Job, base: Run) -> DataConfig:
     """Return the table of `base`. Of its profile, a warm start inherits only the fractions."""
     data = base.spec.job.data
-    if not (data.features and data.features.fractions):
+    if job.warm_start_version or not (data.features and data.features.fractions):
         return data
     profile = (await read_model(base, read_evaluation)).profile
     await asyncio.to_thread(wait_for_imports)
@@ -133,7 +135,7 @@ async def _inspect_job(
 ) -> tuple[Job, Inputs]:
     if base is not None:
         job = inherit_tuned_settings(order_fields_like_base(job, base.spec.job), base.spec.job)
-    base_data = await _read_base_data(base) if base else None
+    base_data = await _read_base_data(job, base) if base else None
     inputs = await inspect_inputs(job, client, base_data, selection)
     job = apply_tuned_settings(job, inputs.tuned) if inputs.tuned else job
     return replace(job, data=replace(job.data, features=inputs.train.config.features)), inputs
