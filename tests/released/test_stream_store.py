@@ -60,14 +60,6 @@ def test_versions_between_checkpoints_have_the_released_bytes(platform):
     assert hashes == EXPECTED["version_hashes"]
 
 
-def test_unfinished_run_continues_from_its_latest_version(platform):
-    """A release with another kernel version cannot resume it, and needs a warm start."""
-    run_id = EXPECTED["unfinished_run"]
-    try:
-        result = scatterfit.resume(run_id, platform=platform)
-    except scatterfit.InvalidJobError as error:
-        assert f"version = {UNFINISHED_VERSION}" in str(error)
-        base = {"warm_start_run": run_id, "warm_start_version": UNFINISHED_VERSION}
-        job = scatterfit.load_job(NIGHTLY_JOB | base | {"registry": None}, DATES[1])
-        result = scatterfit.train(job, platform=platform)
-    assert result.state == "succeeded"
+def test_unfinished_run_resumes_to_the_digest_of_its_release(platform):
+    result = scatterfit.resume(EXPECTED["unfinished_run"], platform=platform)
+    assert result.model_digest == "59ea4655fafc953befa493cbe036505e"

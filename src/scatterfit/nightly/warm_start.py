@@ -13,7 +13,7 @@ from scatterfit.config.features import Field
 from scatterfit.config.job import Job, apply_tuned_settings, has_same_date
 from scatterfit.config.nightly import get_instant
 from scatterfit.core.rows import InputSummary
-from scatterfit.core.versions import KERNEL_VERSION
+from scatterfit.core.versions import RESUMABLE_KERNEL_VERSIONS
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidJobError
@@ -88,7 +88,7 @@ async def _check_unfinished_base(job: Job, base: Run) -> None:
     """Only the last version of a run that cannot resume is safe from `prune`."""
     version = await base.find_latest_version()
     prefix = f"cannot warm start from run {base.spec.run_id}"
-    if base.spec.kernel_version == KERNEL_VERSION:
+    if base.spec.kernel_version in RESUMABLE_KERNEL_VERSIONS:
         raise InvalidJobError(f"{prefix}: remove warm_start_version, and let that run succeed")
     if job.warm_start_version != version:
         raise InvalidJobError(

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.core.model import Model
-from scatterfit.core.versions import KERNEL_VERSION
+from scatterfit.core.versions import KERNEL_VERSION, RESUMABLE_KERNEL_VERSIONS
 from scatterfit.errors import WorkerImageError
 from scatterfit.fleet.children import Children
 from scatterfit.fleet.diagnosis import store_failures
@@ -205,7 +205,7 @@ class Startup:
 
 def _check_kernel_version(run: Run) -> None:
     """This precedes every commit, because even version 0 differs between kernel versions."""
-    if run.spec.kernel_version != KERNEL_VERSION:
+    if run.spec.kernel_version not in RESUMABLE_KERNEL_VERSIONS:
         raise WorkerImageError(
             f"the run needs kernel version {run.spec.kernel_version}, "
             f"and the worker has {KERNEL_VERSION}"

@@ -92,7 +92,7 @@ def test_open_rows_are_counted_but_neither_trained_nor_evaluated(
 def resolve_job_cutoff(job):
     job = load_job(job)
     files = run_coroutine(select_inputs(job, None)).train
-    return resolve_cutoff(job.data, files, [], False, RowOptions(), LocalStorage())[0].label_cutoff
+    return resolve_cutoff(job.data, files, [], RowOptions(), LocalStorage())[0].label_cutoff
 
 
 @pytest.mark.usefixtures("input_size")

@@ -20,7 +20,6 @@ def resolve_cutoff(
     config: DataConfig,
     train: Sequence[InputFile],
     holdout: list[InputFile],
-    has_event_labels: bool,
     options: RowOptions,
     source: FileSource,
 ) -> tuple[DataConfig, list[InputFile]]:
@@ -48,7 +47,7 @@ def resolve_cutoff(
             "so no label is complete; train on older rows, or set data.label_cutoff to the time up "
             'to which the labels are known, such as "{date}"'
         )
-    if has_event_labels or config.events or not has_holdout_times:
+    if config.events or not has_holdout_times:
         return config, holdout
     closed_files = (exclude_times(file, [(open_start, MAX_TIME)]) for file in holdout)
     return config, list(filter(None, closed_files)) if (samples[1].times < open_start).any() else []

@@ -7,7 +7,7 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.job import LimitsConfig, WorkersConfig, convert_table
 from scatterfit.config.section import ConfigSection
-from scatterfit.core.versions import KERNEL_VERSION
+from scatterfit.core.versions import KERNEL_VERSION, RESUMABLE_KERNEL_VERSIONS
 from scatterfit.errors import FunctionError, InvalidJobError, RepairError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import Invoke, relaunch_fleet
@@ -139,7 +139,7 @@ async def resume_run(
 
 async def _check_kernel_version(run: Run) -> None:
     spec = run.spec
-    if spec.kernel_version == KERNEL_VERSION:
+    if spec.kernel_version in RESUMABLE_KERNEL_VERSIONS:
         return
     remedy = "Train its job again"
     if version := await run.find_latest_version():

@@ -160,10 +160,7 @@ def _inspect_selection(
     if has_delay or (config.label_cutoff and not config.events):
         from scatterfit.data.times.label_cutoff import resolve_cutoff
 
-        has_event_labels = labelling.has_joined_holdout and bool(config.events)
-        config, holdout_files = resolve_cutoff(
-            config, *selection[:2], has_event_labels, options, source
-        )
+        config, holdout_files = resolve_cutoff(config, *selection[:2], options, source)
     sampler = Sampler(selection.train, labelling.source)
     inspection = inspect_samples(sampler, config, options, job.training.seed, base)
     train, rows = inspection[:2]
