@@ -113,6 +113,8 @@ class SegmentColumn(msgspec.Struct, frozen=True):
     """Ascending."""
     values: tuple[str | None, ...]
     """The text of each hash. None is the missing value."""
+    aliases: tuple[tuple[int, int], ...] = ()
+    """The hash of each further spelling of a value, with the index of that value."""
 
 
 class HoldoutKey(msgspec.Struct, frozen=True):
@@ -148,6 +150,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()
+    has_spelled_segments: bool = False
+    """Whether a segment column is hashed as spelled. Earlier releases hashed canonical text."""
     holdout_key: HoldoutKey | None = None
     value_rules: dict[str, ValueRules] = {}
     """By column name. Read it through `get_value_rules`."""
@@ -175,6 +179,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     are any, that key does not apply to a file to score with another delimiter."""
     default_values: dict[str, str] = {}
     """`data.serving_values` as text. Only prediction sets it, so training needs those columns."""
+    accepts_any_format: bool = False
+    """Only prediction and `evaluate` set it: a file may have another format than in training."""
     kept_names: tuple[str, ...] = ()
     """Only scoring sets it: the columns that each batch has as a `RecordBatch` observation."""
     is_provisional: bool = False

@@ -173,6 +173,17 @@ class Columns(NamedTuple):
         return 4 * (1 + self.field_count + self.value_count + other_count) + flag_count
 
 
+class SegmentSpelling(NamedTuple):
+    """One spelling of a value of a segment column."""
+
+    column_index: int
+    hash: int
+    canonical_hash: int
+    writer: str | None
+    """The file whose writer chose this spelling, "" for a string, whose spelling is its value, or
+    None for a spelling that files outside a sample may have."""
+
+
 class ValueSample(NamedTuple):
     """The values of one column in a batch, without most repetitions."""
 
@@ -233,8 +244,8 @@ class RowBatch:
     """Shape (row_count,), if requested: the stored index in a file, or the offset in its text."""
     row_keys: "NDArray[np.uint64] | None" = None
     """Shape (row_count, 2), if requested: the hash of `data.row_id`, or 0 if that is missing."""
-    segment_names: dict[tuple[int, int], str | None] | None = None
-    """The text of frequent `segment_hashes` by column index and hash, if it was requested."""
+    segment_names: dict[SegmentSpelling, str | None] | None = None
+    """The text of frequent `segment_hashes`, if it was requested."""
     value_samples: tuple[ValueSample, ...] = ()
     """One or more for each hashed column, if `FeatureSpec.is_provisional`."""
     observations: tuple[object, ...] = ()

@@ -7,6 +7,7 @@ from urllib.parse import quote, unquote
 import msgspec
 
 from scatterfit.config.data import DataConfig, Format, Quoting
+from scatterfit.config.features import FeatureSpec
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.errors import InvalidInputError
 
@@ -164,6 +165,19 @@ def find_partition_values(file_name: str, names: Iterable[str]) -> dict[str, str
         for name in names
         if fold_name(name) in folded_partitions
     }
+
+
+def copy_format_rules(features: FeatureSpec, config: DataConfig) -> FeatureSpec:
+    """Return `features` with the fields by which `config` detects the format of a file."""
+    if not (config.features and config.features.accepts_any_format):
+        return features
+    delimiters = config.features.delimiters
+    return msgspec.structs.replace(features, accepts_any_format=True, delimiters=delimiters)
+
+
+def accepts_any_format(config: DataConfig, is_prediction: bool) -> bool:
+    """Return whether the files may have another format, delimiter and quoting than in training."""
+    return is_prediction or bool(config.features and config.features.accepts_any_format)
 
 
 def get_serving_values(config: DataConfig) -> dict[str, str]:

@@ -25,6 +25,7 @@ def get_feature_keys(config: DataConfig) -> dict[str, Any]:
         get_features(config),
         profiles=(),
         segments=(),
+        has_spelled_segments=False,
         fractions={},
         null_words={},
         watched_notations={},

@@ -52,7 +52,9 @@ def create_feature_spec(
         is_list = origin.is_list or has_lists
         fields.append(replace(origin, name=field.name, members=field.members, is_list=is_list))
     fields.sort(key=lambda field: field.is_list)
-    features = FeatureSpec(fields=tuple(fields), hash_key_count=key_count)
+    features = FeatureSpec(
+        fields=tuple(fields), hash_key_count=key_count, has_spelled_segments=bool(config.segments)
+    )
     return _inherit_rules(features, get_features(base), base_columns) if base else features
 
 

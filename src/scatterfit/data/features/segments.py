@@ -1,31 +1,73 @@
 """Chooses the values that get holdout metrics of their own, and assigns rows to them."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.config.features import SegmentColumn
-from scatterfit.core.rows import RowBatch
+from scatterfit.core.rows import RowBatch, SegmentSpelling
+from scatterfit.data.features.lists import SHARED_HASH_KEY
+from scatterfit.data.features.profiles import hash_text
 
 MAX_SEGMENT_COUNT = 20
 """The values of one column with metrics of their own. All other values form one more segment."""
 
+Names = Mapping[SegmentSpelling, str | None]
+
+
+class _Segment(NamedTuple):
+    hashes: list[int]
+    """Those of its spellings, the most frequent one first."""
+    text: str | None
+    row_count: int
+
 
 def choose_segments(names: Sequence[str], sample: Sequence[RowBatch]) -> tuple[SegmentColumn, ...]:
     """Return the most frequent values of the columns `names` in batches with `segment_names`."""
-    all_texts: dict[tuple[int, int], str | None] = {}
+    all_texts: dict[SegmentSpelling, str | None] = {}
     for batch in reversed(sample):
         all_texts |= batch.segment_names or {}
     arrays = [batch.segment_hashes for batch in sample if batch.segment_hashes is not None]
     hashes = np.concatenate([np.empty((0, len(names)), np.uint32), *arrays])
     columns = []
     for index, (name, column) in enumerate(zip(names, hashes.T, strict=True)):
-        texts = {key: text for (owner, key), text in all_texts.items() if owner == index}
-        values, counts = np.unique(column[np.isin(column, list(texts))], return_counts=True)
-        chosen = sorted(values[np.argsort(-counts, kind="stable")[:MAX_SEGMENT_COUNT]].tolist())
-        columns.append(SegmentColumn(name, tuple(chosen), tuple(texts[key] for key in chosen)))
+        texts = {key: text for key, text in all_texts.items() if key.column_index == index}
+        segments = sorted(_iterate_segments(texts, column), key=lambda s: (-s.row_count, s.hashes))
+        chosen = sorted(segments[:MAX_SEGMENT_COUNT], key=lambda segment: segment.hashes)
+        first_hashes = tuple(segment.hashes[0] for segment in chosen)
+        aliases = tuple((alias, i) for i, item in enumerate(chosen) for alias in item.hashes[1:])
+        columns.append(SegmentColumn(name, first_hashes, tuple(s.text for s in chosen), aliases))
     return tuple(columns)
+
+
+def _iterate_segments(texts: Names, hashes: NDArray[np.uint32]) -> Iterator[_Segment]:
+    """The spellings of one canonical text are one segment, unless one writer has two of them."""
+    values, row_counts = np.unique(
+        hashes[np.isin(hashes, [key.hash for key in texts])], return_counts=True
+    )
+    counts = dict(zip(values.tolist(), row_counts.tolist(), strict=True))
+    groups = defaultdict[int, list[SegmentSpelling]](list)
+    for key in texts:
+        if key.writer is None or key.hash in counts:
+            groups[key.canonical_hash].append(key)
+    missing_hash = hash_text(SHARED_HASH_KEY, b"")
+    for canonical_hash, keys in groups.items():
+        sampled = [key for key in keys if key.writer is not None]
+        sampled_texts = {key.hash: texts[key] for key in sampled}
+        writers = {key.writer for key in sampled}
+        if len(writers) < len(sampled):
+            yield from (_Segment([key], text, counts[key]) for key, text in sampled_texts.items())
+        elif sampled:
+            spellings = sorted({key.hash for key in keys}, key=lambda h: (-counts.get(h, 0), h))
+            spellings.sort(key=lambda spelled_hash: spelled_hash not in sampled_texts)
+            # Only a string is known to be a value if it resembles a null marker.
+            is_missing = canonical_hash == missing_hash and writers != {""}
+            text = None if is_missing else sampled_texts[spellings[0]]
+            yield _Segment(spellings, text, sum(counts.get(key, 0) for key in spellings))
 
 
 def assign_segments(
@@ -38,9 +80,12 @@ def assign_segments(
             continue
         indices = np.empty(batch.segment_hashes.shape, np.uint8)
         for index, column in enumerate(columns):
-            hashes = batch.segment_hashes[:, index]
-            known = np.array(column.hashes, np.uint32)
-            indices[:, index] = np.where(
-                np.isin(hashes, known), known.searchsorted(hashes), len(known)
-            )
+            indices[:, index] = _find_indices(batch.segment_hashes[:, index], column)
         yield replace(batch, segment_indices=indices)
+
+
+def _find_indices(hashes: NDArray[np.uint32], column: SegmentColumn) -> NDArray[np.uint8]:
+    pairs = sorted([*((key, index) for index, key in enumerate(column.hashes)), *column.aliases])
+    known = np.array([key for key, _ in pairs], np.uint32)
+    indices = np.array([*(index for _, index in pairs), len(column.hashes)], np.uint8)
+    return indices[np.where(np.isin(hashes, known), known.searchsorted(hashes), len(known))]

@@ -30,7 +30,7 @@ from scatterfit.data.arrow.row_hashing import (
     split_rows,
 )
 from scatterfit.data.arrow.row_times import drop_excluded_rows
-from scatterfit.data.arrow.segment_names import name_segment_values
+from scatterfit.data.arrow.segment_names import spell_segments
 from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
@@ -217,10 +217,7 @@ class TableConverter:
             batch = replace(batch, positions=indices)
         if self._context.columns.has_row_keys:
             batch = replace(batch, row_keys=self._hash_keys(arrays, str(self._config.row_id)))
-        if self._context.columns.has_segment_names and batch.segment_hashes is not None:
-            segment_arrays = [arrays[name] for name in self._config.segments]
-            names = name_segment_values(segment_arrays, batch.segment_hashes)
-            batch = replace(batch, segment_names=names)
+        batch = spell_segments(batch, arrays, self._context, self._format)
         if self._context.features.is_provisional:
             samples = sample_values(arrays, self.selector.sources, self._context, self._format)
             batch = replace(batch, value_samples=tuple(samples))
@@ -267,25 +264,31 @@ def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> I
     with translate_conversion_errors(TABLE_NAME):
         batches = read_frame(table, TABLE_NAME, config, has_label=False)
         converter = TableConverter(batches.schema.names, TABLE_NAME, config, columns, False)
-        if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
-            batches = check_lossy_types(batches, config, type(table).__module__.partition(".")[0])
-        if has_readings(get_features(config)):
-            batches = _check_readings(batches, converter.selector, config, columns, table)
+        batches = check_frame_batches(batches, table, config, columns, has_label=False)
         yield from converter.convert_batches(batches, 0, 0)
 
 
-def _check_readings(
+def check_frame_batches(
     batches: Iterable[pa.RecordBatch],
-    selector: ColumnSelector,
+    table: Any,
     config: DataConfig,
     columns: Columns,
-    table: Any,
+    has_label: bool,
 ) -> Iterator[pa.RecordBatch]:
-    def convert_rows(batch: pa.RecordBatch) -> RowBatch:
-        converter = TableConverter(batch.schema.names, TABLE_NAME, config, columns, False)
-        return concatenate_batches(list(converter.convert_batches([batch], 0, 0)))
+    """Yield the `batches` of `table`, unless its reader may have lost values that the job reads."""
 
+    def create_converter(batch: pa.RecordBatch) -> TableConverter:
+        return TableConverter(batch.schema.names, TABLE_NAME, config, columns, has_label)
+
+    def convert_rows(batch: pa.RecordBatch) -> RowBatch:
+        return concatenate_batches(list(create_converter(batch).convert_batches([batch], 0, 0)))
+
+    features = get_features(config)
     library = type(table).__module__.partition(".")[0]
+    if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
+        batches = check_lossy_types(batches, config, library)
     for batch in batches:
-        check_readings(selector.select_columns(batch), get_features(config), library, convert_rows)
+        if has_readings(features):
+            arrays = create_converter(batch).selector.select_columns(batch)
+            check_readings(arrays, features, library, convert_rows)
         yield batch

@@ -19,7 +19,7 @@ from scatterfit.data.join.record_kernels import PADDING_SIZE
 from scatterfit.data.join.source import RecordWriter, convert_times
 from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.sampling.features import sample_types
-from scatterfit.data.schema import list_job_steps, name_criteo_columns
+from scatterfit.data.schema import copy_format_rules, list_job_steps, name_criteo_columns
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
 
@@ -80,7 +80,7 @@ def _isolate_keys(config: DataConfig) -> DataConfig:
     """
     conditions = {config.conditional_labels.get(name) for name in config.events}
     labels = tuple(name for name in config.label_columns if name in conditions)
-    features = FeatureSpec(fields=())
+    features = copy_format_rules(FeatureSpec(fields=()), config)
     if resolved := config.features:
         features = replace(
             features,

@@ -18,6 +18,7 @@ from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.time_bounds import TimeBounds
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.schema import (
+    copy_format_rules,
     find_partition_values,
     fold_name,
     list_source_names,
@@ -40,7 +41,7 @@ class TimeReader:
 
     def __init__(self, config: DataConfig, source: FileSource) -> None:
         # The filter may drop the rows on which a derived time fails.
-        self._config = _isolate_time(
+        self._config = isolate_time(
             config, config.filter if config.time in config.derived else None
         )
         self._source = source
@@ -62,7 +63,7 @@ class TimeReader:
 
 def has_column(file: InputFile, name: str, config: DataConfig, source: FileSource) -> bool:
     """Return whether `file` can be opened with the column `name`, or with those that derive it."""
-    config = _isolate_time(replace(config, time=name, optional_columns=()), None)
+    config = isolate_time(replace(config, time=name, optional_columns=()), None)
     config = replace(config, time=None)
     file = replace(file, time_kind=None, time_range=None, excluded_intervals=())
     reader = RangeReader([file], RowRequest(config, get_columns(config)), source)
@@ -130,7 +131,7 @@ def _repeats_directory(file: InputFile, config: DataConfig, reader: TimeReader) 
 def _parse_partition_times(
     files: Sequence[InputFile], config: DataConfig
 ) -> list[TimeBounds | None]:
-    config = _isolate_time(config, None)
+    config = isolate_time(config, None)
     names = list_source_names(config, has_label=False)
     partitions = (find_partition_values(f.name.rpartition("#/")[2], names) for f in files)
     keys = [tuple(partition.values()) for partition in partitions]
@@ -169,9 +170,10 @@ def _evaluate_partitions(
     return call_with_types(evaluate_rows, config)
 
 
-def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
+def isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
     """Return the table of a job whose only column is the time of `config`."""
     names = (str(config.time),)
+    features = FeatureSpec(fields=tuple(create_column_fields(names, 0)))
     return DataConfig(
         train=(),
         time=config.time,
@@ -179,7 +181,7 @@ def _isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
         categorical=names,
         derived=config.derived | {_LABEL_NAME: "0"},
         filter=row_filter,
-        features=FeatureSpec(fields=tuple(create_column_fields(names, 0))),
+        features=copy_format_rules(features, config),
         format=config.format,
         column_names=name_criteo_columns(config).column_names,
         column_types=config.column_types,

@@ -104,8 +104,9 @@ def is_url(pattern: str) -> bool:
 
 def prepare_config(config: DataConfig) -> DataConfig:
     """Return the `[data]` table of an export in the form that reads rows to predict."""
-    if config.features and config.features.fractions:  # Only training reports them.
-        config = replace(config, features=replace(config.features, fractions={}))
+    # Only training reports fractions.
+    features = replace(get_features(config), fractions={}, accepts_any_format=True)
+    config = replace(config, features=features)
     config = _apply_serving_values(config) if config.serving_values else config
     return replace(config, max_skipped_row_count=0)
 

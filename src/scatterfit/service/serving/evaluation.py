@@ -1,31 +1,34 @@
 """Evaluates an export on labelled rows, which are read like the holdout of its job."""
 
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence
-from itertools import chain
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import partial
+from itertools import chain, groupby, starmap
 
+import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from scatterfit.config.data import MAX_SEGMENT_COLUMN_COUNT, DataConfig, Quoting
 from scatterfit.config.job import Job, list_input_patterns
 from scatterfit.config.times import format_time, parse_instant
-from scatterfit.core.input_files import FileSource
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.dataset import create_empty_input_error, describe_files
-from scatterfit.data.features.columns import get_columns
+from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.formats.frames.conversion import TABLE_NAME, write_frame
 from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.formats.tables import check_frame_batches
 from scatterfit.data.join.creation import create_join
 from scatterfit.data.join.local import run_join
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.order.times import get_time_kind
 from scatterfit.data.reader import RangeReader, list_whole_ranges
-from scatterfit.data.schema import list_time_sources
+from scatterfit.data.schema import get_serving_values, list_time_sources
 from scatterfit.data.times.percentile import TimeSample, find_percentile
-from scatterfit.data.times.values import has_time_column
+from scatterfit.data.times.values import has_column, has_time_column
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.interface.family import get_row_options
 from scatterfit.models.serving.exact_metrics import EvaluationResult, evaluate_rows
@@ -39,6 +42,7 @@ from scatterfit.models.serving.serving_input import (
     resolve_patterns,
 )
 from scatterfit.platforms.selection import PlatformSource
+from scatterfit.service.serving.added_types import add_expression_types
 from scatterfit.service.serving.loading import load_model
 from scatterfit.service.serving.store_access import StoreAccess, open_store_access
 from scatterfit.service.submission.inputs import select_inputs
@@ -70,13 +74,22 @@ def evaluate(
     config = config if apply_filter else replace(config, filter=None)
     with tempfile.NamedTemporaryFile(prefix="scatterfit-table-") as table_file:
         if is_table(source := convert_rows(source, config)):
-            optional_names = (*config.optional_columns, *list_time_sources(config))
-            table_config = replace(config, optional_columns=optional_names)
-            write_frame(source, table_file.name, TABLE_NAME, table_config)
+            _write_table(source, table_file.name, config, get_row_options(model.description.model))
             source = table_file.name
         config = replace(config, train=tuple(resolve_patterns(source)))
         with open_store_access(platform, list_input_patterns(config)) as access:
             return _evaluate_files(model, config, access)
+
+
+def _write_table(table: object, path: str, config: DataConfig, options: RowOptions) -> None:
+    """Write `table` to the Parquet file `path`, and apply the checks of `predict` to it."""
+    optional_names = (*config.optional_columns, *list_time_sources(config))
+    config = replace(config, optional_columns=optional_names)
+    write_frame(table, path, TABLE_NAME, config)
+    with pq.ParquetFile(path) as file:
+        columns = get_columns(config, options)
+        for _ in check_frame_batches(file.iter_batches(), table, config, columns, has_label=True):
+            pass
 
 
 def _select_labels(
@@ -96,8 +109,7 @@ def _select_labels(
         raise InvalidJobError(f"label_cutoff is {label_cutoff!r}: {error}") from None
     return replace(
         prepare_config(config),
-        format=None,
-        time=config.time if events or config.label_delay_seconds else None,
+        time=config.time if events or config.label_delay_seconds or label_cutoff else None,
         train_range=None,
         holdout_range=None,
         row_id=config.row_id if events else None,
@@ -114,14 +126,17 @@ def _select_labels(
 
 
 def _select_segments(config: DataConfig, segments: Sequence[str] | None) -> DataConfig:
+    features = replace(get_features(config), has_spelled_segments=True)
     if segments is None:
-        return config
+        return replace(config, features=features)
     names = (segments,) if isinstance(segments, str) else tuple(dict.fromkeys(segments))
     if len(names) > MAX_SEGMENT_COLUMN_COUNT:
         raise InvalidJobError(
             f"segments has {len(names)} columns, more than the limit of {MAX_SEGMENT_COLUMN_COUNT}"
         )
-    return replace(config, segments=names)
+    kept_names = {*config.list_feature_columns(), *names}
+    spellings = {name: value for name, value in config.spellings.items() if name in kept_names}
+    return replace(config, segments=names, spellings=spellings, features=features)
 
 
 def _evaluate_files(
@@ -131,11 +146,29 @@ def _evaluate_files(
         files, table_schemas, _ = access.list_files(config.train)
         listed = replace(config, table_schemas=table_schemas)
         if not has_time_column(files, listed, access.source):
+            if config.label_cutoff:
+                raise InvalidInputError(
+                    f"{describe_files(files)}: label_cutoff needs each row's time, but no row has "
+                    f"data.time {config.time!r}"
+                )
             config = replace(config, time=None, label_delay_seconds=None)
     selection = access.bridge.run(select_inputs(Job(data=config), access.client))
     config = replace(config, table_schemas=selection.table_schemas)
+    config = add_expression_types(
+        config, config.segments, selection.train, access.source, config.filter
+    )
     options = get_row_options(model.description.model)
-    has_delay = config.label_delay_seconds and config.label_columns
+    delayed_names = {*config.label_columns} - {*config.undelayed_labels}
+    has_delay = config.label_delay_seconds and delayed_names
+    if config.label_cutoff and not config.events:
+        if config.label_delay_seconds is None or not delayed_names:
+            raise InvalidJobError(
+                f"label_cutoff is {config.label_cutoff}, but no label has a window: that needs "
+                "events, or a label column with the model's data.label_delay_seconds"
+            )
+        _check_instants(selection.train, config)
+    elif has_delay and config.time and not config.events:
+        _check_instants(selection.train, config)
     if has_delay and not config.label_cutoff and get_time_kind(selection.train) == "instant":
         cutoff = find_percentile([TimeSample(selection.train, config, options, access.source)])
         if declared_cutoff := model.description.data.label_cutoff:
@@ -144,7 +177,7 @@ def _evaluate_files(
     else:
         labelled = config
     source, duplicate_count = _join_events(config, selection, access.source)
-    batches = _iterate_batches(labelled, options, selection, source)
+    batches = _iterate_batches(labelled, options, selection.train, source)
     result = evaluate_rows(model, batches, config.segments)
     result = replace(result, filtered_row_count=result.filtered_row_count + duplicate_count)
     check_skipped_row_count(result.skipped_row_count, config)
@@ -156,6 +189,19 @@ def _evaluate_files(
     if not any(label.row_count for label in result.labels.values()):
         raise create_empty_input_error(selection.train, config)
     return result
+
+
+def _check_instants(files: Sequence[InputFile], config: DataConfig) -> None:
+    """Raise `InvalidInputError` for a file in which no label's window can be computed."""
+    for file in files:
+        if file.size and file.time_kind != "instant":
+            cause = "the path has no full date, and the model has no data.time"
+            if config.time is not None:
+                cause = f"data.time {config.time!r} is a plain number; convert it to a timestamp"
+            raise InvalidInputError(
+                f"{file.name}: data.label_delay_seconds needs each row's date or timestamp, but "
+                f"{cause}"
+            )
 
 
 def _join_events(
@@ -170,11 +216,28 @@ def _join_events(
 
 
 def _iterate_batches(
-    config: DataConfig, options: RowOptions, selection: Selection, source: FileSource
+    config: DataConfig, options: RowOptions, files: Sequence[InputFile], source: FileSource
 ) -> Iterator[RowBatch]:
-    columns = get_columns(config, options)._replace(has_segment_names=True)
-    reader = RangeReader(selection.train, RowRequest(config, columns), source)
-    ranges = [part for part in list_whole_ranges(selection.train) if part.size]
-    yield create_empty_batch(columns)
-    batches = chain.from_iterable(reader.iterate_ranges(ranges, {}))
-    yield from ShiftDetector(columns.features).observe_batches(batches)
+    def read_files(values: dict[str, str], group: Iterable[InputFile]) -> Iterator[RowBatch]:
+        served = replace(config, features=replace(get_features(config), default_values=values))
+        request = RowRequest(served, get_columns(served, options)._replace(has_segment_names=True))
+        group = list(group)
+        ranges = [part for part in list_whole_ranges(group) if part.size]
+        return chain.from_iterable(RangeReader(group, request, source).iterate_ranges(ranges, {}))
+
+    yield create_empty_batch(get_columns(config, options))
+    groups = groupby(files, partial(_select_serving_values, config, source))
+    batches = chain.from_iterable(starmap(read_files, groups))
+    yield from ShiftDetector(get_features(config)).observe_batches(batches)
+
+
+def _select_serving_values(
+    config: DataConfig, source: FileSource, file: InputFile
+) -> dict[str, str]:
+    """Return those of the columns that `file` lacks. In any other, an omitted key is missing."""
+    values = get_serving_values(config).items()
+    return {
+        name: value
+        for name, value in values
+        if not (file.size and has_column(file, name, replace(config, derived={}), source))
+    }

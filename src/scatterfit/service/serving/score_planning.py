@@ -30,6 +30,7 @@ from scatterfit.models.serving.score_parts import create_schema, list_kept_batch
 from scatterfit.models.serving.serving_input import ListedFiles
 from scatterfit.planner.choice import MEMORY_STEPS_MB
 from scatterfit.planner.environment import Environment
+from scatterfit.service.serving.added_types import add_expression_types
 from scatterfit.service.serving.kept_instants import mark_instants
 from scatterfit.service.serving.store_access import StoredExport
 
@@ -67,6 +68,7 @@ def sample_input(
     if not files:
         raise InvalidInputError(f"{describe_files(listed.files)}: the input is empty (no rows)")
     config = replace(config, table_schemas=listed.table_schemas)
+    config = add_expression_types(config, get_features(config).kept_names, files, listed.source)
     columns = get_columns(config, get_row_options(description.model))
     reader = RangeReader(files, RowRequest(config, columns, True, reads_heads=True), listed.source)
 

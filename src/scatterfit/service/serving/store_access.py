@@ -19,7 +19,7 @@ from scatterfit.models.serving.stored_export import load_stored_export, read_des
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.service.connection import open_connection
 from scatterfit.service.submission.inputs import ClientStorage
-from scatterfit.service.submission.listing import list_input_files
+from scatterfit.service.submission.listing import list_input_files, resolve_catalog_patterns
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -90,10 +90,10 @@ class StoreAccess:
 
 @contextmanager
 def open_store_access(platform: PlatformSource, names: Sequence[str]) -> Iterator[StoreAccess]:
-    """Open `platform` only if one of `names` is a URL."""
+    """Open `platform` only if one of `names` is in a store. A catalog can have local tables."""
     with ExitStack() as stack:
         client = None
-        if any(map(is_url, names)):
+        if any(map(is_url, resolve_catalog_patterns(names))):
             client = stack.enter_context(open_connection(platform)).client
         yield StoreAccess(client, stack.enter_context(_run_event_loop()))
 

@@ -71,7 +71,7 @@ async def list_pattern_files(
     live_files: dict[str, LiveFile],
 ) -> list[list[InputFile]]:
     """Like `list_input_files` for each pattern, with one snapshot of each table."""
-    patterns = await asyncio.to_thread(_resolve_catalog_patterns, patterns)
+    patterns = await asyncio.to_thread(resolve_catalog_patterns, patterns)
     files = {p: [describe_frame_file(p)] for p in patterns if p.startswith(FRAME_PREFIX)}
     urls = [pattern for pattern in patterns if pattern.startswith(URL_PREFIX)]
     paths = [pattern for pattern in patterns if not pattern.startswith((FRAME_PREFIX, URL_PREFIX))]
@@ -81,7 +81,7 @@ async def list_pattern_files(
     return [files[pattern] for pattern in patterns]
 
 
-def _resolve_catalog_patterns(patterns: Sequence[str]) -> list[str]:
+def resolve_catalog_patterns(patterns: Sequence[str]) -> list[str]:
     """Replace `iceberg://CATALOG/TABLE` by the table's metadata file, asking once per table."""
 
     @cache

@@ -300,3 +300,17 @@ def test_lost_key_of_a_time_range_is_refused(tmp_path):
     data = {"time": "day", "train_range": ["2026-03-01", "2026-03-02"]}
     with pytest.raises(InvalidInputError, match="key 'day'"):
         train_records(tmp_path, {"day": "2026-03-01"}, {"date": "2026-03-01"}, **data)
+
+
+@pytest.mark.xfail(strict=True, reason="only a key that is usual in the first records is watched")
+def test_renamed_rare_key_of_the_filter_is_refused(tmp_path):
+    keys = ["is_bot"] * 2000 + ["bot"] * 2000
+    records = (
+        {"label": index % 2, "user": index % 7} | ({} if index % 20 else {key: True})
+        for index, key in enumerate(keys)
+    )
+    path = tmp_path / "clicks.jsonl"
+    path.write_text("".join(json.dumps(record) + "\n" for record in records))
+    data = {"train": path, "categorical": ["user"], "filter": "is_bot IS NOT TRUE"}
+    with pytest.raises(InvalidInputError, match="key 'is_bot'"):
+        scatterfit.train_reference({"data": data, "training": {"tune": False}})

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from scatterfit.config.data import DataConfig, Quoting
-from scatterfit.data.schema import MAX_ROW_SIZE, fold_name, list_source_names
+from scatterfit.data.schema import MAX_ROW_SIZE, accepts_any_format, fold_name, list_source_names
 from scatterfit.errors import InvalidInputError
 
 
@@ -27,11 +27,11 @@ def split_first_row(
     """Return the row at `start` as each possible delimiter splits it, the likeliest first."""
     delimiters = "\t,;|\x01" if config.format == "tsv" else ",\t;|\x01"
     if config.delimiter:
-        # A model scores files in any format.
-        delimiters = config.delimiter + delimiters.replace(config.delimiter, "") * is_prediction
+        others = delimiters.replace(config.delimiter, "")
+        delimiters = config.delimiter + others * accepts_any_format(config, is_prediction)
     # `data.quoting` describes the writer of the training files. Another delimiter shows another
     # writer, but a file of one column has no delimiter.
-    trained = config.features.delimiters if is_prediction and config.features else ()
+    trained = list_trained_delimiters(config, is_prediction)
     first_line = text[start : start + MAX_ROW_SIZE].partition(b"\n")[0]
     headers = []
     for delimiter in delimiters:
@@ -39,6 +39,12 @@ def split_first_row(
         quoting = None if is_foreign else config.quoting
         headers.append(_parse_header(text, start, delimiter, quoting))
     return headers
+
+
+def list_trained_delimiters(config: DataConfig, is_prediction: bool) -> tuple[str, ...]:
+    """Return the delimiters to which `config.quoting` is limited, or none if it always applies."""
+    is_limited = accepts_any_format(config, is_prediction)
+    return config.features.delimiters if is_limited and config.features else ()
 
 
 def select_header(candidates: Sequence[Header], names: Sequence[str]) -> tuple[Header, int]:

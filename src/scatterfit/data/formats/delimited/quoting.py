@@ -56,6 +56,7 @@ def check_inherited_quoting(text: bytes, schema: Schema, file_name: str) -> bool
         raise InvalidInputError(
             f"{file_name}: {quoted!r:.60} has one value with the model's data.quoting = "
             f'"{schema.quoting}" and another with standard quoting; declare the quoting of the '
-            "file with `predict --quoting` or `predict(..., quoting=...)`"
+            "file with `predict --quoting` or `predict(..., quoting=...)`. evaluate and score "
+            "have the same option"
         )
     return False

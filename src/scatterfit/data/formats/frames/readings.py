@@ -68,7 +68,8 @@ def _changes_features(
 
 
 def _encode_features(rows: RowBatch) -> list[bytes]:
-    arrays = (compute_field_hashes(rows), rows.numeric_values)
+    labelled = (rows.labels, rows.label_flags, rows.weights, rows.segment_hashes)
+    arrays = (compute_field_hashes(rows), rows.numeric_values, *labelled)
     return [array.tobytes() for array in arrays if array is not None]
 
 

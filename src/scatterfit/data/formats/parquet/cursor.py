@@ -39,6 +39,7 @@ from scatterfit.data.formats.parquet.pages import PlainField, get_byte_range
 from scatterfit.data.formats.parquet.time_statistics import select_row_groups
 from scatterfit.data.formats.tables import TableConverter
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.schema import accepts_any_format
 from scatterfit.data.sources.content import (
     READ_SIZE,
     WHOLE_FILE_SIZE,
@@ -64,7 +65,8 @@ def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> 
     """See `formats.interface.open_cursor`."""
     name = content.name
     config = request.config
-    if config.format not in (None, "parquet") and not request.is_prediction:
+    is_any_format = accepts_any_format(config, request.is_prediction)
+    if config.format not in (None, "parquet") and not is_any_format:
         raise InvalidInputError(f"{name}: a Parquet file, but data.format is {config.format!r}")
     reader = content.reader if isinstance(content, PlainContent) else _load_into_memory(content)
     with translate_parquet_errors(name):

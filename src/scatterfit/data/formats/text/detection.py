@@ -10,6 +10,7 @@ from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
 from scatterfit.data.formats.delimited.headers import (
     Header,
     apply_column_names,
+    list_trained_delimiters,
     select_header,
     split_first_row,
 )
@@ -21,6 +22,7 @@ from scatterfit.data.schema import (
     MAX_COLUMN_COUNT,
     MAX_ROW_SIZE,
     Schema,
+    accepts_any_format,
     create_criteo_schema,
     fold_name,
     format_names,
@@ -53,7 +55,7 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     file lacks a column. For prediction, `config.format` does not restrict the format, and no
     label is needed.
     """
-    declared_format = None if is_prediction else config.format
+    declared_format = None if accepts_any_format(config, is_prediction) else config.format
     check_format(text, name)
     start = _skip_blank_lines(text)
     first_line = text[start : start + MAX_ROW_SIZE + 1].partition(b"\n")[0]
@@ -61,11 +63,11 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     json_schema = Schema("jsonl", label=None if is_prediction else 0)
     if not first_line:
         # Without rows, any format fits. Criteo text has only the plain columns.
-        return (
-            _create_headerless_schema(config, True)
-            if config.has_only_plain_columns
-            else json_schema
+        plain_names = {*config.label_columns, *config.list_field_names()}
+        is_plain = config.has_only_plain_columns and plain_names.issuperset(
+            list_source_names(config, has_label=True)
         )
+        return _create_headerless_schema(config, True) if is_plain else json_schema
     if declared_format == "parquet":
         raise InvalidInputError(f"{name}: not a Parquet file, but data.format is 'parquet'")
     if declared_format == "jsonl" or _is_json(text[start : start + 2 * MAX_ROW_SIZE], config):
@@ -96,14 +98,15 @@ def _detect_header(
     candidates: list[Header], first_line: bytes, name: str, config: DataConfig, is_prediction: bool
 ) -> Schema:
     """Return the schema of delimited text that has a header or the Criteo layout."""
-    declared_format = None if is_prediction else config.format
+    is_any_format = accepts_any_format(config, is_prediction)
+    declared_format = None if is_any_format else config.format
     field_count = len(_list_criteo_fields(config))
     has_label = not is_prediction or first_line.count(b"\t") + 1 != field_count
     if declared_format == "criteo":
         return _create_headerless_schema(config, has_label)
     header, matched_count = select_header(candidates, list_source_names(config, has_label=False))
     is_criteo_allowed = not config.has_column_names or (
-        is_prediction
+        is_any_format
         and (config.format == "criteo" or config.get_field_counts() == CRITEO_FIELD_COUNTS)
     )
     # A few values of a Criteo row may happen to equal column names.
@@ -144,7 +147,7 @@ def _create_delimited_schema(
         )
     label, fields = match_columns(header.names, config, name, has_label=not is_prediction)
     quoting = "none" if config.format == "criteo" and not header.size else header.quoting
-    trained = config.features.delimiters if is_prediction and config.features else ()
+    trained = list_trained_delimiters(config, is_prediction)
     indices = {fold_name(column): index for index, column in enumerate(header.names)}
     return Schema(
         "tsv" if header.delimiter == "\t" else "csv",

@@ -1,0 +1,154 @@
+"""`evaluate` reads rows like `predict`, and like the holdout of the model's run."""
+
+import csv
+import gzip
+import json
+from pathlib import Path
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import scatterfit
+from scatterfit.errors import InvalidInputError, InvalidJobError
+from tests.service.serving.logs import DATA, export_model, generate_rows
+from tests.service.serving.test_evaluation import check_metrics
+
+COLUMNS = ["label", "price", "ad", "site", "ts"]
+CUTOFF = "2026-03-03"
+DELAY = {"time": "ts", "label_delay_seconds": 86_400}
+
+
+def generate_timed_rows(seed):
+    times = pd.date_range("2026-03-01", periods=1500, freq="3min")
+    return generate_rows(1500, seed).assign(ts=times)[COLUMNS]
+
+
+def write_quoted_rows(rows, path):
+    text = rows.to_csv(index=False, header=False, quoting=csv.QUOTE_NONNUMERIC)
+    Path(path).write_text(",".join(rows.columns) + "\n" + text)
+
+
+@pytest.mark.parametrize(
+    ("keys", "separator"),
+    [({"quoting": "none"}, "\t"), ({"delimiter": ";", "format": "csv"}, ";")],
+)
+def test_every_format_has_the_metrics_of_its_predictions(keys, separator):
+    generate_timed_rows(0).to_csv("train", sep=separator, index=False)
+    model = export_model("model", {"train": "train"} | keys | DELAY)
+    rows = generate_timed_rows(1)
+    rows.to_csv("same", sep=separator, index=False)
+    write_quoted_rows(rows, "quoted")
+    rows.to_parquet("parquet")
+    rows.to_json("json", orient="records", lines=True, date_format="iso")
+    is_closed = rows.ts <= "2026-03-02"
+    for path in ("same", "quoted", "parquet", "json"):
+        metrics = scatterfit.evaluate(model, path, label_cutoff=CUTOFF).metrics
+        check_metrics(metrics, rows.label[is_closed], model.predict(path)[is_closed])
+
+
+def test_criteo_text_with_named_columns_has_the_metrics_of_its_predictions():
+    rows = generate_rows(1500)[COLUMNS[:-1]]
+    rows.to_csv("rows.tsv", sep="\t", index=False, header=False)
+    model = export_model("model", {"train": "rows.tsv", "format": "criteo"})
+    for source in ("rows.tsv", rows):
+        check_metrics(scatterfit.evaluate(model, source).metrics, rows.label, model.predict(source))
+
+
+def test_a_window_that_cannot_be_computed_is_refused():
+    rows = generate_timed_rows(1)
+    model = export_model("model", {"train": rows} | DELAY)
+    epoch_rows = rows.assign(ts=rows.ts.astype("int64"))
+    for cutoff in (None, CUTOFF):
+        with pytest.raises(InvalidInputError, match=r"data\.time 'ts' is a plain number"):
+            scatterfit.evaluate(model, epoch_rows, label_cutoff=cutoff)
+    with pytest.raises(InvalidInputError, match="label_cutoff needs each row's time"):
+        scatterfit.evaluate(model, rows.drop(columns="ts"), label_cutoff=CUTOFF)
+    with pytest.raises(InvalidJobError, match="no label has a window"):
+        scatterfit.evaluate(export_model("undelayed"), rows, label_cutoff=CUTOFF)
+
+
+@pytest.mark.parametrize(
+    ("keys", "message"),
+    [
+        ({"categorical": ["ad", "region"]}, "distinguishes a word such as NA"),
+        ({"filter": "region IS NOT NULL"}, "pandas may have read from the string 'NA'"),
+    ],
+)
+def test_a_frame_with_lost_spellings_is_refused(keys, message):
+    rows = generate_rows(1500).assign(region=["NA", "", "EU"] * 500)
+    rows.to_csv("rows.csv", index=False)
+    model = export_model("model", {"train": "rows.csv"} | keys)
+    with pytest.raises(InvalidInputError, match=message):
+        scatterfit.evaluate(model, pd.read_csv("rows.csv"))
+    frame = pd.read_csv("rows.csv", keep_default_na=False)
+    assert scatterfit.evaluate(model, frame) == scatterfit.evaluate(model, "rows.csv")
+
+
+def test_serving_value_applies_only_to_a_file_without_the_column():
+    for seed, name in enumerate(("train", "holdout")):
+        records = generate_rows(1500, seed).to_dict("records")
+        records = [row | {"position": row["ad"] % 3} if row["label"] else row for row in records]
+        Path(name).write_text("\n".join(map(json.dumps, records)))
+    data = {"train": "train", "holdout": "holdout", "serving_values": {"position": 1}}
+    data |= {"numeric": ["price"], "categorical": ["site", "position"]}
+    trained = scatterfit.train_reference({"data": data, "training": {"tune": False}}, "model")
+    model = scatterfit.load_model("model")
+    metrics = scatterfit.evaluate(model, "holdout").metrics
+    assert metrics.log_loss == pytest.approx(trained.metrics.log_loss, rel=1e-4)
+    lacking = generate_rows(500, 2)
+    lacking.to_json("lacking", orient="records", lines=True)
+    rows = pd.concat([pd.read_json("holdout", lines=True), lacking.assign(position=1)])
+    metrics = scatterfit.evaluate(model, ["holdout", "lacking"]).metrics
+    check_metrics(metrics, rows.label, model.predict(rows))
+
+
+def test_serving_value_applies_to_a_struct_without_the_field():
+    def add_context(rows, **fields):
+        return rows.assign(context=pd.DataFrame({"page": rows.site} | fields).to_dict("records"))
+
+    rows = generate_rows(1500)
+    data = {"train": add_context(rows, position=rows.label), "categorical": ["context.position"]}
+    model = export_model("model", data | {"serving_values": {"context.position": 1}})
+    expected = model.predict(add_context(rows, position=1))
+    check_metrics(scatterfit.evaluate(model, add_context(rows)).metrics, rows.label, expected)
+
+
+def test_derived_column_that_training_has_not_used_is_a_segment_and_a_kept_column(platform):
+    model = export_model("model", {"derived": {"is_costly": "price > 10"}})
+    rows = generate_rows(1500, 1)
+    rows.to_csv("rows.csv", index=False)
+    expected = (rows.price > 10).value_counts().to_dict()
+    segments = scatterfit.evaluate(model, "rows.csv", segments=["is_costly"]).segment_metrics
+    assert {item.value == "true": item.row_count for item in segments} == expected
+    scatterfit.score("model", "rows.csv", "scores", keep_columns=["is_costly"], platform=platform)
+    assert pd.read_parquet("scores").is_costly.value_counts().to_dict() == expected
+
+
+@pytest.mark.parametrize("keys", [{"time": "ts"}, {"row_id": "id"}])
+def test_compressed_file_without_rows_has_every_column(keys):
+    Path("logs").mkdir()
+    Path("logs/0.json.gz").write_bytes(gzip.compress(b""))
+    rows = generate_timed_rows(0).assign(id=range(1500))
+    rows.to_json("logs/1.json.gz", orient="records", lines=True, date_format="iso")
+    model = export_model("model", {"train": "logs", **DATA} | keys)
+    assert model.description.summary.row_count == len(rows)
+
+
+def test_catalog_table_on_the_local_disk_needs_no_platform(monkeypatch):
+    catalogs = pytest.importorskip("pyiceberg.catalog.sql")
+    from scatterfit.data.sources import iceberg
+
+    directory = Path.cwd()
+    catalog = catalogs.SqlCatalog(
+        "local", uri=f"sqlite:///{directory}/catalog.db", warehouse=f"file://{directory}/warehouse"
+    )
+    monkeypatch.setattr(iceberg, "load_catalog", lambda _: catalog)
+    catalog.create_namespace("ads")
+    rows = generate_rows(500, 1)
+    table = pa.table(rows)
+    catalog.create_table("ads.clicks", table.schema).append(table)
+    model = export_model("model")
+    url = "iceberg://local/ads.clicks"
+    assert not Path(".scatterfit").exists()
+    check_metrics(scatterfit.evaluate(model, url).metrics, rows.label, model.predict(url))
