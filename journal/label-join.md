@@ -45,7 +45,7 @@ the count of 39,928,689 unmatched events was exact.
 
 The default cutoff is a percentile of all events, which no task sees. Forwarding each owner's newest 0.1% of the total would send
 over 100 MB to the commit. A sketch of quantiles would make the counted positive rate, and so the model, depend on the shard count.
-Counts per hour have neither problem.
+Counts per hour have neither problem. [Lost events](lost-events.md) need finer counts.
 
 ## CPU time
 

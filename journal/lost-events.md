@@ -8,7 +8,7 @@ start, days without rare events and gaps after the last row. It refused a campai
 
 ## The rule
 
-1. Each row's first event within its window is a *match*. The histogram of their delays, convolved with the rows, predicts the
+1. Each row's first event within its window, or shortly before it, is a *match*. The histogram of their delays, convolved with the rows, predicts the
    matches of each bin. That covers the start, the end, long windows, filters, ranges and late rows without a special case.
 2. A candidate is an interval with under a tenth of its predicted matches.
 3. Its prediction is scaled by the rate in the same part of the other hours, days or weeks, whichever is lowest. That covers times
@@ -33,7 +33,11 @@ and at a random time.
 | Equal weights for the phases of an interval | 5 of 500 complete streams refused, where stray rows extended the first closed night |
 | No limit by the usual count | 31 of 120 streams with a bot refused. With it, 1 |
 | All events count in the test for filters | 12 of 120 streams with five events per row refused. They are now divided by that factor |
-| As chosen | RESULT |
+| As chosen | None of 1,500 complete streams refused, and 1 of their 4,500 losses accepted, next to a closed night |
+
+The limit counts the events of the selected rows, so it is weaker for other jobs. Of about 120 losses of at least an hour and 100
+events of the whole stream, it accepted 12 under a filter that keeps 30% of the rows, 33 at 3%, and 46 within the windows of one
+selected day. It also accepted 10 if 3% of the events remained as late ones, and 26 in streams with a lull, half of them filtered to 5%.
 
 Hourly bins were rejected without a run, since they miss any gap of under two hours that covers no whole hour. So was a factor for
 each bin from the other days: rare events make it zero almost everywhere.
@@ -53,4 +57,6 @@ each bin from the other days: rare events make it zero almost everywhere.
 
 ## Cost
 
-COST
+The join of 6M generated impressions with two streams took 11.0, 12.6 and 10.9 CPU seconds instead of 8.6, 9.1 and 7.1 (measured
+alternately, on an overloaded machine). That includes the checks of the keys. About half of the difference was the search for gaps,
+which does not grow with the rows, and which has since skipped most of its candidates.

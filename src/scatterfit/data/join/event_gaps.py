@@ -56,7 +56,8 @@ def find_gap(predicted: Series, matches: Series, events: Series, hour_size: int)
         total = predicted[bins].sum()
         sides = (side for side in _list_sides(bins) if len(events[side]))
         counts = (events[side].sum() * total / max(total, predicted[side].sum()) for side in sides)
-        expected_count = min(*cycles.estimate_counts(bins), *counts)
+        if (expected_count := min(counts, default=0)) >= MIN_PREDICTED_COUNT:
+            expected_count = min(expected_count, *cycles.estimate_counts(bins))
         if expected_count >= MIN_PREDICTED_COUNT:
             return Gap(bins, 0, expected_count)
     return None
