@@ -11,7 +11,8 @@ from scatterfit.config.features import FeatureSpec, Field, FieldProfile
 from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
-from scatterfit.data.features.profiles import hash_flag, index_list_values
+from scatterfit.data.features.profiles import hash_flag, index_list_values, list_known_hashes
+from scatterfit.data.list_limits import sample_list_values
 
 MIN_ROW_COUNT = 100
 """Fewer rows or values give no note."""
@@ -23,6 +24,8 @@ MIN_DISTINCT_COUNT = 30
 """The rows of one request repeat a value. Only so many distinct values are a sample of a field."""
 SAMPLE_ROW_COUNT = 256
 """The least rows of a prediction that are compared, if it has that many."""
+SAMPLE_LIST_LENGTH = 64
+"""The most values of one list that are compared. A cross can have a million in each row."""
 MAX_NOTED_FIELD_COUNT = 10
 FIRST_CHECK_COUNT = 10
 REQUEST_CHECK_INTERVAL = 1000
@@ -80,7 +83,7 @@ class ShiftDetector:
         """Those of earlier calls, which were too few. Concurrent calls may drop some of them."""
         self._request_count = 0
         self._first_row_count = 0
-        arrays = [np.frombuffer(profile.frequent_hashes, "<u4") for profile in features.profiles]
+        arrays = list(map(list_known_hashes, features.profiles))
         self._frequent_indices = np.arange(len(arrays)).repeat(list(map(len, arrays)))
         hashes = np.concatenate([np.empty(0, np.uint32), *arrays])
         self._frequent_keys = _create_keys(self._frequent_indices, hashes)
@@ -131,7 +134,7 @@ class ShiftDetector:
                 stride *= 2
                 kept = kept and [select_rows(concatenate_batches(kept), slice(None, None, 2))]
             if (start := -first_row % stride) < batch.row_count:
-                kept.append(select_rows(batch, slice(start, None, stride)))
+                kept.append(_sample_hashes(select_rows(batch, slice(start, None, stride))))
             yield batch
         if 0 < row_count < MIN_ROW_COUNT:
             kept = [concatenate_batches([*self._unchecked_rows, *kept])]
@@ -156,6 +159,14 @@ class ShiftDetector:
         frequent_counts = np.bincount(self._frequent_indices, occurrences, field_count).tolist()
         field_keys = (keys[start:end] for start, end in pairwise(bounds))
         return map(_ValueCounts, field_keys, present_counts.tolist(), frequent_counts)
+
+
+def _sample_hashes(rows: RowBatch) -> RowBatch:
+    """Return only the arrays that every reader fills, in a size that the lists do not affect."""
+    rows = sample_list_values(rows, SAMPLE_LIST_LENGTH)
+    return RowBatch(
+        rows.labels, rows.hashes, list_lengths=rows.list_lengths, list_hashes=rows.list_hashes
+    )
 
 
 def _create_keys(field_indices: NDArray[np.intp], hashes: NDArray[np.uint32]) -> NDArray[np.int64]:
