@@ -168,7 +168,8 @@ def test_hours_and_days_replace_each_other_in_another_path(platform, time):
     write_hours(0, sparse_rows, "raw")
     for day in (1, 2, 3):
         write_rows(get_path(day, "part"), DAYS[day])
-    write_hours(8, draw_times(8, 1), "raw")
+    write_hours(8, draw_times(8, 1), "raw")  # A path must select a file.
+    write_rows(get_path(1, "unchanged"), draw_times(1, 5, seed=1))
     run_night(2)
     rmtree(f"raw/dt={get_date(0)}")
     write_rows(get_path(0, "part"), sparse_rows)
@@ -237,14 +238,14 @@ def test_file_that_a_filter_has_postponed_is_trained(run_night):
     write_rows(get_path(0, "late"), LATE_ROWS)
     condition = f"user NOT IN {tuple(LATE_ROWS)}"
     assert get_rows(run_night(2, filter=condition)) == DAYS[1]
-    replace_day(DAYS[0])
+    recompress_file(get_path(0, "part"))
     assert get_rows(run_night(3)) == DAYS[2] | LATE_ROWS
     assert get_rows(run_night(4, filter=condition)) == DAYS[3]
 
 
 def test_file_that_a_new_filter_postpones_beside_a_compaction_is_trained(run_night):
     write_rows(get_path(0, "late"), LATE_ROWS)
-    replace_day(DAYS[0])
+    recompress_file(get_path(0, "part"))
     assert get_rows(run_night(2, filter=f"user NOT IN {tuple(LATE_ROWS)}")) == DAYS[1]
     assert get_rows(run_night(3)) == DAYS[2] | LATE_ROWS
 
@@ -275,7 +276,7 @@ def test_overlap_of_a_date_filter_is_left_out(platform):
 def test_compaction_after_a_new_feature_needs_no_key(run_night):
     run_night = partial(run_night, categorical=["user", "ts"])
     assert get_rows(run_night(2)) == DAYS[1]
-    replace_day(DAYS[0])
+    recompress_file(get_path(0, "part"))
     assert get_rows(run_night(3)) == DAYS[2]
 
 
