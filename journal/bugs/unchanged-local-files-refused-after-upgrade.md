@@ -4,7 +4,7 @@
 
 **Symptom:** A nightly job on a growing directory was refused every night, because its files "replaced" trained ones.
 
-**Cause:** The specs of that release have no digest of a local file.
+**Cause:** The specs of that release have no digest of a local file, but only the ETag of its copy.
 
 **Fix:** Such a file is known by its path and size.
 

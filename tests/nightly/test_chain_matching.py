@@ -48,7 +48,9 @@ def test_range_shares_a_file_under_another_spelling_or_etag(
 
 
 def test_local_file_without_a_recorded_digest_is_known_by_its_path_and_size():
-    old_files = [InputFile(f"logs/{name}", 3) for name in ("a", "b", "removed")]
+    old_files = [
+        InputFile(f"logs/{name}", 3, "copies", etag=name) for name in ("a", "b", "removed")
+    ]
     Path("logs").mkdir()
     Path("logs/a").write_text("old")
     Path("logs/b").write_text("longer")

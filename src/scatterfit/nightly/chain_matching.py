@@ -42,6 +42,8 @@ from scatterfit.nightly.chain import (
 from scatterfit.nightly.chain_expiry import expire_files, generalize_pattern, may_be_expired_file
 from scatterfit.protocol.inputs import DIGEST_RANGE_SIZE, list_ranges
 
+_DIGEST = re.compile("[0-9a-f]{16}")
+
 _Version = tuple[int, str]
 """The size of a file, and what else identifies its bytes."""
 
@@ -294,9 +296,13 @@ class ChainMatcher:
 
 
 def _list_undigested_versions(file: InputFile, namesakes: list[TrainedFile]) -> list[_Version]:
-    """Earlier releases have recorded only the path and the size of a local file."""
-    trained_files = (trained for trained in namesakes if trained.size == file.size)
-    return [_get_version_key(f) for f in trained_files if not (f.version or f.expired_pattern)]
+    """Of a local file, earlier releases have recorded the path, the size and its copy's ETag."""
+    return [
+        _get_version_key(trained)
+        for trained in namesakes
+        if trained.size == file.size
+        and not (_DIGEST.fullmatch(trained.version) or trained.expired_pattern)
+    ]
 
 
 def _get_version_key(trained: TrainedFile) -> _Version:
