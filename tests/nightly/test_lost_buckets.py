@@ -14,6 +14,7 @@ from scatterfit.nightly.manual_entries import promote_manually, roll_back_regist
 from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.registry import Registry
+from scatterfit.protocol import model_copies
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.model_copies import open_promoted_model
 from scatterfit.protocol.outcome import read_evaluation, record_success
@@ -22,7 +23,7 @@ from scatterfit.service.runs.reader import read_version
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.memory import MemoryStore
 from tests.nightly.test_promotion import compare_stored_metrics
-from tests.service.idle_runs import commit_result, start_idle_run
+from tests.service.idle_runs import commit_result, run_other_tasks, start_idle_run
 
 
 @pytest.fixture(autouse=True)
@@ -251,3 +252,26 @@ def test_models_of_a_single_bucket_are_mirrored_in_an_added_one(initial_count, i
                 await deployment.assert_model_is_readable(entry)
 
     asyncio.run(add_buckets_and_empty_each())
+
+
+def test_gate_restores_the_slices_of_one_model_at_a_time(monkeypatch):
+    deployment = Deployment(2)
+    copy_slice = model_copies._copy_slice
+    active_run_ids, model_counts = [], []
+
+    async def record_copy(source, *arguments):
+        active_run_ids.append(source.manifest.run_id)
+        model_counts.append(len(set(active_run_ids)))
+        await run_other_tasks(100)
+        await copy_slice(source, *arguments)
+        active_run_ids.remove(source.manifest.run_id)
+
+    async def promote_after_loss():
+        for _ in range(3):
+            await deployment.promote_night()
+        deployment.store.restore_bucket(deployment.buckets[1], {})
+        monkeypatch.setattr(model_copies, "_copy_slice", record_copy)
+        await deployment.promote_night()
+
+    asyncio.run(promote_after_loss())
+    assert model_counts == [1] * 16
