@@ -87,7 +87,7 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.bin_indices or range(first, first + len(self.boundaries) + 1)
 
 
-class FieldProfile(msgspec.Struct, frozen=True, kw_only=True):
+class FieldProfile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What inspection has seen of one field in the training input."""
 
     name: str
@@ -101,6 +101,8 @@ class FieldProfile(msgspec.Struct, frozen=True, kw_only=True):
     """The hashes of the most frequent values, as little-endian uint32."""
     frequent_share: float
     """The share of the values, without missing ones, that have one of `frequent_hashes`."""
+    inherited_hashes: bytes = b""
+    """The other frequent values of the earlier runs in a warm-start chain, the newest first."""
 
 
 class SegmentColumn(msgspec.Struct, frozen=True):
@@ -111,6 +113,8 @@ class SegmentColumn(msgspec.Struct, frozen=True):
     """Ascending."""
     values: tuple[str | None, ...]
     """The text of each hash. None is the missing value."""
+    aliases: tuple[tuple[int, int], ...] = ()
+    """The hash of each further spelling of a value, with the index of that value."""
 
 
 class HoldoutKey(msgspec.Struct, frozen=True):
@@ -146,6 +150,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
     segments: tuple[SegmentColumn, ...] = ()
+    has_spelled_segments: bool = False
+    """Whether a segment column is hashed as spelled. Earlier releases hashed canonical text."""
     holdout_key: HoldoutKey | None = None
     value_rules: dict[str, ValueRules] = {}
     """By column name. Read it through `get_value_rules`."""
@@ -154,9 +160,10 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     canonical text. Empty in what earlier releases stored."""
     object_paths: tuple[str, ...] = ()
     """Where training had maps, JSON or NaN, which Python objects do not tell from structs and
-    nulls. Examples are `user.tags.MAP`, `user.JSON` and `prices.[].NaN`. Earlier releases have
-    `os.NULL` instead of `null_words`. This and the next three fields come from the sample in a
-    run's spec, and from all rows in its export."""
+    nulls. Examples are `user.tags.MAP`, `user.JSON` and `prices.[].NaN`. A column that crosses or
+    expressions read can also have `LIST` and `MISSING`. Earlier releases have `os.NULL` instead of
+    `null_words`. This and the next three fields come from the sample in a run's spec, and from all
+    rows in its export."""
     json_keys: dict[str, tuple[str, ...]] = {}
     """By column of JSON objects, their dotted keys."""
     null_words: dict[str, tuple[str, ...]] = {}
@@ -172,6 +179,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     are any, that key does not apply to a file to score with another delimiter."""
     default_values: dict[str, str] = {}
     """`data.serving_values` as text. Only prediction sets it, so training needs those columns."""
+    accepts_any_format: bool = False
+    """Only prediction and `evaluate` set it: a file may have another format than in training."""
     kept_names: tuple[str, ...] = ()
     """Only scoring sets it: the columns that each batch has as a `RecordBatch` observation."""
     is_provisional: bool = False
