@@ -10,7 +10,7 @@ from simulation import clients
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault, FaultInjector
 from simulation.runtime import SimulatedRuntime
-from simulation.scenario import Scenario
+from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
 
 PLANNED_MB = 768
@@ -88,3 +88,10 @@ def test_run_stalls_with_its_size_if_no_larger_one_is_allowed(simulate_kills, si
 def test_other_deaths_keep_the_planned_size(simulate_kills):
     world = simulate_kills(800, "0002/*/contribution-*", error=b'{"errorType": "Sandbox.Failure"}')
     assert list_memory_sizes(world) == [PLANNED_MB]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watchdog watches for only 30 s")
+def test_detached_fleet_that_is_killed_late_in_its_task_gets_more_memory(simulate_kills):
+    settings = {"shard_count": 1, "round_count": 2, "workload": Workload(train_seconds=25)}
+    world = simulate_kills(800, "0001/*/contribution-*", is_client_attached=False, **settings)
+    assert world.history.final_state == "succeeded"

@@ -8,6 +8,7 @@ import zstandard
 
 import scatterfit
 from scatterfit.core import memory
+from scatterfit.data.sources.compression import decompress_blocks
 from scatterfit.errors import MemoryLimitError
 from tests.data.helpers import MemoryStorage, create_reader, read_file_range
 from tests.data.sampling.test_sample_coverage import CONFIG, encode_csv, generate_table
@@ -72,6 +73,19 @@ def test_large_chunk_of_small_pages_needs_no_free_memory(monkeypatch):
 
 def test_window_needs_only_the_memory_that_its_content_fills(monkeypatch):
     assert count_rows(encode_late_window(31), 1100, monkeypatch) == ROW_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no check precedes a step by its own size"
+)
+def test_first_step_of_a_large_window_is_checked(monkeypatch):
+    parameters = zstandard.ZstdCompressionParameters(window_log=27)
+    stream = zstandard.ZstdCompressor(compression_params=parameters).compressobj()
+    content = b"".join(stream.compress(bytes(1 << 20)) for _ in range(120)) + stream.flush()
+    monkeypatch.setenv("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", "1070")
+    monkeypatch.setattr(memory, "read_resident_size", lambda: 1000 << 20)
+    with pytest.raises(MemoryLimitError):
+        next(decompress_blocks([content], "day_0"))
 
 
 def test_inspection_does_not_open_every_file(monkeypatch):
