@@ -9,7 +9,7 @@ date stayed pending.
 for each value, and eight wide row groups were open at a time.
 
 **Fix:** A sample that exceeds `MAX_SAMPLE_SIZE` is read again with a quarter of the rows at the same positions. A
-selection of all rows needs no indices, and `Layout.column_size` limits the open row groups. Such inputs are inspected
-twice, and their bins and defaults come from fewer rows.
+selection of all rows needs no indices, and `Layout.column_size` limits the open row groups. Long lists are sampled
+more than once, and the bins and defaults of such inputs come from fewer rows.
 
 **Test:** `tests/data/sampling/test_memory_sizes.py`.

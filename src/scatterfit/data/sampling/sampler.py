@@ -312,9 +312,13 @@ class Sampler:
         while True:
             row_count = self._sample_row_count * growth
             reads = list_reads(units, SAMPLE_COUNT * effort / growth, row_count, effort >= 1)
-            with suppress(SizeLimitError):
-                max_size = MAX_SAMPLE_SIZE if self._sample_row_count > 1 else math.inf
-                return self._read_parts(reads, request, max_size)
+            max_size = MAX_SAMPLE_SIZE if self._sample_row_count > 1 else math.inf
+            stored_size = sum(part.size for read in reads for part, _ in read.parts)
+            min_size = stored_size / self.layout.row_size * request.columns.record_size
+            # Only decoding tells the lengths of lists, and which rows are kept.
+            if min_size <= max_size or request.config.filter is not None or effort > 1:
+                with suppress(SizeLimitError):
+                    return self._read_parts(reads, request, max_size)
             self._sample_row_count = max(1, self._sample_row_count // SHORTENING_FACTOR)
 
     def _choose_units(
