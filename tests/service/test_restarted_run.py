@@ -12,6 +12,7 @@ from scatterfit.config.job import load_job
 from scatterfit.nightly.warm_start import read_base_summary
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.operations import operate_on_run
+from scatterfit.service.runs.reader import read_version
 from scatterfit.storage.interface import Location
 from tests.jobs import INSTANT_EMULATOR
 from tests.platforms.test_toy_platform import ToyPlatform
@@ -59,12 +60,15 @@ def test_version_has_one_digest_before_and_after_the_restart():
     with limit_sample():
         job = create_job("first.csv", "2026-03-01")
         run_id = scatterfit.train(job, platform=platform).run_id
-    versions, expected = [], []
-    for version in scatterfit.iterate_versions(run_id, platform=platform):
-        versions.append(version)
-        expected.append(version.compute_digest())
+
+    async def compute_first_digests(_, run):
+        """This reads no manifest after the first training's."""
+        return [(await read_version(run, number)).compute_digest() for number in (1, 2, 3)]
+
+    expected = operate_on_run(run_id, platform, compute_first_digests)
+    versions = list(scatterfit.iterate_versions(run_id, platform=platform))
     assert [version.number for version in versions] == [1, 2, 3, 5, 6, 7]
-    assert [version.compute_digest() for version in versions] == expected
+    assert [version.compute_digest() for version in versions[:3]] == expected
 
 
 def test_wall_seconds_end_at_the_second_evaluation():
