@@ -93,7 +93,7 @@ def test_workers_formats_and_export_use_the_inherited_keys_and_bins(directory, c
     columns = {"categorical": ["device", "site", "ad"], "crosses": [["site", "device"]]}
     result = continue_fm("second.parquet", scatterfit.train, **columns)
     description = json.loads((directory / "model" / "model.json").read_text())
-    assert description["scatterfit_format_version"] == 5
+    assert description["scatterfit_format_version"] == 6
     keys = [field["hash_key"] for field in description["data"]["features"]["fields"]]
     assert keys == [0, 3, 2, 1, 4]
     holdout = create_rows(2, 10_000)
@@ -137,5 +137,5 @@ def test_released_chain_continues_without_one_of_its_columns(tmp_path):
         job = scatterfit.load_job(EXPECTED["nightly_job"] | {"data": data}, NEXT_DATE)
         scatterfit.train_reference(job, tmp_path / "new", platform=platform)
     features = scatterfit.load_model(tmp_path / "new").description.data.features
-    assert features.version == 5
+    assert features.version == 6
     assert [field.hash_key for field in features.fields] == [0, 1, 4, 2]

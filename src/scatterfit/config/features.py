@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-FEATURE_VERSION = 5
+FEATURE_VERSION = 6
 """Names the rules by which a value becomes a hash. Release 0.1.0 has version 1."""
 
 ColumnType = Literal[
