@@ -17,6 +17,7 @@ from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.observations import (
     observe_categories,
     observe_columns,
+    observe_inputs,
     observe_spellings,
 )
 from scatterfit.data.arrow.parquet_projection import list_added_names
@@ -29,7 +30,7 @@ from scatterfit.data.arrow.row_hashing import (
     split_rows,
 )
 from scatterfit.data.arrow.row_times import drop_excluded_rows
-from scatterfit.data.arrow.segment_names import name_segment_values
+from scatterfit.data.arrow.segment_names import spell_segments
 from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
@@ -135,12 +136,13 @@ class TableConverter:
         """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
         features = self._context.features
         observed: list[object] = []
+        stored = self.selector.select_columns(batch)
         if self._context.has_label:
             observed += observe_columns(batch, features, bool(self._evaluator), self._format)
+            observed += observe_inputs(stored, features)
         offset = 0
         failures: list[RowFailure] = []
-        selections = self._select_rows(batch, failures)
-        stored = self.selector.select_columns(batch) if self._replaced_names else {}
+        selections = self._select_rows(batch, dict(stored), failures)
         for arrays, source_rows in starmap(self._apply_time_ranges, selections):
             row_count = len(source_rows) - 1
             check_list_columns(arrays, self._context)
@@ -183,13 +185,13 @@ class TableConverter:
         return self._evaluator.list_filter_outcomes(arrays, len(batch), absences)
 
     def _select_rows(
-        self, batch: pa.RecordBatch, failures: list[RowFailure]
+        self, batch: pa.RecordBatch, arrays: Arrays, failures: list[RowFailure]
     ) -> Iterator[tuple[Arrays, Indices]]:
         """Yield the columns to hash, with the index in `batch` of each row and of the next one.
 
-        The rows that an expression cannot read are added to `failures` instead.
+        `arrays` has the selected columns of `batch`. The rows that an expression cannot read are
+        added to `failures` instead.
         """
-        arrays = self.selector.select_columns(batch)
         source_rows = np.arange(len(batch) + 1)
         if self._evaluator is None:
             yield arrays, source_rows
@@ -215,10 +217,7 @@ class TableConverter:
             batch = replace(batch, positions=indices)
         if self._context.columns.has_row_keys:
             batch = replace(batch, row_keys=self._hash_keys(arrays, str(self._config.row_id)))
-        if self._context.columns.has_segment_names and batch.segment_hashes is not None:
-            segment_arrays = [arrays[name] for name in self._config.segments]
-            names = name_segment_values(segment_arrays, batch.segment_hashes)
-            batch = replace(batch, segment_names=names)
+        batch = spell_segments(batch, arrays, self._context, self._format)
         if self._context.features.is_provisional:
             samples = sample_values(arrays, self.selector.sources, self._context, self._format)
             batch = replace(batch, value_samples=tuple(samples))
@@ -265,25 +264,31 @@ def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> I
     with translate_conversion_errors(TABLE_NAME):
         batches = read_frame(table, TABLE_NAME, config, has_label=False)
         converter = TableConverter(batches.schema.names, TABLE_NAME, config, columns, False)
-        if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
-            batches = check_lossy_types(batches, config, type(table).__module__.partition(".")[0])
-        if has_readings(get_features(config)):
-            batches = _check_readings(batches, converter.selector, config, columns, table)
+        batches = check_frame_batches(batches, table, config, columns, has_label=False)
         yield from converter.convert_batches(batches, 0, 0)
 
 
-def _check_readings(
+def check_frame_batches(
     batches: Iterable[pa.RecordBatch],
-    selector: ColumnSelector,
+    table: Any,
     config: DataConfig,
     columns: Columns,
-    table: Any,
+    has_label: bool,
 ) -> Iterator[pa.RecordBatch]:
-    def convert_rows(batch: pa.RecordBatch) -> RowBatch:
-        converter = TableConverter(batch.schema.names, TABLE_NAME, config, columns, False)
-        return concatenate_batches(list(converter.convert_batches([batch], 0, 0)))
+    """Yield the `batches` of `table`, unless its reader may have lost values that the job reads."""
 
+    def create_converter(batch: pa.RecordBatch) -> TableConverter:
+        return TableConverter(batch.schema.names, TABLE_NAME, config, columns, has_label)
+
+    def convert_rows(batch: pa.RecordBatch) -> RowBatch:
+        return concatenate_batches(list(create_converter(batch).convert_batches([batch], 0, 0)))
+
+    features = get_features(config)
     library = type(table).__module__.partition(".")[0]
+    if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
+        batches = check_lossy_types(batches, config, library)
     for batch in batches:
-        check_readings(selector.select_columns(batch), get_features(config), library, convert_rows)
+        if has_readings(features):
+            arrays = create_converter(batch).selector.select_columns(batch)
+            check_readings(arrays, features, library, convert_rows)
         yield batch
