@@ -51,15 +51,6 @@ class _Parameters(msgspec.Struct, frozen=True):
     classification: int = 0
     shared_memory_region: str | None = None
 
-    def __post_init__(self) -> None:
-        """These parameters would give the data of a tensor another meaning."""
-        if self.content_type and self.content_type not in CONTENT_TYPES:
-            raise ValueError(
-                f"content_type is {self.content_type!r:.40}, expected one of {CONTENT_TYPES}"
-            )
-        if self.classification or self.shared_memory_region:
-            raise ValueError("classification and shared_memory_region are not supported")
-
 
 class _Input(msgspec.Struct):
     name: str
@@ -142,6 +133,9 @@ def decode_request(
         if offset < 0:
             raise ValueError(f"{HEADER_LENGTH} is {offset}")
         request = _decode_header(body[:offset])
+        _check_parameters(request.parameters)
+        for output in request.outputs or ():
+            _check_parameters(output.parameters)
     except (ValueError, RecursionError) as error:
         raise InvalidInputError(f"the body is not an inference request: {error}") from None
     row_count = _count_rows(request.inputs)
@@ -150,6 +144,7 @@ def decode_request(
         size = (tensor.parameters or _NO_PARAMETERS).binary_data_size
         column = signature.get_column(tensor.name)
         try:
+            _check_parameters(tensor.parameters)
             content = None if size is None else body[offset : offset + size]
             values = _decode_values(tensor, content, column)
             if tensor.datatype == "FP16" and column.is_category:
@@ -174,6 +169,16 @@ def _decode_header(text: bytes) -> InferenceRequest:
     message = json.loads(text.decode())  # Triton's client writes those tokens, unlike msgspec.
     msgspec.json.encode(message)  # Raises a `ValueError` for a lone surrogate, as the decoder does.
     return msgspec.convert(message, InferenceRequest)
+
+
+def _check_parameters(parameters: _Parameters | None) -> None:
+    """Refuse those that would give the data of a tensor another meaning."""
+    if parameters is None:
+        return
+    if (content_type := parameters.content_type) and content_type not in CONTENT_TYPES:
+        raise ValueError(f"content_type is {content_type!r:.40}, expected one of {CONTENT_TYPES}")
+    if parameters.classification or parameters.shared_memory_region:
+        raise ValueError("classification and shared_memory_region are not supported")
 
 
 def _count_rows(tensors: list[_Input]) -> int:

@@ -18,7 +18,7 @@ from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import replace_view_types
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.formats.frames.json_objects import format_objects
-from scatterfit.data.formats.frames.members import ABSENT, get_member, is_missing
+from scatterfit.data.formats.frames.members import ABSENT, get_member, is_json_text, is_missing
 from scatterfit.data.formats.frames.object_columns import (
     JSON_TEXT,
     ObjectFields,
@@ -200,6 +200,8 @@ def _convert_objects(values: list[Any], paths: list[str], fields: ObjectFields |
         if len(dtypes) == 1 and dtypes.pop().kind not in "OM":
             return pa.array(values, from_pandas="[].NaN" not in paths)
     if any(issubclass(kind, _LIST_TYPES) for kind in kinds):
+        if fields == {} and (text := next(filter(is_json_text, values), None)):
+            raise pa.ArrowTypeError(f"a column has both lists and the serialized list {text!r:.40}")
         lists = [v if isinstance(v, _LIST_TYPES) else [v] * (v is not None) for v in values]
         elements = [element for value in lists for element in value]
         array = _convert_objects(elements, select_paths(paths, "[]"), fields)

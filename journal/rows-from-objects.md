@@ -1,0 +1,38 @@
+# Rows to score from Python objects
+
+## Problem
+
+Dicts were converted to one Arrow struct per column, and the model's fields were then selected from it. A struct has the keys of
+all rows, and null for an absent one. So the other rows of a call decided whether a key was absent, in which letter case it
+matched, and whether its serving value applied. Distinct keys took quadratic memory: 7 GB for 30,000 objects.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Refuse very sparse structs | Refuses ordinary objects with a map by id, and leaves the dependence on other rows |
+| Drop unread keys, then build the struct | Rows with `device.os` as a key still lose against rows with a `device` object |
+| Select each of the model's names from each row | Chosen. Only models that were trained on JSON did this before |
+
+An expression that reads a whole object gets the members of its training type, or JSON text if that type is a string. Training
+still converts every key, because it has no types yet.
+
+## A null parent
+
+A record with `"page": null` could have the serving value of `page.position`, or a missing value. JSON lines gave the first, and a
+Parquet struct with that field the second. Missing was chosen for all formats: a field is documented as missing where its parent is
+null, and training never saw a position without a page. A Parquet file without the field therefore reads its innermost parent.
+
+## Absent keys
+
+A key that all dicts of a call lack is either sparse or misspelled. It is accepted if training had missing values in that column.
+A field's profile tells that. For the inputs of expressions and crosses, workers record `MISSING` in `object_paths`, so in earlier
+exports those stay required. The price is that a misspelled sparse key gives only the note about missing values, unless the known
+keys of JSON reveal it.
+
+## What still depends on the call
+
+- A key that was never missing in the sample of training is missing beside a row that has it, and refused otherwise.
+- After training on JSON, a nested key in another letter case matches only if no row has the exact one. Otherwise it is refused,
+  or absent if it is optional, as in a file.
+- `pyarrow.table` and pandas fill absent keys with nulls before `predict` sees them.
