@@ -24,6 +24,7 @@ from scatterfit.data.formats.parquet.decoding import (
     DecodedRows,
     Span,
     SpanDecoder,
+    estimate_column_size,
     split_span,
     sum_large_pages,
 )
@@ -38,6 +39,7 @@ from scatterfit.data.formats.parquet.pages import PlainField, get_byte_range
 from scatterfit.data.formats.parquet.time_statistics import select_row_groups
 from scatterfit.data.formats.tables import TableConverter
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
+from scatterfit.data.schema import accepts_any_format
 from scatterfit.data.sources.content import (
     READ_SIZE,
     WHOLE_FILE_SIZE,
@@ -63,7 +65,8 @@ def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> 
     """See `formats.interface.open_cursor`."""
     name = content.name
     config = request.config
-    if config.format not in (None, "parquet") and not request.is_prediction:
+    is_any_format = accepts_any_format(config, request.is_prediction)
+    if config.format not in (None, "parquet") and not is_any_format:
         raise InvalidInputError(f"{name}: a Parquet file, but data.format is {config.format!r}")
     reader = content.reader if isinstance(content, PlainContent) else _load_into_memory(content)
     with translate_parquet_errors(name):
@@ -200,6 +203,7 @@ class ParquetCursor:
             read_fraction=min(1, read_size / first_size) if read_size and first_size else 1,
             range_count=len(ranges),
             page_size=sum_large_pages(self._reader, self._footer, self._leaves),
+            column_size=estimate_column_size(self._footer, self._leaves),
             footer_size=self._footer.metadata.serialized_size,
             unit_offsets=() if self._is_in_memory else (0, *sorted(ends - {0})),
         )
@@ -260,7 +264,7 @@ class ParquetCursor:
             return Span(group_indices, self._reader.prefetch_ranges(ranges), _MIN_BUFFER_SIZE)
         if size > MAX_SPAN_SIZE + READ_SIZE:
             buffer_size = max(_MIN_BUFFER_SIZE, MAX_SPAN_SIZE // len(self._leaves))
-            return Span(group_indices, self._reader, buffer_size)
+            return Span(group_indices, self._reader, buffer_size, is_streamed=True)
         ranges = _coalesce_ranges(self._list_byte_ranges(group_indices))
         return Span(group_indices, self._reader.prefetch_ranges(ranges), 0)
 
