@@ -75,6 +75,7 @@ from 135 to 55 µs as Arrow. Four threads give 2.2 and 3.5 times the throughput 
 ## The server
 
 Starlette and uvicorn were chosen over aiohttp without a measurement, because their compiled parts, uvloop and httptools, were
-dependencies already. `python -m benchmarks.server_load` has three processes with Triton's client, and replaces the model every second.
+dependencies already. It now [parses with h11](bugs/http2-upgrade-drops-request-body.md), and these figures predate that.
+`python -m benchmarks.server_load` has three processes with Triton's client, and replaces the model every second.
 Measured in three runs: 41,119 responses, all with the bits of the model that they name, at 1,190 to 1,600 a second, with p50
 2.0 to 2.2 ms and p99 4.1 to 4.8 ms at the clients. So `predict` is a small part of a request there. The rest was not profiled.
