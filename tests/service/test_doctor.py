@@ -103,6 +103,30 @@ def test_image_without_pytorch(monkeypatch):
     assert "EXTRAS=torch" in failure.remedy
 
 
+@pytest.mark.parametrize(
+    ("source", "cause"),
+    [
+        (None, "doctor_model"),
+        ("import uninstalled_layers\nbuild_model = print", "uninstalled_layers"),
+        ("other_function = print", "build_model"),
+        ("build_model = print", None),
+    ],
+)
+def test_function_imports_the_builder(source, cause, tmp_path, monkeypatch):
+    monkeypatch.setattr("scatterfit.service.doctor.function_checks.PYTORCH_TYPES", ())
+    monkeypatch.setattr("scatterfit.models.families.pytorch.user_code._imported_paths", set())
+    if source:
+        (tmp_path / "doctor_model.py").write_text(source)
+    model = {"type": "torch", "builder": "doctor_model:build_model"}
+    model["import_directory"] = str(tmp_path)
+    platform = InProcessPlatform("logs/part")
+    if cause:
+        assert cause in find_failure(platform, "s3://logs/part", model=model).detail
+    else:
+        job = {"data": {"train": "s3://logs/part"}, "model": model}
+        assert doctor(job, platform=platform).is_healthy
+
+
 def test_image_without_the_extra_of_a_table_format(monkeypatch):
     monkeypatch.setitem(sys.modules, "scatterfit.data.sources.delta", None)
     monkeypatch.delattr("scatterfit.data.sources.delta", raising=False)

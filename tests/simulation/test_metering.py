@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 
 from scatterfit.config.job import LimitsConfig
-from scatterfit.core.billing import compute_cost
+from scatterfit.core.billing import USD_PER_GB_DAY, Prices, compute_cost
 from scatterfit.errors import InvalidJobError
 from scatterfit.fleet import watchdog
 from scatterfit.platforms.interface import Platform
@@ -157,6 +157,17 @@ def test_the_cost_limit_holds_with_a_frozen_worker():
     pause = Fault("pause", "manifests/0002.json", seconds=90)
     limits = LimitsConfig(max_cost_usd=0.002)
     assert compute_cost_ratio(replace(ONE_WORKER, faults=(pause,), limits=limits)) <= 1.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write is metered after its end")
+def test_a_small_cost_limit_holds_with_large_checkpoints(monkeypatch):
+    """At 1,000 times the price of storage, a checkpoint of 600 kB costs as much as 600 MB."""
+    prices = Prices(usd_per_gb_day=1000 * USD_PER_GB_DAY)
+    monkeypatch.setattr(compute_cost, "__defaults__", (prices,))
+    workload = Workload(slice_bytes=600e3)
+    scenario = replace(ONE_WORKER, model="sized", workload=workload, memory_mb=1769)
+    limits = [LimitsConfig(max_cost_usd=step / 10_000) for step in range(10, 16)]
+    assert max(compute_cost_ratio(replace(scenario, limits=limit)) for limit in limits) <= 1.2
 
 
 def test_a_pause_far_from_the_cost_limit_ends_no_worker():

@@ -2,7 +2,7 @@
 
 import shutil
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -127,3 +127,24 @@ def test_directory_is_not_served_until_the_peer_has_confirmed_it(machines, name)
     else:
         wait_until(lambda: not Path(HOST, "store", UNCONFIRMED_FILE_NAME).exists())
         assert machines.list_keys() == ["a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write waits for no witness")
+def test_write_while_the_peer_is_down_is_not_lost_silently(machines):
+    shutil.copytree("current", HOST)
+    machines.start_machine(HOST)
+    wait_until(lambda: not Path(HOST, "store", UNCONFIRMED_FILE_NAME).exists())
+    machines.stop_machine(PEER)
+    with suppress(shutil.Error):  # A staged file can vanish during the copy.
+        shutil.copytree(HOST, "backup")
+    expected_keys = ["a", "b"]
+    with suppress(ClientError):
+        machines.create_client().put_object(Bucket="first", Key="c", Body=b"")
+        expected_keys.append("c")
+    machines.stop_machine(HOST)
+    shutil.rmtree(HOST)
+    Path("backup").rename(HOST)
+    machines.start_machine(PEER)
+    if "lacks writes" not in machines.start_machine(HOST):
+        wait_until(lambda: not Path(HOST, "store", UNCONFIRMED_FILE_NAME).exists())
+        assert machines.list_keys() == expected_keys

@@ -12,8 +12,7 @@ from scatterfit.config.model_types import load_model_type
 from scatterfit.core.concurrency import gather
 from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.errors import ScatterfitError
-from scatterfit.models.families.pytorch.source_files import find_source_file
-from scatterfit.models.families.pytorch.user_code import get_search_path
+from scatterfit.models.families.pytorch.user_code import import_builder
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.service.connection import Connection
 from scatterfit.service.doctor.results import Check, Diagnose, FunctionReport
@@ -89,11 +88,16 @@ def _check_model(request: Diagnose) -> Check:
     if request.model_type in PYTORCH_TYPES and (message := _find_import_error("torch")):
         remedy = "build the image with `--build-arg EXTRAS=torch`, and deploy it"
         return Check("model", "failed", message, remedy)
-    module_name = (request.builder or "").partition(":")[0]
-    if module_name and not find_source_file(module_name, get_search_path(request.import_directory)):
-        detail = f"the function has no module {module_name}, which model.builder names"
-        remedy = "build the image with `--build-context user-code=DIRECTORY`, and deploy it"
-        return Check("model", "failed", detail, remedy)
+    if request.builder:
+        try:
+            import_builder(request.builder, request.import_directory)
+        except ScatterfitError as error:
+            detail = f"the function cannot import model.builder ({error.__cause__!r})"
+            remedy = (
+                "build the image with the builder's libraries and with "
+                "`--build-context user-code=DIRECTORY`, and deploy it"
+            )
+            return Check("model", "failed", detail, remedy)
     return Check("model", "ok", f"the function has type {request.model_type!r}")
 
 
