@@ -5,8 +5,9 @@ import pandas as pd
 import pytest
 
 import scatterfit
-from scatterfit.core.rows import RowBatch
+from scatterfit.core.rows import InputSummary, RowBatch, RowOverlap
 from scatterfit.data.inspection.row_overlap import measure_overlap
+from scatterfit.models.families.deepfm.merge_rule import _derive_collinearities
 from tests.models import known_truth
 
 ROW_COUNT = 200_000
@@ -19,8 +20,7 @@ def generate_rows(shape, row_count):
     if shape == "flags":
         flags = (random.random((row_count, 100)) < 0.1).astype(np.int8)
         return pd.DataFrame(flags).add_prefix("flag_"), 3.0 * flags[:, :5].sum(axis=1) - 1.5
-    value_counts, exponent = {"few values": ([3] * 40, 0)}.get(shape, ([2000, 50, 20, 5, 3], 1.5))
-    rows = known_truth.generate_table(random, row_count, value_counts, exponent)
+    rows = known_truth.generate_table(random, row_count, [2000, 50, 20, 5, 3], 1.5)
     logits = known_truth.sum_effects(random, rows.to_numpy().T) - 1.5
     if shape.endswith("lists"):
         lengths = random.poisson(60, row_count)
@@ -38,7 +38,6 @@ def generate_rows(shape, row_count):
         ("long lists", {"type": "deepfm"}, ROW_COUNT, 16),
         ("some long lists", {"type": "deepfm"}, ROW_COUNT, 16),
         ("skewed", {"type": "deepfm", "rank": 64}, ROW_COUNT, 16),
-        ("few values", {"type": "deepfm"}, 500_000, 64),
         ("flags", {"type": "deepfm"}, 10_000, 32),
         ("flags", {"type": "fm"}, 80_000, 32),
         ("flags", {"type": "fm"}, 80_000, 128),
@@ -61,6 +60,16 @@ def test_shards_retain_the_gain_of_one_shard(shape, model, row_count, shard_coun
         shares.append(known_truth.measure_gain_share(predictions, logits[row_count:]))
     assert shares[0] > 0.85
     assert shares[1] > 0.95 * shares[0]
+
+
+def test_only_rows_that_share_many_fields_raise_the_collinearities():
+    def derive_values(overlap, rank=7):
+        return _derive_collinearities(InputSummary(40, 0, 10**6, 0.1, overlap=overlap), rank)
+
+    assert derive_values(None, rank=64) == derive_values(RowOverlap(4, 0)) == (50, 120)
+    linear, factor = derive_values(RowOverlap(33, 0))
+    assert linear >= 2.5 * 40
+    assert factor >= 14 * 40
 
 
 def test_overlap_is_that_of_all_pairs_of_rows():
