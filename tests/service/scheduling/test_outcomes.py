@@ -27,6 +27,7 @@ from scatterfit.service.scheduling.outcome_log import log_outcomes
 from scatterfit.service.scheduling.submission import submit_scheduled_job
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.memory import MemoryStore
+from scatterfit.storage.restricted_client import RestrictedClient
 from tests.nightly.test_promotion import compare_stored_metrics, create_finished_run, roll_back
 from tests.service.idle_runs import RecordingLauncher, commit_result, start_idle_run
 
@@ -48,6 +49,7 @@ class Nights:
         client = StoreClient(self.store, Random(0))
         self.connection = SimpleNamespace(client=client, buckets=("bucket",), platform=platform)
         self.connection.open_run = lambda run_id: open_run(client, ["bucket"], run_id)
+        self.connection.restricted_client = RestrictedClient(self.store, Random())
         self.run_ids = (f"job-20240102-{index:06}-0123abcd" for index in count())
 
     def start_run(self, registry):
