@@ -20,8 +20,10 @@ still converts every key, because it has no types yet.
 ## A null parent
 
 A record with `"page": null` could have the serving value of `page.position`, or a missing value. JSON lines gave the first, and a
-Parquet struct with that field the second. Missing was chosen for all formats: a field is documented as missing where its parent is
-null, and training never saw a position without a page. A Parquet file without the field therefore reads its innermost parent.
+Parquet struct with that field the second. Missing was first chosen for all formats, because training never saw a position without a
+page. That was wrong: a table turns an absent parent into a null one, so requests without any position had one prediction as
+records and another as a table, while 785eb06d gave the serving value to both. A null parent now counts as an empty object, except in
+a typed column that has the field.
 
 ## Absent keys
 

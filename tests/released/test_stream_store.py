@@ -1,11 +1,14 @@
 """A `deepfm` chain on raw streams and an unfinished run of commit 785eb06d stay usable."""
 
+import asyncio
 import json
 
 import pandas as pd
 import pytest
 
 import scatterfit
+from scatterfit.protocol.manifest import add_digest
+from scatterfit.service.connection import Connection
 from tests import streams
 from tests.released.archive import open_released_store, read_members
 from tests.released.stream_store import (
@@ -43,6 +46,17 @@ def test_export_and_promoted_model_predict_the_released_bits(tmp_path, platform)
 def test_models_within_keep_count_verify(platform):
     for run_id in list(EXPECTED["digests"])[-2:]:
         assert not scatterfit.verify(run_id, platform=platform).problems
+
+
+def test_replayed_manifests_would_get_their_released_digests(platform):
+    async def read_manifests(run_id):
+        run = await Connection(platform).open_run(run_id)
+        last_index = (await run.get_result()).manifest.round_index
+        return [(await run.get_commit(index)).manifest for index in range(last_index + 1)]
+
+    manifests = asyncio.run(read_manifests(list(EXPECTED["digests"])[-1]))
+    assert any(manifest.revision for manifest in manifests)
+    assert [add_digest(m).digest for m in manifests] == [m.digest for m in manifests]
 
 
 def test_next_night_trains_only_the_new_day(platform):

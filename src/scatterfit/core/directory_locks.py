@@ -4,6 +4,7 @@ import fcntl
 import os
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 
 @contextmanager
@@ -15,3 +16,18 @@ def lock_directory(path: str | os.PathLike[str]) -> Iterator[None]:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
         yield
+
+
+@contextmanager
+def lock_temporary_file(path: Path) -> Iterator[None]:
+    """Hold an exclusive lock on `path`, which exists only meanwhile, or after a kill."""
+    while True:
+        with ExitStack() as stack:
+            descriptor = os.open(path, os.O_RDONLY | os.O_CREAT, 0o644)
+            stack.callback(os.close, descriptor)
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
+            if os.fstat(descriptor).st_nlink:  # Otherwise the previous holder has deleted it.
+                stack.callback(path.unlink, missing_ok=True)
+                yield
+                return

@@ -1,5 +1,7 @@
 """The partitions that a run has read, in a form that is small enough for a registry's entry."""
 
+from heapq import nlargest
+
 import msgspec
 import xxhash
 
@@ -13,7 +15,7 @@ from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 
 MAX_RANGE_COUNT = 1000
-"""Of more ranges of consecutive partitions, only the newest are stored, and thus awaited."""
+"""A range of consecutive partitions is dropped if this many others end over a day after it."""
 
 
 def get_date_time(date: RunDate | None) -> int:
@@ -39,8 +41,10 @@ def encode_partitions(spec: RunSpec) -> StoredPartitions:
         if start < 24:
             starts[part.series, start + step, step] = starts.pop((part.series, start, step), start)
     hours: dict[str, list[tuple[int, int, int]]] = {}
-    for (series, end, step), start in list(starts.items())[-MAX_RANGE_COUNT:]:
-        hours.setdefault(series, []).append((start, end, step))
+    min_end = min(nlargest(MAX_RANGE_COUNT, (end for _, end, _ in starts)), default=0) - 24
+    for (series, end, step), start in starts.items():
+        if end >= min_end:
+            hours.setdefault(series, []).append((start, end, step))
     return StoredPartitions(compute_selection_digest(spec.job), hours)
 
 

@@ -2,7 +2,7 @@
 
 import datetime
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from statistics import median_low
 
@@ -11,7 +11,7 @@ import msgspec
 from scatterfit.config.nightly import RegistryConfig, get_instant
 from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.concurrency import gather
-from scatterfit.core.row_counts import MAX_KEY_COUNT
+from scatterfit.core.row_counts import MAX_KEY_COUNT, RowCount
 from scatterfit.data.labels.maturity import get_leading_index, list_closed_times
 from scatterfit.errors import CorruptObjectError, InvalidJobError, ObjectMissingError
 from scatterfit.nightly.chain_storage import read_chain, read_row_counts
@@ -101,7 +101,8 @@ async def _compare_with_earlier_days(
     """Return the failures of an hourly run, or None if no earlier day has its hours."""
     job = run.spec.job
     bounds = parse_time_range(job.data.train_range)
-    if bounds and job.warm_start_run and (counts := await read_row_counts(run)):
+    counts = await read_row_counts(run) if job.warm_start_run else None
+    if bounds and counts:
         inputs = msgspec.json.decode(run.spec.inputs, type=Inputs)
         closed_times = list_closed_times(inputs.train.config, inputs.estimated_cutoffs)
         end = min(bounds[1], closed_times[get_leading_index(job.data)][-1][1])
@@ -109,14 +110,30 @@ async def _compare_with_earlier_days(
         start = end - min(inputs.new_duration, 1e6 * get_interval_seconds(job))
         hours = (await read_chain(run)).counts.hours
         if usual_count := estimate_usual_row_count(hours, (start, end)):
-            row_count = sum(count.row_count for count in counts.hours.values())
+            first_hour = (end - inputs.new_duration) // MICROSECONDS_PER_HOUR  # After late rows.
+            row_count = sum(c.row_count for hour, c in counts.hours.items() if hour >= first_hour)
             return list_hourly_row_failures(config, row_count, usual_count)
     entries = await _list_entries_of_hour(run, registry, last_number)
-    if not (promoted := await _read_row_inputs(run, entries)):
+    if promoted := await _read_row_inputs(run, entries):
+        usual_count = median_low(scale_row_counts(own, promoted))
+    elif counts and counts.hours and not bounds:
+        hours = (await read_chain(run)).counts.hours
+        usual_count = _estimate_from_own_hours(hours, counts.hours, get_interval_seconds(job))
+    else:
         return None
-    return list_hourly_row_failures(
-        config, own.row_count, median_low(scale_row_counts(own, promoted))
-    )
+    return list_hourly_row_failures(config, own.row_count, usual_count) if usual_count else None
+
+
+def _estimate_from_own_hours(
+    chain: Mapping[int, RowCount], own: Mapping[int, RowCount], interval_seconds: float
+) -> float:
+    """Return the usual rows of the interval that ends with `own`, or 0 if times are whole days."""
+    if not any(hour % 24 for hour in chain):
+        return 0.0
+    min_count = MIN_INTERVAL_SHARE * max(count.row_count for count in own.values())
+    last_hour = max(hour for hour, count in own.items() if count.row_count >= min_count)
+    end = (last_hour + 1) * MICROSECONDS_PER_HOUR
+    return estimate_usual_row_count(chain, (end - 1e6 * interval_seconds, end))
 
 
 async def _list_entries_of_hour(

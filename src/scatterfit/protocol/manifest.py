@@ -1,6 +1,6 @@
 """Manifests: the commit points of a run. They are written once and never deleted."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import xxhash
@@ -15,6 +15,12 @@ from scatterfit.core.segments import SegmentMetrics
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.order.revision import InputRevision
 from scatterfit.protocol.sections import PayloadSizes
+
+_VERSION_7_FIELDS = {
+    "summary": ("conditional_label_indices", "has_gate", "overlap", "has_version_7_evaluation"),
+    "order": ("interleaves_further_labels",),
+}
+"""By member of a revision. The digests of kernel version 6 lack them, so defaults are omitted."""
 
 
 class Evaluation(msgspec.Struct, frozen=True):
@@ -91,8 +97,18 @@ def add_digest(manifest: Manifest) -> Manifest:
     The digest covers what the round computed, and neither when nor in which generation. A late
     writer and a replay thus produce the digest that the next round has built on.
     """
-    content = replace(manifest, commit_time=0.0, generation=0, digest=None)
+    revision = manifest.revision and _omit_new_defaults(manifest.revision)
+    content = replace(manifest, commit_time=0.0, generation=0, digest=None, revision=revision)
     return replace(manifest, digest=xxhash.xxh3_128_hexdigest(msgspec.json.encode(content)))
+
+
+def _omit_new_defaults(revision: InputRevision) -> Any:
+    content = msgspec.to_builtins(revision)
+    for member, names in _VERSION_7_FIELDS.items():
+        for name in names:
+            if content.get(member) and not content[member][name]:
+                del content[member][name]
+    return content
 
 
 def create_commit(manifest: Manifest, checksum: str) -> Commit:

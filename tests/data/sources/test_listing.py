@@ -101,6 +101,7 @@ def test_unrelated_private_directory_is_ignored(tmp_path, monkeypatch):
         (["day.csv"], ["day.csv.1a2B3c4D"]),
         (["clicks/0.json"], ["+tmp/clicks/1_tmp.json"]),
         (["0.part", "1.part", "day.csv", "day.csv.20260301", "next.json.9f86d081"], []),
+        (["clicks.log", "clicks.log.69a3f1c0", "clicks.log.69A3F1C1", "clicks.eu.part"], []),
     ],
 )
 def test_unfinished_downloads_are_skipped(tmp_path, complete, unfinished):

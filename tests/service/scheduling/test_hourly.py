@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 import json
+from contextlib import nullcontext
 from random import Random
 
 import msgspec
@@ -13,7 +14,7 @@ from scatterfit.config.nightly import ScheduleConfig, expand_date_ranges, get_in
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.scheduling.outcome_log import log_outcomes
-from tests.nightly.idle_nights import get_date, read_times
+from tests.nightly.idle_nights import get_date, read_times, write_rows
 from tests.service.scheduling.test_complete_input import ScheduledJob, get_hour, write_hours
 
 HOURLY = {"time": "00:10", "interval_hours": 1}
@@ -111,5 +112,29 @@ def test_gate_compares_an_hour_with_that_hour_of_earlier_days():
     write_hours([2, 26, 27], row_count=10)
     scheduled.run_date(get_hour(27))
     scheduled.run_date(get_hour(28))
+    with pytest.raises(AssertionError, match=r"10 rows in its new hours .* have 100"):
+        scheduled.run_date(get_hour(29))
+
+
+@pytest.mark.parametrize(("usual_count", "row_count"), [(10, 10), (300, 90)])
+def test_first_hourly_path_is_compared_with_that_hour_of_its_chain(usual_count, row_count):
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    write_hours(range(24), row_count=100)
+    write_hours([3], row_count=usual_count)
+    scheduled.train_date(get_date(1))
+    write_hours([27], row_count=row_count)
+    scheduled.job["data"]["train"] = "logs/{date-1h:dt=%Y-%m-%d/hour=%H}"
+    refusal = pytest.raises(AssertionError, match=r"90 rows in its new hours .* have 300")
+    with refusal if row_count < usual_count else nullcontext():
+        scheduled.train_date(get_hour(28))
+
+
+def test_late_rows_do_not_count_for_the_new_hour():
+    scheduled = ScheduledJob(HOURLY, time="ts", **RANGES)
+    write_hours(range(30), row_count=100)
+    write_hours([27], row_count=10)
+    scheduled.run_date(get_hour(28))
+    start_time = int(get_hour(5).timestamp() * 1e6) + 10**9
+    write_rows(f"logs/dt={get_date(0)}/hour=05/late", range(start_time, start_time + 90))
     with pytest.raises(AssertionError, match=r"10 rows in its new hours .* have 100"):
         scheduled.run_date(get_hour(29))

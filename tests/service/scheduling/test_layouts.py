@@ -165,6 +165,24 @@ def test_hours_after_the_due_time_are_not_awaited():
     assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(2)}/hour=01/part"))
 
 
+def test_hours_of_a_day_that_has_ended_in_an_eastern_zone_are_awaited():
+    scheduled = ScheduledJob({"time": "16:00"}, train="logs/dt={date}")
+    write_hours(range(72))
+    scheduled.train_date(get_date(1))
+    assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(2)}/hour=23/part"))
+
+
+@pytest.mark.parametrize("publisher", ["a", "e"])
+def test_each_of_many_series_is_awaited(publisher, monkeypatch):
+    monkeypatch.setattr("scatterfit.nightly.stored_partitions.MAX_RANGE_COUNT", 2)
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    for name in "abcde":
+        write_hours([0, 24], f"logs/dt=%Y-%m-%d/publisher={name}/part")
+    scheduled.train_date(get_date(1))
+    path = Path(f"logs/dt={get_date(1)}/publisher={publisher}/part")
+    assert_waits_only_without(scheduled, get_date(2), path)
+
+
 @pytest.mark.xfail(strict=True, reason="a listing does not show that a partition will grow")
 def test_partition_that_is_still_written_is_awaited():
     scheduled = ScheduledJob(train="logs/dt={date-1}")

@@ -74,7 +74,7 @@ def generate_record(rng):
 
 def resolve_value(value, keys, default):
     if value is None or not keys:
-        return value
+        return default if keys else value
     if isinstance(value, list):
         return [resolve_value(item, keys, default) for item in value]
     return resolve_value(value[keys[0]], keys[1:], default) if keys[0] in value else default
@@ -190,7 +190,7 @@ def test_row_has_the_prediction_of_the_file_in_any_request(file_format, seed):
         assert scatterfit.evaluate(model, source).metrics.log_loss == pytest.approx(loss)
 
 
-def test_typed_file_without_a_field_has_its_serving_value_where_the_parent_is_not_null():
+def test_typed_file_without_a_field_has_its_serving_value_in_every_row():
     rng = random.Random(0)
     model = train_model(rng, "parquet", SERVING_VALUES)
     types = NESTED_TYPES | {

@@ -81,7 +81,7 @@ class ColumnSelector:
         for name, (index, field_name) in self._paths.items():
             path, is_complete = self._resolve_path(name, schema.field(index).type, field_name)
             fields = tuple(takewhile(lambda part: not isinstance(part, _MapKey), path))
-            # A serving value needs the nulls of the innermost parent.
+            # A serving value needs the lengths of the lists above it.
             is_read = is_complete or (bool(path) and name in get_serving_values(self._config))
             paths.append((index, fields if is_read or fields != path else None))
         return paths
@@ -143,7 +143,7 @@ class ColumnSelector:
     ) -> pa.Array:
         """A field is null where a parent is null. The field of a list of structs is a list.
 
-        A struct or a map that lacks the field has the serving value `default`.
+        A struct type or a map that lacks the field has the serving value `default`, even if null.
         """
         if path and _has_key(array.type, path[0]):
             members = look_up_key(array, path[0])
@@ -157,14 +157,13 @@ class ColumnSelector:
             # Before feature version 3, the field of a null list was an empty list.
             has_nulls = array.null_count and get_features(self._config).version >= 3
             mask = array.is_null() if has_nulls else None
-            return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
+            lists = pa.LargeListArray.from_arrays(offsets, values, mask=mask)
+            has_default = default and not is_complete
+            return _fill_rows(lists, array.is_null(), str(default)) if has_default else lists
         if not path:
             if is_complete:
                 return array
-            has_default = default and pa.types.is_struct(array.type)
-            return (
-                pc.if_else(array.is_valid(), default, None) if has_default else pa.nulls(len(array))
-            )
+            return pa.repeat(default, len(array)) if default else pa.nulls(len(array))
         field = pc.struct_field(array, [array.type.get_field_index(path[0])])
         return self._extract_field(field, path[1:], is_complete, default)
 

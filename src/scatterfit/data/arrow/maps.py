@@ -53,8 +53,8 @@ def look_up_key(array: pa.Array, key: str) -> pa.Array:
 
 
 def find_lacking_maps(array: pa.Array, key: str) -> pa.Array:
-    """Return whether each row of `array` is a map without `key`. A null row is not."""
-    return pc.and_(array.is_valid(), pa.array(_locate_key(array, key)[1] < 0))
+    """Return whether each row of `array` is null, or a map without `key`."""
+    return pa.array(_locate_key(array, key)[1] < 0)
 
 
 def _locate_key(array: pa.Array, key: str) -> tuple[pa.Array, NDArray[np.int64]]:

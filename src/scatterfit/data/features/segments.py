@@ -66,7 +66,9 @@ def _iterate_segments(texts: Names, hashes: NDArray[np.uint32]) -> Iterator[_Seg
             spellings.sort(key=lambda spelled_hash: spelled_hash not in sampled_texts)
             # Only a string is known to be a value if it resembles a null marker.
             is_missing = canonical_hash == missing_hash and writers != {""}
-            text = None if is_missing else sampled_texts[spellings[0]]
+            # The name must not depend on the row counts: `7` precedes `7.0`, and `true` `True`.
+            names = sorted(map(str, sampled_texts.values()), key=lambda t: (len(t), t.swapcase()))
+            text = None if is_missing else names[0]
             yield _Segment(spellings, text, sum(counts.get(key, 0) for key in spellings))
 
 

@@ -12,9 +12,12 @@ from scatterfit.errors import InvalidInputError
 
 _TEMPORARY_SUFFIXES = ("._COPYING_", ".tmp", ".partial", "_.gstmp", ".filepart", ".crdownload")
 """Of Hadoop, Flume, rclone, gsutil, WinSCP and Chrome, which rename a file once it is complete."""
-_DOWNLOAD = re.compile(r"(?P<target>.*)\.(part|(?=\d*[A-Fa-f])[\dA-Fa-f]{8})")
-"""Of Firefox, Transmission and the AWS CLI. Complete files, such as Dask's `0.part`, match too."""
-_PARTIAL_FILE = re.compile(r".*\.[A-Za-z][A-Za-z\d]*\.part")
+_DOWNLOAD = re.compile(r"(?P<target>.*)\.(part|(?=\w*[A-F])(?=\w*[a-f])[\dA-Fa-f]{8})")
+"""Of Firefox, Transmission and the AWS CLI, whose digits mix letter cases, unlike those of an id.
+Complete files, such as Dask's `0.part`, match too."""
+_PARTIAL_FILE = re.compile(
+    r".*\.(csv|tsv|txt|log|json|jsonl|ndjson|parquet|pq|gz|zst|bz2|xz)\.part", re.IGNORECASE
+)
 _STAGING_DIRECTORY = "+tmp"
 """Of Kafka's HDFS sink."""
 _TRANSACTION_FILE = re.compile(r"(?P<directory>.*/)(?P<name>part-[^/]*?tid-(?P<id>\d+)-[^/]*)")
@@ -49,7 +52,7 @@ def remove_unfinished_files(
 
 
 def _is_download(name: str, all_names: Container[str]) -> bool:
-    """Return whether `name` is a temporary name for a file that has an extension, or exists."""
+    """Return whether `name` is a temporary name for a file that exists or has a known format."""
     match = _DOWNLOAD.fullmatch(name)
     return bool(match and (match["target"] in all_names or _PARTIAL_FILE.fullmatch(name)))
 

@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from scatterfit.core.directory_locks import lock_directory
+from scatterfit.core.directory_locks import lock_temporary_file
 from scatterfit.core.output_paths import OutputPath
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.serving.export_files import (
@@ -77,7 +77,8 @@ def open_export_writer(directory: OutputPath) -> Iterator[ExportWriter]:
     check_export_directory(directory)
     try:
         Path(directory).mkdir(parents=True, exist_ok=True)
-        with lock_directory(directory):
+        # The caller's script may hold a `flock` on the directory itself.
+        with lock_temporary_file(Path(directory, ".export.lock")):
             writer = ExportWriter(Path(directory))
             try:
                 yield writer

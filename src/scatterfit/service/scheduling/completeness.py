@@ -9,7 +9,7 @@ from pathlib import Path
 
 from scatterfit.config.job import Job, list_input_patterns, list_patterns, load_job
 from scatterfit.config.nightly import RunDate
-from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
+from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.order.path_times import Partition, assign_partitions
@@ -38,6 +38,8 @@ from scatterfit.storage.interface import Location
 
 Listing = dict[str, list[tuple[InputFile, Partition | None]]]
 """By the job's path."""
+EARLIEST_DAY_END = 10 * MICROSECONDS_PER_HOUR
+"""The UTC time of day at which that date ends in the first time zone, UTC+14."""
 
 
 async def check_input_complete(connection: Connection, template: Job, date: RunDate) -> None:
@@ -195,6 +197,8 @@ def _create_due_filter(
     assert job.schedule is not None and job.run_date is not None
     due_offset = 1e6 * job.schedule.get_due_time(job.run_date) - get_date_time(job.run_date)
     named_series = list_series(job.data.path_templates)
+    row_series = named_series - list_series(chain(*(e.input for e in job.data.events.values())))
+    may_be_past = job.hour is None and due_offset >= EARLIEST_DAY_END
     growing_series = list_series(
         set(list_input_patterns(job.data)) & set(list_input_patterns(template.data))
     )
@@ -205,6 +209,8 @@ def _create_due_filter(
         is_whole_date = job.hour is not None or part.duration > MICROSECONDS_PER_HOUR
         if is_whole_date and part.start_time == 0 and part.series in named_series:
             return True  # The job names the partition of the date itself.
+        if may_be_past and part.series in row_series:
+            return part.end_time <= MICROSECONDS_PER_DAY  # Its hours may be in an eastern zone.
         return part.end_time <= (0 if part.series in growing_series else due_offset)
 
     return is_due

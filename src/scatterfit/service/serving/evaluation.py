@@ -38,6 +38,7 @@ from scatterfit.models.serving.serving_input import (
     PredictionInput,
     apply_quoting,
     is_table,
+    open_local_files,
     prepare_config,
     resolve_patterns,
 )
@@ -72,10 +73,11 @@ def evaluate(
     config = _select_labels(model.description.data, events or {}, label_cutoff)
     config = _select_segments(apply_quoting(config, quoting), segments)
     config = config if apply_filter else replace(config, filter=None)
-    with tempfile.NamedTemporaryFile(prefix="scatterfit-table-") as table_file:
-        if is_table(source := convert_rows(source, config)):
-            _write_table(source, table_file.name, config, get_row_options(model.description.model))
-            source = table_file.name
+    with tempfile.TemporaryDirectory(prefix="scatterfit-table-") as directory:
+        if is_table(source := convert_rows(source, config, has_label=True)):
+            path = f"{directory}/table"
+            _write_table(source, path, config, get_row_options(model.description.model))
+            source = path
         config = replace(config, train=tuple(resolve_patterns(source)))
         with open_store_access(platform, list_input_patterns(config)) as access:
             return _evaluate_files(model, config, access)
@@ -86,6 +88,8 @@ def _write_table(table: object, path: str, config: DataConfig, options: RowOptio
     optional_names = (*config.optional_columns, *list_time_sources(config))
     config = replace(config, optional_columns=optional_names)
     write_frame(table, path, TABLE_NAME, config)
+    with open_local_files([path]) as (files, _, source):
+        config = add_expression_types(config, config.segments, files, source, config.filter)
     with pq.ParquetFile(path) as file:
         columns = get_columns(config, options)
         for _ in check_frame_batches(file.iter_batches(), table, config, columns, has_label=True):

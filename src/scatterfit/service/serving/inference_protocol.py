@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections.abc import Iterator, Mapping
 from itertools import chain
 from typing import Annotated, Any, NamedTuple
@@ -11,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.data.features.columns import get_features, is_list_column
-from scatterfit.data.formats.frames.members import is_json_text, is_missing
+from scatterfit.data.formats.frames.members import is_missing
 from scatterfit.data.formats.frames.object_columns import resolve_object_paths
 from scatterfit.data.schema import fold_name, list_source_names
 from scatterfit.errors import InvalidInputError
@@ -41,6 +42,8 @@ _JSON_TYPES: dict[str, Any] = {
     "f": list[float | None],
     "O": list[Any],
 }
+_SERIALIZED_LIST = re.compile(rb"""[\[{]([\d\s.+-]*|[^"',]*["',].*)[\]}]""", re.DOTALL)
+"""Numbers, quotes or commas in brackets. A value such as `[red shoes]` has none of them."""
 
 
 class _Parameters(msgspec.Struct, frozen=True):
@@ -281,7 +284,7 @@ def _arrange_rows(values: Any, tensor: _Input, row_count: int, column: _Column) 
     if (
         width == 1
         and tensor.datatype == "BYTES"
-        and (text := next(filter(is_json_text, values), None))
+        and (text := next(filter(_is_serialized_list, values), None))
     ):
         raise ValueError(
             f"{text!r:.40} may be a serialized list. Send the elements of each list, and pad "
@@ -294,6 +297,11 @@ def _arrange_rows(values: Any, tensor: _Input, row_count: int, column: _Column) 
     else:
         return values.reshape(shape)
     return [_remove_padding(row, column) for row in rows]
+
+
+def _is_serialized_list(value: Any) -> bool:
+    text = value.encode(errors="replace") if isinstance(value, str) else value
+    return isinstance(text, bytes) and _SERIALIZED_LIST.fullmatch(text.strip()) is not None
 
 
 def _remove_padding(row: Any, column: _Column) -> Any:

@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.sql.program import list_input_names
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import replace_view_types
 from scatterfit.data.features.columns import get_features
@@ -34,7 +35,12 @@ from scatterfit.data.formats.frames.short_forms import (
     consume_iterators,
     count_rows,
 )
-from scatterfit.data.schema import ColumnFinder, get_serving_values, list_source_names
+from scatterfit.data.schema import (
+    ColumnFinder,
+    get_serving_values,
+    list_job_steps,
+    list_source_names,
+)
 from scatterfit.data.sources.local import translate_os_errors
 from scatterfit.errors import InvalidInputError
 
@@ -98,7 +104,7 @@ def _convert_columns(
         key = keys[path.column_index]
         values = columns[key]
         if isinstance(values, list | tuple) or str(getattr(values, "dtype", "")) == "object":
-            members[key][name] = _convert_member(values, name, path.field_name, config)
+            members[key][name] = _convert_member(values, name, path.field_name, config, has_label)
     arrays: dict[str, pa.Array] = {}
     for key, values in columns.items():
         paths = select_paths(features.object_paths, key)
@@ -106,11 +112,17 @@ def _convert_columns(
     return arrays
 
 
-def _convert_member(values: Any, name: str, path: str | None, config: DataConfig) -> pa.Array:
+def _convert_member(
+    values: Any, name: str, path: str | None, config: DataConfig, has_label: bool
+) -> pa.Array:
     features = get_features(config)
     if path is not None:
         values = values.tolist() if np.ma.isMaskedArray(values) else values
-        values = select_members(values, name, path, config, get_serving_values(config).get(name))
+        default = get_serving_values(config).get(name)
+        values = select_members(values, name, path, config, default, has_label)
+    is_untyped = has_label and name not in features.column_types
+    if is_untyped and name in list_input_names(list_job_steps(config, has_label)):
+        return _convert_column(values, [])  # For a segment whose expression training has not used.
     if name in features.column_types and is_json_column(features, name):
         values = list(map(format_objects, values))
     return convert_named_column(values, name, config)

@@ -35,7 +35,7 @@ class MemberSelector:
     """A value that is neither missing nor an object. Unparsed JSON takes precedence."""
 
     def select_member(self, value: Any, path: str, is_list: bool = False) -> Any:
-        """Return the member `path` of `value`, which is None if a parent is missing.
+        """Return the member `path` of `value`, or `default` if a parent is missing.
 
         The member of an array of objects is a list. That of `[]` is a list only if `is_list`.
         """
@@ -46,7 +46,9 @@ class MemberSelector:
                 return members if members or is_list else None
         if isinstance(value, dict | Mapping):
             return self._select_from_object(value, path, is_list)
-        is_blank = is_missing(value) or (isinstance(value, str | bytes) and not value)
+        if is_missing(value):
+            return self.default
+        is_blank = isinstance(value, str | bytes) and not value
         if not is_blank and (self.scalar_parent is None or is_json_text(value)):
             self.scalar_parent = value
         return None

@@ -72,12 +72,17 @@ def _merge_struct_types(kinds: Iterable[Any]) -> ObjectFields:
 
 
 def select_members(
-    values: Collection[Any], name: str, path: str, config: DataConfig, default: str | None
+    values: Collection[Any],
+    name: str,
+    path: str,
+    config: DataConfig,
+    default: str | None,
+    has_label: bool,
 ) -> list[Any]:
     """Return the column `name`, which is the member `path` of each of `values`.
 
-    An object without the key has the serving value `default`. Raises `InvalidInputError` if the
-    key seems to be misspelled or renamed.
+    An object without the key has the serving value `default`, but in labelled rows only if all
+    lack it. Raises `InvalidInputError` if the key seems to be misspelled or renamed.
     """
     features = get_features(config)
     is_json = is_json_column(features, name)
@@ -91,6 +96,8 @@ def select_members(
     if is_json and not selector.has_value and fold_name(path) not in other_keys:
         selector = replace(selector, ignores_case=True)
         members = [selector.select_member(value, path, is_list) for value in values]
+    if has_label and default is not None and selector.has_key:
+        return select_members(values, name, path, config, None, has_label)
     may_lack_key = default is not None or is_optional(name, config)
     is_required = not may_lack_key and _is_required(config, name, is_json)
     _check_parents(selector, name, is_required, accepts_scalars=is_json or may_lack_key)

@@ -8,18 +8,22 @@ from typing import Any
 import numpy as np
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.features.columns import is_sparse_column
+from scatterfit.data.features.columns import get_features, is_sparse_column
 from scatterfit.data.formats.frames.object_columns import TABLE_NAME, select_members
 from scatterfit.data.schema import ColumnFinder, fold_name, format_names, list_source_names
 from scatterfit.errors import InvalidInputError
 
 _LIST_TYPES = (list, tuple, set, np.ndarray)
+_MIN_MISSING_SHARE = 0.001
+_MIN_ABSENCE_PROBABILITY = 1e-12
+_UNKNOWN_MISSING_SHARE = 0.5
+"""Assumed for a sparse input of an expression or a cross, which has no profile."""
 
 
-def convert_rows(source: Any, config: DataConfig) -> Any:
+def convert_rows(source: Any, config: DataConfig, has_label: bool = False) -> Any:
     """Return a list of dicts or a matrix as a mapping of columns, and anything else unchanged."""
     if isinstance(source, list | tuple) and source and isinstance(source[0], Mapping):
-        return _add_sparse_columns(_transpose_rows(source, config), len(source), config)
+        return _add_sparse_columns(_transpose_rows(source, config, has_label), len(source), config)
     if not isinstance(source, np.ndarray) or source.ndim != 2:
         return source
     names = list_source_names(config, has_label=False)
@@ -30,8 +34,13 @@ def convert_rows(source: Any, config: DataConfig) -> Any:
     return dict(zip(names, source.T, strict=True))
 
 
-def _transpose_rows(rows: Sequence[Any], config: DataConfig) -> dict[Any, Sequence[Any]]:
-    """As in JSON lines, a row that lacks a key has its serving value, or else a missing value."""
+def _transpose_rows(
+    rows: Sequence[Any], config: DataConfig, has_label: bool
+) -> dict[Any, Sequence[Any]]:
+    """As in JSON lines, a row that lacks a key has its serving value, or else a missing value.
+
+    Labelled rows have a serving value only if all of them lack its key.
+    """
     keys = list(rows[0])
     if len(keys) > 1 and set(map(type, rows)) == {dict} and len(set(map(len, rows))) == 1:
         try:
@@ -45,14 +54,16 @@ def _transpose_rows(rows: Sequence[Any], config: DataConfig) -> dict[Any, Sequen
     defaults = {name: str(value) for name, value in config.serving_values.items()}
     rows = _select_keys(rows, dict.fromkeys(chain.from_iterable(map(_list_prefixes, names))))
     columns: dict[Any, Sequence[Any]] = {
-        key: [row.get(key, defaults.get(key)) for row in rows]
+        key: [row.get(key, None if has_label else defaults.get(key)) for row in rows]
         for key in dict.fromkeys(chain.from_iterable(rows))
     }
     for name in names:
         parents = [key for key in _list_prefixes(name)[:-1] if key in columns]
+        # A feature such as `ad` is not the parent of the flat column `ad.size`.
+        parents = [k for k in parents if k not in names or not all(map(_is_leaf, columns[k]))]
         has_several_keys = len(parents) + (name in columns) > 1
         if has_several_keys or (parents and name in defaults):  # A row may lack the parent.
-            members = select_members(rows, name, name, config, defaults.get(name))
+            members = select_members(rows, name, name, config, defaults.get(name), has_label)
             columns[name] = [
                 row.get(name, member) for row, member in zip(rows, members, strict=True)
             ]
@@ -60,6 +71,10 @@ def _transpose_rows(rows: Sequence[Any], config: DataConfig) -> dict[Any, Sequen
     folded_keys = set(map(fold_name, columns))
     other_keys = [key for key in keys if fold_name(str(key)) not in folded_keys]
     return dict.fromkeys(other_keys, [None] * len(rows)) | columns or {"": [None] * len(rows)}
+
+
+def _is_leaf(value: Any) -> bool:
+    return not isinstance(value, (Mapping, *_LIST_TYPES))
 
 
 def _list_prefixes(name: str) -> list[str]:
@@ -87,9 +102,21 @@ def _add_sparse_columns(
     names = [name for name in list_source_names(config, has_label=False) if name not in columns]
     finder = ColumnFinder(list(map(str, columns)) if names else [], TABLE_NAME)
     for name in filterfalse(config.serving_values.__contains__, names):
-        if finder.find_path(name) is None and is_sparse_column(config, name):
+        is_absent = finder.find_path(name) is None and is_sparse_column(config, name)
+        if is_absent and not _seems_renamed(name, columns, row_count, config):
             columns[name] = [None] * row_count
     return columns
+
+
+def _seems_renamed(name: str, keys: Iterable[Any], row_count: int, config: DataConfig) -> bool:
+    """Return whether chance hardly explains that all rows lack `name`, and a key is unknown."""
+    shares = (p.missing_share for p in get_features(config).profiles if p.name == name)
+    share = next(filter(None, shares), _UNKNOWN_MISSING_SHARE)
+    if share >= _MIN_MISSING_SHARE and share**row_count >= _MIN_ABSENCE_PROBABILITY:
+        return False
+    names = list_source_names(config, has_label=True)
+    known_keys = {"", *map(fold_name, chain.from_iterable(map(_list_prefixes, names)))}
+    return any(fold_name(str(key)) not in known_keys for key in keys)
 
 
 def count_rows(columns: Iterable[Any]) -> int | None:
