@@ -7,6 +7,6 @@
 **Cause:** Dicts got the value only if the member was None in all rows, and JSON lines gave it to a null member too.
 
 **Fix:** Dicts, JSON lines, structs and maps follow one rule for each row: an object that lacks the key has the value, and a null
-member or parent is missing. See [the design](../rows-from-objects.md).
+member is missing. See [the design](../rows-from-objects.md).
 
 **Test:** `test_row_has_the_prediction_of_the_file_in_any_request` in `tests/service/serving/test_request_invariance.py`.

@@ -11,6 +11,7 @@ import pytest
 from safetensors import safe_open
 
 import scatterfit
+from scatterfit.core.directory_locks import lock_directory
 from scatterfit.errors import StoreError
 from scatterfit.models.serving import replacement
 from scatterfit.service import export_upload
@@ -234,3 +235,16 @@ def test_export_to_a_directory_deletes_the_temporary_files_of_a_killed_one(expor
     export_model("model", model={"parameter_count": 5000})
     assert {path.name for path in Path("model").iterdir()} == {"model.json", "model.safetensors"}
     assert scatterfit.load_model("model").description.model_digest
+
+
+def test_export_does_not_wait_for_the_callers_lock_on_its_directory():
+    def write_export():
+        with replacement.open_export_writer(directory) as writer:
+            writer.commit_export(b"tensors", b"{}", ())
+
+    (directory := Path("model").absolute()).mkdir()
+    with lock_directory(directory):
+        (thread := threading.Thread(target=write_export)).start()
+        thread.join(60)
+        assert not thread.is_alive()
+    assert {path.name for path in directory.iterdir()} == {"model.json", "model.safetensors"}

@@ -104,3 +104,13 @@ def test_spellings_outside_the_sample_join_a_segment_only_as_whole_numbers(is_sp
     (rows,) = assign_segments([convert_values(["2.1", "2.10", "7.0"])], [column])
     indices = rows.segment_indices[:, 0]
     assert [column.values[index] for index in indices if index < len(column.values)] == expected
+
+
+def test_name_of_a_segment_does_not_depend_on_its_most_frequent_spelling():
+    Path("holdout").mkdir()
+    for index, (row_count, store) in enumerate([(500, 7), (1000, 7.0)]):
+        rows = generate_rows(row_count, index + 1).assign(store=store)
+        rows.to_csv(f"holdout/{index}.csv", index=False)
+    scatterfit.train_reference({"data": {"train": "holdout", **DATA}}, "model")
+    result = scatterfit.evaluate("model", "holdout", segments=["store"])
+    assert count_rows(result) == {("store", "7"): 1500}

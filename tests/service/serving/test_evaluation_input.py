@@ -152,3 +152,38 @@ def test_catalog_table_on_the_local_disk_needs_no_platform(monkeypatch):
     url = "iceberg://local/ads.clicks"
     assert not Path(".scatterfit").exists()
     check_metrics(scatterfit.evaluate(model, url).metrics, rows.label, model.predict(url))
+
+
+def test_unused_derived_segment_keeps_the_check_for_lost_spellings():
+    rows = generate_rows(1500)
+    rows.assign(region=["NA" if ad % 2 else "EU" for ad in rows.ad]).to_csv("rows", index=False)
+    derived = {"area": "coalesce(region, 'unknown')", "is_costly": "price > 50"}
+    model = export_model("model", {"train": "rows", "categorical": ["area"], "derived": derived})
+    with pytest.raises(InvalidInputError, match="keep_default_na"):
+        scatterfit.evaluate(model, pd.read_csv("rows"), segments=["is_costly"])
+
+
+def test_unused_derived_segment_reads_a_column_of_dicts():
+    rows = generate_rows(1500)
+    rows["device"] = [{"country": site} for site in rows.site]
+    model = export_model("model", {"train": rows, "derived": {"country": "device['country']"}})
+    for source in (rows, rows.to_dict("records")):
+        segments = scatterfit.evaluate(model, source, segments=["country"]).segment_metrics
+        assert {item.value: item.row_count for item in segments} == dict(rows.site.value_counts())
+
+
+@pytest.mark.parametrize("name", ["position", "page.position"])
+def test_labelled_dicts_have_a_serving_value_only_if_all_lack_its_key(name):
+    rows = generate_rows(1500)
+    bare_records = rows.to_dict("records")
+    member = {"position": 2} if name == "position" else {"page": {"position": 2}}
+    records = [row | (member if row["ad"] % 2 else {}) for row in bare_records]
+    Path("rows.jsonl").write_text("".join(json.dumps(row) + "\n" for row in records))
+    data = {"train": "rows.jsonl", "categorical": [name], "serving_values": {name: 2}}
+    model = export_model("model", data)
+    for source, positions in (
+        (records, [2 if ad % 2 else None for ad in rows.ad]),
+        (bare_records, 2),
+    ):
+        expected = model.predict({"price": rows.price, name: positions})
+        check_metrics(scatterfit.evaluate(model, source).metrics, rows.label, expected)

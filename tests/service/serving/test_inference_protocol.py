@@ -174,3 +174,9 @@ def test_float16_category_in_a_table_is_refused_or_has_its_shortest_text(model):
         assert model.predict(narrow) == model.predict(table)
     except scatterfit.InvalidInputError as error:
         assert "'bid'" in str(error)
+
+
+@pytest.mark.parametrize("value", ["[red shoes]", "{keyword} sale"])
+def test_value_in_brackets_needs_no_padding(model, value):
+    predictions = predict_tensors(model, queries=create_tensor([value], [1, 1]))
+    assert predictions == model.predict([ROW | {"queries": [value]}]).tolist()

@@ -15,7 +15,9 @@ import pyarrow.parquet as pq
 import pytest
 
 import scatterfit
+from scatterfit.errors import InvalidInputError
 from scatterfit.service.serving.inference_protocol import decode_request, describe_signature
+from tests.service.serving.logs import export_model, generate_rows
 
 STRINGS = pa.list_(pa.string())
 FLAT_TYPES = {
@@ -204,3 +206,23 @@ def test_typed_file_without_a_field_has_its_serving_value_in_every_row():
     pq.write_table(table, "rows.parquet")
     for source in ("rows.parquet", table, table.to_pylist(), pl.from_arrow(table).to_dicts()):
         np.testing.assert_array_equal(model.predict(source), expected)
+
+
+@pytest.mark.parametrize(("null_count", "row_count"), [(1, 1), (600, 50)])
+def test_renamed_key_is_refused_although_training_had_nulls(null_count, row_count):
+    rows = generate_rows(2000)[["label", "price", "ad", "site"]]
+    model = export_model("model", {"train": rows.assign(site=rows.site[null_count:])})
+    rows = rows[:row_count]
+    expected = model.predict(rows.assign(site=None))
+    records = rows.drop(columns="site").to_dict("records")
+    np.testing.assert_array_equal(model.predict(records), expected)
+    with pytest.raises(InvalidInputError, match="'site'"):
+        model.predict(rows.rename(columns={"site": "site_name"}).to_dict("records"))
+
+
+def test_feature_is_not_the_parent_of_a_flat_column_with_its_prefix():
+    rows = generate_rows(1000).rename(columns={"site": "ad.size"})
+    model = export_model("model", {"train": rows, "numeric": [], "categorical": ["ad", "ad.size"]})
+    expected = model.predict({"ad": [1, 2], "ad.size": ["a.com", None]})
+    records = [{"ad": 1, "ad.size": "a.com"}, {"ad": 2}]
+    np.testing.assert_array_equal(model.predict(records), expected)

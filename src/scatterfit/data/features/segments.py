@@ -66,10 +66,13 @@ def _iterate_segments(texts: Names, hashes: NDArray[np.uint32]) -> Iterator[_Seg
             spellings.sort(key=lambda spelled_hash: spelled_hash not in sampled_texts)
             # Only a string is known to be a value if it resembles a null marker.
             is_missing = canonical_hash == missing_hash and writers != {""}
-            # The name must not depend on the row counts: `7` precedes `7.0`, and `true` `True`.
-            names = sorted(map(str, sampled_texts.values()), key=lambda t: (len(t), t.swapcase()))
-            text = None if is_missing else names[0]
+            text = None if is_missing else min(map(str, sampled_texts.values()), key=_rank_name)
             yield _Segment(spellings, text, sum(counts.get(key, 0) for key in spellings))
+
+
+def _rank_name(text: str) -> tuple[bool, int, str]:
+    """A segment's name must not depend on row counts: `true` precedes `t`, and `7` `7.0`."""
+    return text not in ("true", "false"), len(text), text
 
 
 def assign_segments(

@@ -1,0 +1,13 @@
+# A null parent lost its serving value
+
+**Found by:** a model that tested the fixes after release 785eb06d.
+
+**Symptom:** A record without `page` had 0.59 in JSON lines, and 0.26 in a Parquet file without the field `position`.
+
+**Cause:** A null parent made the member missing, but a table cannot tell null from absence.
+
+**Fix:** A null parent [counts as an empty object](../rows-from-objects.md), unless the schema has the field. The oracle
+of the tests was changed likewise.
+
+**Test:** `test_typed_file_without_a_field_has_its_serving_value_in_every_row` in
+`tests/service/serving/test_request_invariance.py`.
