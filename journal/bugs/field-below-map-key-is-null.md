@@ -6,7 +6,6 @@
 
 **Cause:** `ColumnSelector` took the whole rest of the name for one key.
 
-**Fix:** The path continues in the map's value type. A key may still contain dots: the shortest key after which the rest
-names a field counts, and for scalar values the whole rest.
+**Fix:** The path continues in the map's value type. A key may still [contain dots](dotted-key-of-nested-map-is-null.md).
 
 **Test:** `test_training_and_prediction_read_the_values_of_duckdb` in `tests/data/expressions/test_format_independence.py`.

@@ -1,7 +1,8 @@
 """Selects the columns that a job names from record batches. Only imported for table input."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import takewhile
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -31,9 +32,21 @@ from scatterfit.errors import InvalidInputError
 FieldPath = tuple[str, ...]
 """The names of nested struct fields, from the outside in. Lists between them have no name."""
 
+_OBJECT_TYPES = ("MAP(", "STRUCT(")
+
 
 class _MapKey(str):
     """A part of a `FieldPath` that is the key of a map."""
+
+
+class _Reading(NamedTuple):
+    """One way to divide a dotted name into struct fields and map keys."""
+
+    path: FieldPath
+    """The part that the column's type has."""
+    is_complete: bool
+    error: str | None = None
+    """Describes the required field that the type lacks."""
 
 
 class ColumnSelector:
@@ -65,7 +78,8 @@ class ColumnSelector:
                 continue
             array = batch.column(self._names[source.column_index])
             if source.field_name is not None:
-                path, is_complete = self._resolve_path(name, array.type, source.field_name)
+                readings = list(self._iterate_readings(name, array.type, source.field_name))
+                path, is_complete = self._choose_reading(name, array, readings)
                 default = get_serving_values(self._config).get(name)
                 array = self._extract_field(array, path, is_complete, default)
             arrays[name] = array
@@ -79,7 +93,8 @@ class ColumnSelector:
         """
         paths: list[tuple[int, FieldPath | None]] = []
         for name, (index, field_name) in self._paths.items():
-            path, is_complete = self._resolve_path(name, schema.field(index).type, field_name)
+            *_, reading = self._iterate_readings(name, schema.field(index).type, field_name)
+            path, is_complete = _require_path(reading)
             fields = tuple(takewhile(lambda part: not isinstance(part, _MapKey), path))
             # A serving value needs the lengths of the lists above it.
             is_read = is_complete or (bool(path) and name in get_serving_values(self._config))
@@ -91,47 +106,76 @@ class ColumnSelector:
         is_constant = isinstance(self.sources.get(name), str)
         return f"the partition directory {name!r}" if is_constant else f"column {name!r}"
 
-    def _resolve_path(
-        self, name: str, kind: pa.DataType, field_name: str | None
-    ) -> tuple[FieldPath, bool]:
-        """Return the part of the path that `kind` has, and whether that is all of it."""
-        path: FieldPath = ()
+    def _iterate_readings(
+        self, name: str, kind: pa.DataType, field_name: str | None, path: FieldPath = ()
+    ) -> Iterator[_Reading]:
+        """The readings differ only from the first map on. In the last one, its key is the rest."""
         while field_name is not None:
             while is_list_type(kind) and not _has_key(kind, field_name):
                 kind = kind.value_type
             if _has_key(kind, field_name):
                 kind = get_map_value_type(kind)
-                key, field_name = self._split_key(field_name, kind)
-                path += (_MapKey(key),)
-                continue
+                for key, rest in self._list_splits(name, field_name, kind):
+                    yield from self._iterate_readings(name, kind, rest, (*path, _MapKey(key)))
+                return
             if kind in (pa.null(), pa.struct([])):  # Inferred from only null or empty values.
-                return path, False
+                yield _Reading(path, False)
+                return
             names = [field.name for field in kind] if pa.types.is_struct(kind) else []
             found = ColumnFinder(names, self._file_name).find_path(field_name)
             if found is None:
-                parent_name = name.removesuffix(f".{field_name}")
-                if is_optional(name, self._config) or (names and self._is_map(parent_name)):
-                    return path, False
+                parent = name.removesuffix(f".{field_name}")
+                may_lack = is_optional(name, self._config) or (names and self._is_map(parent))
                 content = f"the fields {format_names(names)}" if names else f"type {kind}"
-                raise InvalidInputError(
-                    f"{self._file_name}: no column is named {name!r}: {parent_name!r} has {content}"
-                )
+                error = f"{self._file_name}: no column is named {name!r}: {parent!r} has {content}"
+                yield _Reading(path, False, None if may_lack else error)
+                return
             path += (names[found.column_index],)
             kind = kind.field(found.column_index).type
             field_name = found.field_name
-        return path, True
+        yield _Reading(path, True)
 
-    def _split_key(self, name: str, value_type: pa.DataType) -> tuple[str, str | None]:
-        """Return the map key with which `name` starts, and the rest. A key may contain dots."""
+    def _list_splits(
+        self, name: str, field_name: str, value_type: pa.DataType
+    ) -> list[tuple[str, str | None]]:
+        """Return each map key with which `field_name` may start, and the rest."""
         while is_list_type(value_type) and not is_map_type(value_type):
             value_type = value_type.value_type
-        parts = name.split(".")
-        if len(parts) == 1 or not pa.types.is_nested(value_type):
-            return name, None
+        features = get_features(self._config)
+        # Before feature version 6, a name ended with its key, and had the type of the map's values.
+        trained_type = features.column_types.get(name, "") if features.version < 6 else ""
+        can_continue = pa.types.is_nested(value_type) and not trained_type.startswith(_OBJECT_TYPES)
+        parts = field_name.split(".") if can_continue else []
         splits = [(".".join(parts[:i]), ".".join(parts[i:])) for i in range(1, len(parts))]
-        names = value_type.names if pa.types.is_struct(value_type) else []
-        finder = ColumnFinder(names, self._file_name)
-        return next((split for split in splits if finder.find_path(split[1])), splits[0])
+        return [*splits, (field_name, None)]
+
+    def _choose_reading(
+        self, name: str, array: pa.Array, readings: list[_Reading]
+    ) -> tuple[FieldPath, bool]:
+        """Return the reading whose keys `array` has, because a key may contain dots."""
+        if len(readings) == 1:
+            return _require_path(readings[0])
+        stored = [reading for reading in readings if self._has_stored_keys(array, reading.path)]
+        complete = [reading for reading in stored if reading.is_complete]
+        if len(complete) > 1:
+            paths = " and ".join(str(list(reading.path)) for reading in complete)
+            raise InvalidInputError(
+                f"{self._file_name}: the name {name!r} is ambiguous, because its column has the "
+                f"paths {paths}. Select one with subscripts in an expression, as in map['key']"
+            )
+        if stored:
+            return _require_path((complete or stored)[0])
+        # The values are null. Only a struct field gives them a type that other batches share.
+        path = next(reading.path for reading in readings if reading.is_complete)
+        return path, not isinstance(path[-1], _MapKey)
+
+    def _has_stored_keys(self, array: pa.Array, path: FieldPath) -> bool:
+        """Return whether a row of `array` has all map keys of `path`."""
+        index = max(i for i, part in enumerate(path) if isinstance(part, _MapKey))
+        maps = self._extract_field(array, path[:index], True, None)
+        while not _has_key(maps.type, path[index]):
+            maps = flatten_lists(maps)[1]
+        return bool(find_lacking_maps(maps, path[index]).false_count)
 
     def _is_map(self, name: str) -> bool:
         """Return whether `name` had maps in training. A struct from dicts has only their keys."""
@@ -166,6 +210,12 @@ class ColumnSelector:
             return pa.repeat(default, len(array)) if default else pa.nulls(len(array))
         field = pc.struct_field(array, [array.type.get_field_index(path[0])])
         return self._extract_field(field, path[1:], is_complete, default)
+
+
+def _require_path(reading: _Reading) -> tuple[FieldPath, bool]:
+    if reading.error:
+        raise InvalidInputError(reading.error)
+    return reading.path, reading.is_complete
 
 
 def _fill_rows(array: pa.Array, mask: pa.Array, text: str) -> pa.Array:
