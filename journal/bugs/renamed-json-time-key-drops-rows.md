@@ -6,7 +6,7 @@
 
 **Cause:** The key was watched only for a range.
 
-**Fix:** It is watched whenever times are read, also in events. Without a range, a time that uses `coalesce` is exempt, because
-events have no optional columns.
+**Fix:** It is watched whenever times are read, also in events. Without a range, the rows must also
+[lack their times](conditional-json-time-is-refused.md).
 
 **Test:** `tests/data/times/test_row_times.py::test_a_renamed_json_key_of_the_time_is_refused_unless_it_is_read_or_filtered`

@@ -120,6 +120,22 @@ def test_a_renamed_json_key_of_the_time_is_refused_unless_it_is_read_or_filtered
     assert np.array_equal(times, count_microseconds(rows["instant"]))
 
 
+@pytest.mark.parametrize(
+    "sql", ["CASE WHEN serial < 2500 THEN instant ELSE ts END", "if(serial < 2500, instant, ts)"]
+)
+def test_a_json_key_of_the_time_may_disappear_only_if_the_rows_keep_their_times(sql):
+    rows = generate_rows()
+    write_file(rows[:2500], "first", "jsonl")
+    write_file(rows[2500:].rename(columns={"instant": "ts"}), "second", "jsonl")
+    Path("logs").write_text(Path("first.jsonl").read_text() + Path("second.jsonl").read_text())
+    keys = FEATURES | {"time": "time", "label_delay_seconds": 1, "label_cutoff": "2026-03-09"}
+    keys |= {"optional_columns": ["ts", "other"]}
+    times = read_times(inspect_job("logs", **keys, derived={"time": sql}).train)
+    assert np.array_equal(times, count_microseconds(rows["instant"]))
+    with pytest.raises(InvalidInputError, match=r"the key 'instant'.* consecutive rows lack it"):
+        inspect_job("logs", **keys, derived={"time": "coalesce(instant, other)"})
+
+
 def test_dated_entries_of_a_list_are_sorted_together():
     rows = generate_rows()
     for region in ("eu", "us"):

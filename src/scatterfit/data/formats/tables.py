@@ -29,7 +29,7 @@ from scatterfit.data.arrow.row_hashing import (
     check_list_columns,
     split_rows,
 )
-from scatterfit.data.arrow.row_times import drop_excluded_rows
+from scatterfit.data.arrow.row_times import convert_times, drop_excluded_rows
 from scatterfit.data.arrow.segment_names import spell_segments
 from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
@@ -183,6 +183,16 @@ class TableConverter:
             return {True}
         arrays = self.selector.select_columns(batch)
         return self._evaluator.list_filter_outcomes(arrays, len(batch), absences)
+
+    def measure_missing_times(self, batch: pa.RecordBatch) -> float:
+        """Return the share of the rows that the filter keeps of `batch` which have no time."""
+        kind = self._context.columns.time_kind
+        assert kind is not None
+        parts = self._select_rows(batch, self.selector.select_columns(batch), [])
+        times = np.concatenate(
+            [convert_times(p[str(self._config.time)], kind)[0] for p, _ in parts]
+        )
+        return int(np.isnan(times).sum()) / max(len(times), 1)
 
     def _select_rows(
         self, batch: pa.RecordBatch, arrays: Arrays, failures: list[RowFailure]

@@ -117,15 +117,9 @@ def list_weight_keys(config: DataConfig) -> list[str]:
 
 
 def list_watched_time_keys(config: DataConfig, columns: Columns) -> list[str]:
-    """Return the keys that a row needs if its time is read.
-
-    Without a range, a time may choose among its keys, because events have no optional columns.
-    """
-    if columns.time_kind is None or columns.allows_time_gaps:
-        return []
-    steps = list_steps(config, [str(config.time)], has_filter=False)
-    has_choice = any("COALESCE(" in step.expression.sql for step in steps)
-    return [] if has_choice and not columns.excluded_intervals else list_time_sources(config)
+    """Return the keys whose absence may leave a row without the time that is read."""
+    is_watched = columns.time_kind is not None and not columns.allows_time_gaps
+    return list_time_sources(config) if is_watched else []
 
 
 def iterate_records(text: str) -> Iterator[dict[str, object]]:

@@ -25,6 +25,7 @@ from scatterfit.data.formats.delimited.parser import (
     create_tokenizer,
 )
 from scatterfit.data.formats.jsonl.json_keys import (
+    MAX_RARE_SHARE,
     has_new_key,
     list_watched_time_keys,
     list_weight_keys,
@@ -86,7 +87,9 @@ class TableParser(Parser):
         self._has_json_lines = is_json and not schema.is_sequential
         self._name = name
         self._schema = schema
-        self._row_keys = list_weight_keys(config) + list_watched_time_keys(config, columns)
+        self._time_keys = list_watched_time_keys(config, columns)
+        range_keys = self._time_keys if columns.excluded_intervals else []
+        self._row_keys = list_weight_keys(config) + range_keys
         """The keys that every row needs which the filter keeps."""
         self._gaps = dict.fromkeys(schema.usual_keys, Gap())
         """By JSON key, the gap in which the parsed rows end."""
@@ -172,7 +175,11 @@ class TableParser(Parser):
                     return False
             masks = {name: mask[rows] for name, mask in absences.items()}
             outcomes = converter.list_filter_outcomes(table[rows], masks)
-            return None in outcomes or (True in outcomes and key in self._row_keys)
+            if True in outcomes and None not in outcomes and key not in self._row_keys:
+                # The expression of the time may read another key instead.
+                is_watched = key in self._time_keys
+                return is_watched and converter.measure_missing_times(table[rows]) > MAX_RARE_SHARE
+            return None in outcomes or True in outcomes
 
         self._decoded_count = len(table)
         for key, is_absent in absences.items() if len(table) else ():
