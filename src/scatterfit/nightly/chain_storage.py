@@ -3,13 +3,15 @@
 import asyncio
 import logging
 from contextlib import suppress
+from itertools import pairwise
 
 import msgspec
 from msgspec.structs import replace
 
 from scatterfit.core.row_counts import PROFILE_KEY, RowCounts
 from scatterfit.errors import CorruptObjectError, InvalidJobError
-from scatterfit.nightly.chain import Chain, add_run
+from scatterfit.nightly.chain import Chain, add_run, describe_row_filter
+from scatterfit.nightly.chain_upgrade import upgrade_record
 from scatterfit.protocol.backups import read_either_copy
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
@@ -19,6 +21,8 @@ from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 
 _logger = logging.getLogger(__name__)
+
+_RunDescription = tuple[RunSpec, RowCounts | None, dict[str, int] | None, bool]
 
 
 async def read_chain(model: Run, is_finished: bool = True) -> Chain:
@@ -37,15 +41,40 @@ async def read_chain(model: Run, is_finished: bool = True) -> Chain:
             _logger.warning("note: the training rows of ancestor %s are unknown: %s", run_id, error)
             break
         runs.append(await _describe_run(model, is_finished))
-    chain = await asyncio.to_thread(add_run, chain or Chain(), *runs.pop())
-    for run in reversed(runs):
-        chain = await asyncio.to_thread(add_run, replace(chain, listed_count=0), *run)
+    if chain and not chain.counts.time_digest and model.spec.job.data.train_range:
+        with suppress(CorruptObjectError, InvalidJobError):  # The record is usable without that.
+            chain = await _complete_record(chain, model)
+    return await asyncio.to_thread(_add_runs, chain or Chain(), runs)
+
+
+def _add_runs(chain: Chain, runs: list[_RunDescription]) -> Chain:
+    """`runs` has the newest run first."""
+    chain = add_run(chain, *runs[-1])
+    for run in reversed(runs[:-1]):
+        chain = add_run(replace(chain, listed_count=0), *run)
     return chain
 
 
-async def _describe_run(
-    model: Run, is_finished: bool
-) -> tuple[RunSpec, RowCounts | None, dict[str, int] | None, bool]:
+async def _complete_record(record: Chain, model: Run) -> Chain:
+    """Add the filters and counts of the remaining ancestors to a `record` of release 785eb06d."""
+    models = [model]
+    with suppress(CorruptObjectError, InvalidJobError):  # Retention deletes old ancestors.
+        while run_id := models[-1].spec.job.warm_start_run:
+            models.append(await open_model(model.client, model.spec.buckets, run_id))
+    if len(models) == 1 or not any(describe_row_filter(run.spec.job.data) for run in models):
+        return record
+    oldest_record = await _read_record(models[-1]) if run_id else Chain()
+    if oldest_record is None:
+        return record
+    runs = [
+        await _describe_run(base, run.spec.job.warm_start_version is None)
+        for run, base in pairwise(models)
+    ]
+    derived = await asyncio.to_thread(_add_runs, oldest_record, runs)
+    return await asyncio.to_thread(upgrade_record, record, derived)
+
+
+async def _describe_run(model: Run, is_finished: bool) -> _RunDescription:
     """Return the arguments of `add_run`."""
     if not is_finished:
         return model.spec, None, None, False

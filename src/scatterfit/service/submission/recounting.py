@@ -153,7 +153,7 @@ class Recounter:
     def select_uncounted_times(self, times: FileTimes) -> FileTimes:
         """Return the parts of `times` that have no comparable counts, but rows of the job."""
         times = _select_times(times, subtract_intervals(ALL_TIMES, self._counted_times))
-        if not (times and self._job_config.filter):
+        if not times:
             return times
         counts = self._scanner.count_hours(times, self._scanner.inspect_config(self._job_config))
         return {index: part for index, part in times.items() if counts.get(index)}
