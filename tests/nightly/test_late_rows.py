@@ -324,3 +324,51 @@ def test_merged_copy_under_another_path_is_no_new_input(platform):
     write_rows("next", draw_times(3, 4000))
     night = idle_nights.run_night(platform, 4, train="next", holdout="holdout", time="ts")
     assert night.base_run_id is None
+
+
+@pytest.mark.parametrize("policy", [None, "skip"])
+def test_larger_source_that_lags_by_a_day_is_new(platform, policy):
+    train = ["logs/dt={date-1}", "lagging/dt={date-2}"]
+    run_night = partial(idle_nights.run_night, platform, train=train, time="ts", **RANGE)
+    lagging_days = [draw_times(day, 1500, seed=1) for day in range(4)]
+    for day, times in enumerate(DAYS):
+        write_rows(get_path(day, "part"), times)
+        write_rows(f"lagging/dt={get_date(day)}/part", lagging_days[day])
+    run_night(2)
+    for day in (3, 4):
+        assert get_rows(run_night(day, late_rows=policy)) == DAYS[day - 1] | lagging_days[day - 2]
+
+
+def test_late_file_beside_a_deletion_in_another_path_is_trained(run_night):
+    run_night = partial(run_night, train=["logs", "partner"])
+    late_rows = draw_times(0, 300, seed=1)
+    write_rows(f"partner/dt={get_date(0)}/part", late_rows)
+    replace_day(list(DAYS[0])[20:])
+    assert get_rows(run_night(2, late_rows="skip")) == DAYS[1] | late_rows
+    recompress_file(get_path(0, "compacted"))
+    assert get_rows(run_night(3)) == DAYS[2]
+
+
+@pytest.mark.xfail(strict=True, reason="the file may as well be the deleted one, moved and changed")
+def test_late_file_beside_a_deleted_day_of_another_path_is_trained(run_night):
+    write_rows(f"partner/dt={get_date(0)}/part", LATE_ROWS)
+    get_path(0, "part").unlink()
+    night = run_night(2, train=["logs", "partner"], late_rows="skip")
+    assert get_rows(night) == DAYS[1] | LATE_ROWS
+
+
+def test_filter_may_read_a_column_that_a_trained_file_lacks(run_night):
+    for day in (1, 2, 3):
+        table = parquet.ParquetFile(get_path(day, "part")).read()
+        parquet.write_table(table.append_column("score", table["user"]), get_path(day, "part"))
+    write_rows(get_path(0, "late"), LATE_ROWS)
+    run_night(2, filter="user > 0")
+    night = run_night(3, filter="user > 0 AND score % 5 > 0")
+    assert get_rows(night) == {time for time in DAYS[2] if time % 5}
+
+
+def test_derived_column_does_not_hide_the_stored_one_from_an_earlier_filter(run_night):
+    run_night = partial(run_night, categorical=["user", "ts"])
+    run_night(2, filter="user > 0")
+    night = run_night(3, filter="user < 0", derived={"user": "-user"})
+    assert night.base_run_id and len(night.trained | night.evaluated) == len(DAYS[2])

@@ -101,6 +101,8 @@ class Chain(msgspec.Struct, frozen=True):
     intervals: dict[str, Intervals] = {}
     """By label, the union of all `data.train_range`, or else of the instants of the files."""
     counts: ChainCounts = msgspec.field(default_factory=ChainCounts)
+    copy_patterns: tuple[str, ...] = ()
+    """The paths, on any date, that have had exact copies of rows whose files were not listed."""
 
 
 def add_run(
@@ -156,6 +158,7 @@ def add_run(
         listed_count=len(listed_files),
         intervals=chain.intervals | (intervals if is_finished else {}),
         counts=chain_counts.add_counts(counts, unite_instants(added) if is_finished else ()),
+        copy_patterns=chain.copy_patterns,
     )
 
 

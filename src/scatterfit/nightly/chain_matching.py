@@ -58,6 +58,8 @@ class FileMatch(NamedTuple):
     """Whether the rows have other bytes, and possibly another order."""
     unchanged_times: Intervals = ()
     """If `is_rewritten`, the times at which the chain has also trained on these very bytes."""
+    has_other_source: bool = False
+    """Whether only other paths of the job than the file's have lost files of its times."""
 
     @property
     def is_certain(self) -> bool:
@@ -108,6 +110,17 @@ class ChainMatcher:
         rows = _list_replaced_rows(timed_files, "instant") if copied_times else ()
         for index, times in copied_times.items():
             self._add_rewritten_rows(index, _select_rows(rows, times), 1.0)
+
+    def add_copy_patterns(self, indices: Iterable[int]) -> None:
+        """Record that the paths of these files receive the rows of files that are not listed."""
+        patterns = (self._find_series(normpath(self._files[index].name)) for index in indices)
+        united = dict.fromkeys([*self._chain.copy_patterns, *filter(None, patterns)])
+        self._chain = replace(self._chain, copy_patterns=tuple(united))
+
+    def has_copy_pattern(self, index: int) -> bool:
+        """Return whether `add_copy_patterns` has recorded the path of a file."""
+        patterns = self._chain.copy_patterns
+        return bool(patterns) and self._find_series(normpath(self._files[index].name)) in patterns
 
     def replace_filters(self, times: Mapping[int, Intervals], row_filter: RowFilter | None) -> None:
         """Record that the trained rows of files at `times` are those that `row_filter` keeps.
@@ -255,6 +268,10 @@ class ChainMatcher:
             ]
             candidates = dict.fromkeys([*replaced, *(timed if has_instants else ()), *relisted])
             self._match_source(list(candidates), indices)
+            own_times = merge_intervals(*(file.intervals for file in [*replaced, *relisted]))
+            for index in self.matches.keys() & indices:
+                if not intersect_intervals(own_times, get_file_times(config, files[index])):
+                    self.matches[index] = self.matches[index]._replace(has_other_source=True)
         restored = self._restored_indices
         self._match_source(
             timed,

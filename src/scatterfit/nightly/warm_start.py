@@ -16,7 +16,7 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.core.versions import RESUMABLE_KERNEL_VERSIONS
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import fold_name
-from scatterfit.errors import InvalidJobError
+from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.models.interface.family import load_family
 from scatterfit.nightly.registry import DamagedEntry, Registry
 from scatterfit.protocol.inputs import Inputs
@@ -64,13 +64,32 @@ async def list_bases(client: StoreClient, buckets: Sequence[str], job: Job) -> l
 
 
 async def _list_date_ancestors(model: Run, job: Job) -> list[Run]:
-    """Return `model` and its ancestors, up to the first one that lacks the date of `job`."""
+    """Return `model` and its ancestors, up to the first one that lacks the date of `job`.
+
+    The list ends before a deleted or damaged ancestor, which the job may not need.
+    """
     bases = [model]
     while has_same_date(bases[-1].spec.job, job) and (run_id := model.spec.job.warm_start_run):
         is_finished = model.spec.job.warm_start_version is None
-        model = await open_model(model.client, model.spec.buckets, run_id)
+        try:
+            model = await open_model(model.client, model.spec.buckets, run_id)
+        except (CorruptObjectError, InvalidJobError):
+            break
         bases += [model] * is_finished
     return bases
+
+
+async def check_base_exists(job: Job, replaced: Run) -> None:
+    """Refuse to replace a run of the job's date by one from scratch because its base is gone."""
+    if run_id := replaced.spec.job.warm_start_run:
+        try:
+            await open_model(replaced.client, replaced.spec.buckets, run_id)
+        except InvalidJobError:
+            cause = (
+                f"the job repeats its date, and its base {run_id} has been deleted, "
+                "as by registry.keep_count"
+            )
+            raise create_warm_start_error(job, replaced, cause) from None
 
 
 async def _open_named_base(

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,10 +18,11 @@ from scatterfit.data.order.intervals import (
     subtract_intervals,
 )
 from scatterfit.data.order.times import merge_intervals
+from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.nightly.chain import Chain, RowFilter, TrainedRows, describe_row_filter
 from scatterfit.nightly.chain_counts import convert_hours
-from scatterfit.service.submission.file_scans import FileScanner, FileTimes, mark_rows
+from scatterfit.service.submission.file_scans import CONCURRENCY, FileScanner, FileTimes, mark_rows
 
 _Filters = tuple[RowFilter, ...]
 _Spans = dict[int, TimeInterval]
@@ -136,6 +138,15 @@ def _compare_rows(
         marked = scanner.inspect_config(mark_rows(config, filters))
         spans = scanner.reduce_files(dict(enumerate(times.values())), marked, _measure_spans)
     except (InvalidInputError, InvalidJobError):
+        if len(times) > 1:  # The files may have different columns.
+            requests = [{index: part} for index, part in times.items()]
+            compare_file = partial(_compare_rows, config, files, filters, source=source)
+            results = map_ahead(compare_file, requests, CONCURRENCY)
+            return {index: part for result in results for index, part in result.items()}
+        try:
+            scanner.count_hours(dict(enumerate(times.values())), scanner.inspect_config(config))
+        except (InvalidInputError, InvalidJobError):
+            return {}  # The job cannot read this trained file, so it selects no further row of it.
         # A rewritten file may lack a column of `filters`. Only the chain's counts can then tell.
         return {index: FilteredTimes(mixed_times=part) for index, part in times.items()}
     indices = list(times)

@@ -40,6 +40,7 @@ def match_copies(
     """Add the copies among the unmatched `files` to `matcher`.
 
     The files should have all trained rows of `time_range`, so missing ones may have moved.
+    Another source can have the same times, so that is assumed only of a path that has had copies.
     """
     is_new_input = not matcher.matches and (not config.path_templates or matcher.has_new_location())
     times = {index: ALL_TIMES for index in range(len(files)) if index not in matcher.matches}
@@ -47,10 +48,18 @@ def match_copies(
     matches = select_matches(config, files, matcher.matches).values()
     listed_times = merge_intervals(*(part.intervals for match in matches for part in match.rows))
     candidates = _select_candidates(chain, config, files, times, is_new_input)
-    copies = recounter.find_copies(
-        candidates, subtract_intervals(bounds, widen_to_hours(listed_times))
+    unlisted_times = subtract_intervals(bounds, widen_to_hours(listed_times))
+    copies = recounter.find_copies(candidates, unlisted_times)
+    matcher.add_copy_patterns(
+        i for i, part in copies.exact_times.items() if intersect_intervals(part, unlisted_times)
     )
-    matcher.add_copies(merge_file_times(*copies))
+    possible_times = {
+        index: part
+        for index, part in copies.possible_times.items()
+        if index not in copies.unconfirmed_indices or matcher.has_copy_pattern(index)
+    }
+    copies = Copies(copies.exact_times, possible_times)
+    matcher.add_copies(merge_file_times(copies.exact_times, possible_times))
     return copies
 
 

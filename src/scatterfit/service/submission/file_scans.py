@@ -7,7 +7,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.sql.program import Step, list_steps
+from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeInterval
 from scatterfit.core.row_counts import RowCount, merge_counts, sum_counts
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
@@ -28,6 +28,8 @@ from scatterfit.service.submission.compilation import wait_for_imports
 CONCURRENCY = 8
 CHAIN_PREFIX = "warm_start_chain_"
 """Of the derived columns that evaluate the filter of another run."""
+JOB_PREFIX = "warm_start_job_"
+"""Of the job's derived columns that have the name of a stored column of such a filter."""
 
 FileTimes = Mapping[int, Intervals]
 """By file index."""
@@ -149,6 +151,7 @@ def mark_rows(config: DataConfig, filters: Sequence[RowFilter]) -> DataConfig:
     """Give a row the weight 2 if one of `filters` keeps it, and otherwise 1."""
     from scatterfit.config.sql.syntax import MAX_EXPRESSION_LENGTH
 
+    config = _rename_shadowing_columns(config, filters)
     derived: dict[str, str] = {}
     types = config.column_types
     union = "false"
@@ -167,9 +170,39 @@ def mark_rows(config: DataConfig, filters: Sequence[RowFilter]) -> DataConfig:
     return replace(config, derived=derived, weight=CHAIN_PREFIX, column_types=types, features=None)
 
 
+def _rename_shadowing_columns(config: DataConfig, filters: Sequence[RowFilter]) -> DataConfig:
+    """Rename the derived columns of `config` that would hide a stored column from `filters`."""
+    steps = (step for f in filters for step in list_steps(_create_config(f), (), has_filter=True))
+    stored_names = set(map(str.casefold, list_input_names(steps)))
+    if not (names := {name for name in config.derived if name.casefold() in stored_names}):
+        return config
+
+    def rename_column(name: str) -> str:
+        return JOB_PREFIX + name if name in names else name
+
+    expressions = {}
+    for step in list_steps(config, config.derived, has_filter=True):
+        renamed = step._replace(derived_names=tuple(names.intersection(step.derived_names)))
+        expressions[step.name] = _prefix_derived_names(renamed, config, JOB_PREFIX)
+    labels = tuple(map(rename_column, config.label_names))
+    return replace(
+        config,
+        filter=expressions.get(None),
+        derived={rename_column(name): expressions[name] for name in config.derived},
+        time=config.time and rename_column(config.time),
+        label=labels[0] if isinstance(config.label, str) else labels,
+        numeric=config.numeric and tuple(map(rename_column, config.numeric)),
+        categorical=config.categorical and tuple(map(rename_column, config.categorical)),
+    )
+
+
+def _create_config(row_filter: RowFilter) -> DataConfig:
+    return DataConfig(train=(), filter=row_filter.condition, derived=dict(row_filter.derived))
+
+
 def _prefix_steps(row_filter: RowFilter, prefix: str) -> dict[str, str]:
     """Return the derived columns of `row_filter`, and its condition under the name `prefix`."""
-    config = DataConfig(train=(), filter=row_filter.condition, derived=dict(row_filter.derived))
+    config = _create_config(row_filter)
     return {
         prefix + (step.name or ""): _prefix_derived_names(step, config, prefix)
         for step in list_steps(config, (), has_filter=True)

@@ -15,6 +15,7 @@ from scatterfit.nightly.chain_storage import read_chain
 from scatterfit.nightly.levels import add_level_forecast, add_serving_day
 from scatterfit.nightly.warm_start import (
     adopt_base,
+    check_base_exists,
     inherit_tuned_settings,
     list_bases,
     order_fields_like_base,
@@ -83,7 +84,8 @@ async def _freeze_warm_start(
     replaced_runs = []
     with ThreadBridge() as bridge:
         source = ClientStorage(connection.client, bridge)
-        for base in await list_bases(connection.client, connection.buckets, job):
+        bases = await list_bases(connection.client, connection.buckets, job)
+        for base in bases:
             is_same_date = job.warm_start_run is None and has_same_date(base.spec.job, job)
             try:
                 if is_same_date and await asyncio.to_thread(
@@ -97,6 +99,8 @@ async def _freeze_warm_start(
                     reject_base(job, selection, base, error)
                     return None
                 replaced_runs.append(base)
+        if frozen is None and bases:
+            await check_base_exists(job, bases[-1])
         await asyncio.to_thread(check_replaced_runs, job, selection, replaced_runs, source)
     return frozen
 

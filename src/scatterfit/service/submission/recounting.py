@@ -30,6 +30,8 @@ if TYPE_CHECKING:
     from scatterfit.nightly.chain_subsets import SubsetIndex
 
 FORMAT_KEYS = ("format", "column_names", "delimiter", "quoting", "table_schemas")
+MAX_DELETED_SHARE = 0.25
+"""If a path has lost more of a day's rows, they may have moved to the new files of another one."""
 
 FileCounts = dict[int, dict[int, RowCount]]
 """By file index and hour."""
@@ -40,6 +42,8 @@ class Copies(NamedTuple):
     """By file index, the times at which it repeats all rows of trained files or hours."""
     possible_times: dict[int, Intervals]
     """By file index, the times at which it may mix copies of trained rows with other rows."""
+    unconfirmed_indices: frozenset[int] = frozenset()
+    """The files of `possible_times` that have enough rows to be a copy, but no equal checksum."""
 
 
 class LateRows(NamedTuple):
@@ -107,13 +111,13 @@ class Recounter:
         }
         value_counts = self._count_files({i: times[i] for i in sorted(indices)}, has_values=True)
         copied_hours = self._find_copied_hours(value_counts, has_values=True)
-        copies = Copies({}, {})
+        copies = Copies({}, {}, frozenset(moved - copied_hours.keys()))
         for index in sorted(moved | copied_hours.keys()):
             exact = {h for h in copied_hours.get(index, ()) if value_counts[index][h].has_checksum}
             others = {
                 h for h in counts[index].keys() - exact if self._get_trained_count(h, False)[0]
             }
-            for result, hours in zip(copies, (exact, others), strict=True):
+            for result, hours in ((copies.exact_times, exact), (copies.possible_times, others)):
                 if hours:
                     result[index] = intersect_intervals(times[index], self._convert_hours(hours))
         return copies
@@ -135,20 +139,22 @@ class Recounter:
         return sorted(set().union(*copies))
 
     def find_late_rows(
-        self, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool
+        self, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool, foreign: set[int]
     ) -> LateRows:
         """Compare the rows at the trained times of `rewritten` files with the trained rows.
 
-        With `is_skipping`, the rows of mixed files count as trained from now on.
+        With `is_skipping`, the rows of mixed files count as trained from now on. `foreign` has
+        the indices of the files under a path that has lost no file of their times.
         """
         if self._job_config.time is None:
-            return self._describe_late_rows(self._compare_days(rewritten, unchanged), is_skipping)
+            by_day = self._compare_days(rewritten, unchanged)
+            return self._describe_late_rows(by_day, is_skipping, foreign)
         differences: dict[int, _Difference] = {}
         for has_values in (False, True):  # Dates identify no row, so the values must agree too.
             differences |= self._compare_hours(rewritten, unchanged, has_values)
             hours = [hour for hour, difference in differences.items() if difference.is_coarse]
             rewritten = _select_hours(rewritten, hours)
-        return self._describe_late_rows(differences, is_skipping)
+        return self._describe_late_rows(differences, is_skipping, foreign)
 
     def select_uncounted_times(self, times: FileTimes) -> FileTimes:
         """Return the parts of `times` that have no comparable counts, but rows of the job."""
@@ -212,16 +218,19 @@ class Recounter:
         return copied_hours
 
     def _describe_late_rows(
-        self, differences: Mapping[int, _Difference], is_skipping: bool
+        self, differences: Mapping[int, _Difference], is_skipping: bool, foreign: set[int]
     ) -> LateRows:
         new_indices = {}
         mixed_indices = {}
         trained_counts = {}
         row_count_change = 0
+        independent = _find_independent_files(differences, foreign)
         for hour, (counts, expected, subsets) in differences.items():
             if subsets:
                 new_indices[hour] = counts.keys() - set().union(*subsets)
                 continue
+            new_indices[hour] = counts.keys() & independent.get(hour // 24, set())
+            counts = {i: count for i, count in counts.items() if i not in new_indices[hour]}
             observed = sum_counts(counts.values())
             unchanged = subtract_count(self._get_trained_count(hour, True), expected)
             trained_counts[hour] = sum_counts([unchanged, observed]) if is_skipping else unchanged
@@ -305,6 +314,29 @@ class Recounter:
             }
             for index, counts in self._scanner.count_hours(times, self._config, has_values).items()
         }
+
+
+def _find_independent_files(
+    differences: Mapping[int, _Difference], foreign: set[int]
+) -> dict[int, set[int]]:
+    """Return by day the `foreign` files, if the others have replaced the trained rows without them.
+
+    The others must lack at most `MAX_DELETED_SHARE` of those rows, and be closer to their count.
+    """
+    days = defaultdict(list)
+    for hour, difference in differences.items():
+        days[hour // 24].append(difference)
+    independent = {}
+    for day, parts in days.items():
+        indices = foreign.difference(*(subset for part in parts for subset in part.subsets))
+        mixed = [part for part in parts if not part.subsets]
+        counts = [(i in indices, c.row_count) for part in mixed for i, c in part.counts.items()]
+        foreign_count = sum(count for is_foreign, count in counts if is_foreign)
+        expected_count = sum(part.expected.row_count for part in mixed)
+        missing_count = expected_count + foreign_count - sum(count for _, count in counts)
+        if missing_count < min(MAX_DELETED_SHARE * expected_count, foreign_count / 2):
+            independent[day] = indices
+    return independent
 
 
 def _index_subsets(counts: Mapping[int, RowCount]) -> "SubsetIndex":

@@ -159,7 +159,10 @@ class TrainedTimes:
             return {i: merge_intervals(part, margin) for i, part in times.items() if part}
 
         recounter = self._create_recounter(files)
-        return recounter.find_late_rows(add_margin(rewritten), add_margin(unchanged), is_skipping)
+        foreign = {index for index, match in self.matches.items() if match.has_other_source}
+        return recounter.find_late_rows(
+            add_margin(rewritten), add_margin(unchanged), is_skipping, foreign
+        )
 
     def _get_trained_rows(self, index: int) -> tuple[TrainedRows, ...]:
         """Return the rows of a file's match that its times can tell from the others."""

@@ -1,0 +1,14 @@
+# A source that lags behind another is taken for its moved rows
+
+**Found by:** a model that tested the chain fixes after release 785eb06d. That release did not have the bug.
+
+**Symptom:** With `train = ["eu/dt={date-1}", "us/dt={date-2}"]` and more rows in `us`, every night was refused. With
+`registry.late_rows = "skip"`, no row of `us` was trained.
+
+**Cause:** A new file counted as a possible copy if it had at least the trained row count in hours whose files were no longer listed.
+
+**Fix:** That holds only under a path that has had an exact copy of unlisted rows, which `Chain.copy_patterns` records. Counts
+cannot tell a second source from a copy with further rows. So if the first copy under a path already has further rows, and its
+original has only left the dated paths, it is trained whole, as in 785eb06d.
+
+**Test:** `test_larger_source_that_lags_by_a_day_is_new` in `tests/nightly/test_late_rows.py`.
