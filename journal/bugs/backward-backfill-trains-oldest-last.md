@@ -11,3 +11,8 @@
 **Status:** fixed by [`data.time`](../declared-time.md). Input whose paths or commits allow two orders is refused without that key.
 
 **Test:** `tests/service/submission/test_corrected_days.py`.
+
+**Still open:** Without `data.time`, a backfill or an overwrite with reordered rows is accepted if its commit looks like
+one of new rows.
+`tests/service/submission/test_table_order.py::test_table_without_a_declared_time_is_read_in_time_order_or_refused` is
+expected to fail.

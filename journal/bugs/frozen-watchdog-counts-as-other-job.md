@@ -19,3 +19,8 @@ A watchdog that freezes before it has listed the runs has written nothing, and n
 account. The run then waits, for the watchdog's lifetime of 300 s at most.
 
 **Test:** `test_a_run_behind_a_frozen_watchdog_stalls_on_time`, and the seed in `tests/simulation/test_histories.py`
+
+**Still open:** Behind a watchdog that froze before its listing, the run is `running` 306 s after its last progress
+(simulated).
+`tests/simulation/test_queued_runs.py::test_a_run_behind_a_watchdog_that_froze_before_listing_runs_stalls_on_time` is
+expected to fail.

@@ -19,3 +19,7 @@ five events, which must be divided.
 
 **Test:** `tests/service/test_holdout_leaks.py::test_copies_of_rows_with_repeated_features_are_on_one_side`. The
 next test has the key.
+
+**Still open:** Without `data.row_id`, the AUC is 0.86 with varying copy counts and 0.87 on a large input, where the
+true click rates give 0.80 (measured).
+`tests/service/test_holdout_leaks.py::test_shuffled_copies_without_a_row_id_are_on_one_side` is expected to fail.

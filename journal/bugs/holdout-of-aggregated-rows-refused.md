@@ -24,3 +24,7 @@ does not say whether its weights are counts. Neither prototype was kept.
 
 **Test:**
 `tests/models/test_default_quality.py::test_independent_holdout_of_aggregated_rows_with_determined_labels_is_accepted`.
+
+**Still open:** The holdout is refused without `data.row_id`, even with `weight_kind = "count"`.
+`tests/models/test_default_quality.py::test_independent_holdout_of_aggregated_rows_is_accepted_without_a_row_id` is
+expected to fail.

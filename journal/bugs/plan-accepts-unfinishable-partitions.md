@@ -46,3 +46,7 @@ which may differ in one field. The cost is that read for each large partitioned 
 `tests/models/evaluation/test_guard_refusals.py::test_partitions_with_the_same_rows_do_not_diverge` show it.
 
 **Status:** fixed. Copies that differ in several fields need `data.row_id`, which the error of a divergence names.
+
+**Still open:** Without `data.row_id`, 16 copies of 1,000,000 rows diverge if two partition keys are features.
+`tests/models/evaluation/test_guard_refusals.py::test_partitions_whose_rows_differ_in_two_fields_do_not_diverge` is
+expected to fail.

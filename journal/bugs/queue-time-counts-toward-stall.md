@@ -23,3 +23,6 @@ time since its predecessor's exit report from the age of the round. It writes no
 each other would then postpone a real stall for ever.
 
 **Test:** `tests/simulation/test_queued_runs.py`
+
+**Still open:** A run with a concurrency quota of 0 waits for the hour.
+`tests/simulation/test_queued_runs.py::test_a_run_without_any_concurrency_stalls_on_time` is expected to fail.

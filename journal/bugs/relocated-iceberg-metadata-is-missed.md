@@ -18,3 +18,6 @@ every directory would also refuse every copy of current files, and was not tried
 
 **Test:** `test_iceberg_directory_whose_metadata_is_elsewhere_is_refused` in
 `tests/service/submission/test_table_selection.py`, and the tests after it.
+
+**Still open:** A job on the directory of `write.data.path` reads replaced files.
+`tests/service/submission/test_table_selection.py::test_iceberg_data_path_selects_no_replaced_file` is expected to fail.

@@ -31,3 +31,7 @@ run without a live worker becomes `stalled` only at the watchdog's second check.
 **Test:** `test_a_run_that_the_watchdog_will_restart_is_overdue_and_not_stalled`, and the checker's rule that every `stalled`
 has a control record. `test_status_appends_no_control_record` guards
 against the four bugs.
+
+**Still open:** With a timeout of 10 s, a detached run whose workers all die is `stalled` only after 120 s (simulated).
+`tests/simulation/test_stall_records.py::test_detached_run_whose_workers_all_die_is_stalled_on_time` is expected to
+fail.

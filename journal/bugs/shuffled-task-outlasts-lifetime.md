@@ -14,3 +14,8 @@ own rows like skipped ones, at 40% of their parsing time.
 refused, and the job succeeded with the advised 51 s. Loaded cores can still make a task outlast an accepted lifetime.
 
 **Test:** `tests/planner/test_limits.py::test_lifetime_must_cover_the_opening_of_each_shuffled_block`.
+
+**Still open:** The planner accepts a lifetime of 30 s for a task of 16.8 s, and at half the speed the run stalls
+(simulated).
+`tests/simulation/test_short_lifetimes.py::test_accepted_lifetime_suffices_for_a_shuffled_task_at_half_the_predicted_speed`
+is expected to fail.

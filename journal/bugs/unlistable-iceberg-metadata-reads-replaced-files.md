@@ -26,3 +26,7 @@ Refusing both was built and undone, because it refused plain logs such as `data/
 `data/`, which are far more common. A wider pattern of names closes nothing, because `add_files` registers any name.
 
 **Test:** the tests that call `list_restricted_prefix` in `tests/service/submission/test_table_selection.py`.
+
+**Still open:** Store B is read whole.
+`tests/service/submission/test_table_selection.py::test_deleted_file_of_add_files_is_not_selected_if_the_metadata_cannot_be_listed`
+is expected to fail.

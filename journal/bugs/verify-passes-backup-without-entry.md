@@ -25,3 +25,7 @@ run from scratch has none.
 
 **Test:** `tests/nightly/test_missing_entries.py`,
 and the two tests of a run `promoted_during_the_copy` in `tests/service/test_copied_store.py`.
+
+**Still open:** A run that an earlier release promoted stores no preceding entries.
+`tests/nightly/test_missing_entries.py::test_rollback_entry_is_restored_if_an_earlier_release_promoted_the_next_run` is
+expected to fail.

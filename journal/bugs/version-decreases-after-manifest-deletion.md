@@ -11,3 +11,9 @@ manifest is damage, which `resume` repairs. This costs a client one HEAD and one
 listing when it opens an unfinished run. Workers pay nothing. A client without write access leaves no marker.
 
 **Test:** `tests/simulation/test_lost_records.py::test_deleted_newest_manifest_is_reported_and_computed_again`
+
+**Still open:** A version that no client has read has no marker, and a run without an intact spec cannot be opened. No
+fix was tried for either.
+`tests/simulation/test_lost_records.py::test_deleted_newest_manifest_that_no_client_has_read_does_not_lower_the_version`
+and `tests/simulation/test_lost_records.py::test_committed_version_is_readable_without_an_intact_spec` are expected to
+fail.

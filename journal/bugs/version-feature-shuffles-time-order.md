@@ -18,3 +18,7 @@ that gave drifting logs 1.4 to 2.0 times the gain of the shuffle. Sorted campaig
 **Status:** fixed by [`data.time`](../declared-time.md). Without that key, the rows cannot tell it from a sort key.
 
 **Test:** `tests/data/inspection/test_ambiguous_order.py`.
+
+**Still open:** Such logs are shuffled without `data.time`.
+`tests/data/inspection/test_ambiguous_order.py::test_feature_that_changes_in_steps_keeps_file_order_without_a_declared_time`
+is expected to fail.

@@ -99,3 +99,12 @@ def test_very_heavy_row_does_not_lower_the_prediction_of_another_value(tmp_path)
     )
     predictions = scatterfit.load_model(tmp_path).predict({"ad": [0, 1]})
     assert predictions == pytest.approx([1 / 6, 1 / 2], abs=0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="counted rows look like copies")
+def test_independent_holdout_of_aggregated_rows_is_accepted_without_a_row_id():
+    users = np.random.default_rng(0).integers(0, 20_000, 35_000)
+    rows = pd.DataFrame({"user": users, "label": users % 3 == 0})
+    counts = rows[:30_000].value_counts().reset_index().sample(frac=1, random_state=0)
+    keys = {"tune": False, "categorical": ["user"], "weight": "count", "weight_kind": "count"}
+    assert measure_gain(counts, rows[30_000:].assign(count=1), **keys) > 0

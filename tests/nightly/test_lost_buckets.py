@@ -9,7 +9,8 @@ from unittest.mock import patch
 
 import pytest
 
-from scatterfit.errors import InvalidJobError, StoreError
+import scatterfit
+from scatterfit.errors import DamagedVersionError, InvalidJobError, StoreError
 from scatterfit.nightly.manual_entries import promote_manually, roll_back_registry
 from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import promote_run
@@ -22,6 +23,7 @@ from scatterfit.protocol.run import open_run
 from scatterfit.service.runs.reader import read_version
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.memory import MemoryStore
+from tests.nightly.idle_nights import IdlePlatform, create_job
 from tests.nightly.test_promotion import compare_stored_metrics
 from tests.service.idle_runs import commit_result, run_other_tasks, start_idle_run
 
@@ -275,3 +277,30 @@ def test_gate_restores_the_slices_of_one_model_at_a_time(monkeypatch):
 
     asyncio.run(promote_after_loss())
     assert model_counts == [1] * 16
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(InvalidJobError, DamagedVersionError), reason="runs have no mirror"
+)
+@pytest.mark.parametrize("bucket_index", range(2))
+def test_committed_version_of_a_run_is_readable_after_one_bucket_is_emptied(bucket_index):
+    deployment = Deployment(3)
+
+    async def empty_bucket_and_read_slices():
+        run_id = (await deployment.finish_night()).spec.run_id
+        deployment.store.restore_bucket(deployment.buckets[bucket_index], {})
+        run = await open_run(deployment.client, deployment.buckets, run_id)
+        return list(map(bytes, (await read_version(run, 1)).slices))
+
+    assert asyncio.run(empty_bucket_and_read_slices()) == [b"parameters"] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="schedules have no mirror")
+def test_schedule_exists_after_the_first_bucket_is_emptied():
+    platform = IdlePlatform()
+    platform.buckets = Deployment(2).buckets
+    platform.store = SnapshotStore()
+    job = create_job() | {"name": "clicks", "schedule": {"time": "02:00"}}
+    scatterfit.schedule(job, first_date=datetime.date(2100, 1, 1), platform=platform)
+    platform.store.restore_bucket(platform.buckets[0], {})
+    assert [status.name for status in scatterfit.list_schedules(platform=platform)] == ["clicks"]

@@ -145,3 +145,15 @@ def test_reader_accepts_a_refusal_for_an_absent_entry(runs, monkeypatch):
     assert (
         asyncio.run(Registry(client, ["bucket"], "job", is_read_only=True).find_last_number()) == 3
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run stores that entry")
+def test_rollback_entry_is_restored_if_an_earlier_release_promoted_the_next_run(runs):
+    asyncio.run(roll_back(runs[0]))
+    run = finish_night(runs[0].client.store, 4)
+    asyncio.run(promote_run(run, compare_stored_metrics, 0.0))
+    expected = list_entries(runs)
+    delete_objects(run, "preceding-entries")  # Earlier releases did not write this record.
+    delete_objects(run, "/job/000004", "/job/000005")
+    restore_entries(runs)
+    assert list_entries(runs) == expected

@@ -1,7 +1,7 @@
 """A holdout gives the metrics of independent rows, or is refused."""
 
 import re
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pyarrow as pa
@@ -222,3 +222,35 @@ def test_warm_start_with_a_larger_fraction_has_not_seen_its_holdout(tmp_path):
         job["data"]["holdout_fraction"] = 0.4
         result = scatterfit.train_reference(job, platform=platform)
     assert result.metrics.auc == pytest.approx(0.5, abs=0.03)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies look like independent rows")
+@pytest.mark.parametrize("is_large", [False, True], ids=["varying counts", "large input"])
+def test_shuffled_copies_without_a_row_id_are_on_one_side(is_large, monkeypatch):
+    copy_counts = np.random.default_rng(0).integers(1, 9, 25_000)
+    if is_large:
+        monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
+        copy_counts = 5
+    table = generate_table(25_000, 5000).take(np.arange(25_000).repeat(copy_counts))
+    csv.write_csv(shuffle_rows(table), "train")
+    with suppress(InvalidInputError):
+        assert scatterfit.train_reference(create_job("train")).metrics.auc < 0.81
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the check has a sample and a threshold"
+)
+@pytest.mark.parametrize(
+    ("copied_count", "new_count", "fingerprint_count"),
+    [(100, 1, 500), (200, 4800, 10**6)],
+    ids=["small holdout", "4% copies"],
+)
+def test_holdout_with_few_training_rows_is_refused(
+    copied_count, new_count, fingerprint_count, monkeypatch
+):
+    monkeypatch.setattr("scatterfit.core.set_aside.FINGERPRINT_COUNT", fingerprint_count)
+    table = generate_table(100_000, 10**9)
+    parts = [shuffle_rows(table)[:copied_count], generate_table(new_count, 10**9, seed=1)]
+    write_tables(train=table, holdout=pa.concat_tables(parts))
+    with pytest.raises(InvalidInputError, match=REFUSAL):
+        scatterfit.train_reference(create_job("train", "holdout"))

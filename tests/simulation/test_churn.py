@@ -8,6 +8,7 @@ import pytest
 from scatterfit.worker.liveness.churn import MIN_LARGE_FLEET_SIZE, WINDOW_SECONDS
 from simulation.faults import Fault
 from simulation.scenario import HeldBucket, Scenario, Workload
+from simulation.world import simulate
 from tests.simulation.test_scripted_faults import list_writes, simulate_and_check
 
 SCENARIO = Scenario(
@@ -90,3 +91,13 @@ def test_takeovers_of_live_workers_start_no_leases():
     world = simulate_and_check(SCENARIO, *faults, round_count=2, workload=Workload(train_seconds=4))
     assert len(list_takeover_times(world)) >= 6
     assert not list_writes(world, "leases/0/00")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most attempts end before the task")
+def test_two_workers_that_die_within_20_seconds_finish_tasks_of_14_seconds():
+    """About half of the seeds stall, so the result does not depend on a single history."""
+    workload = Workload(train_seconds=14, input_bytes=1280)
+    scenario = replace(SCENARIO, shard_count=2, workload=workload, faults=(kill_all_within(20),))
+    for seed in range(20):
+        history = simulate(replace(scenario, seed=seed)).history
+        assert history.final_state == "succeeded", history.final_reason

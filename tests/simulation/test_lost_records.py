@@ -1,10 +1,11 @@
 """Records that lose the copy that workers poll, or both copies."""
 
+from contextlib import suppress
 from dataclasses import replace
 
 import pytest
 
-from scatterfit.errors import CorruptObjectError
+from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.runs.lifecycle import cancel_run
 from tests.simulation.test_repair import ONE_LEVEL, SimulatedRun
@@ -56,3 +57,22 @@ def test_run_without_any_control_record_is_stalled_and_resumes():
     run.damage("delete", "control/", "backups/epoch-")
     assert run.get_status().state == "stalled"
     run.assert_reference_result(run.resume())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a reader marks a version")
+def test_deleted_newest_manifest_that_no_client_has_read_does_not_lower_the_version():
+    run = SimulatedRun(ONE_LEVEL)
+    run.wait_for_key("backups/commit-0004")
+    run.kill_workers()
+    run.damage("delete", "manifests/0004", "backups/commit-0004")
+    with suppress(CorruptObjectError):
+        assert run.get_status().version == 4
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="the spec has only two copies")
+def test_committed_version_is_readable_without_an_intact_spec():
+    run = SimulatedRun(ONE_LEVEL)
+    run.cancel_at_version(4)
+    expected_slices = run.read_slices(4)
+    run.damage("delete", "run/spec.json", "backups/run")
+    assert run.read_slices(4) == expected_slices

@@ -9,6 +9,7 @@ from scatterfit.service.runs.follow import follow_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from simulation.faults import READS, Fault
 from simulation.functions import FunctionPlatform
+from simulation.limits import MAX_STALL_DELAY_SECONDS
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario
 from simulation.world import simulate
@@ -132,3 +133,18 @@ def test_a_run_behind_a_frozen_watchdog_stalls_on_time(monkeypatch, key):
     world = simulate(replace(SCENARIO, faults=(fault,), concurrency_quota=1))
     assert (world.history.final_state, world.history.limit_violations) == ("stalled", [])
     assert "concurrency quota" in world.history.final_reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has stored no marker yet")
+def test_a_run_behind_a_watchdog_that_froze_before_listing_runs_stalls_on_time(monkeypatch):
+    start_watchdog_first(monkeypatch)
+    fault = Fault("pause", methods=("list",), seconds=280)
+    world = simulate(replace(SCENARIO, faults=(fault,), concurrency_quota=1))
+    assert (world.history.limit_violations, world.history.final_state) == ([], "stalled")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other jobs may fill the quota")
+def test_a_run_without_any_concurrency_stalls_on_time():
+    timeout_seconds = SCENARIO.limits.stall_timeout_seconds + MAX_STALL_DELAY_SECONDS
+    world = simulate(replace(SCENARIO, concurrency_quota=0, timeout_seconds=timeout_seconds))
+    assert world.history.final_state == "stalled"

@@ -437,3 +437,13 @@ def test_deleted_first_record_does_not_let_a_restart_postpone_the_stall():
     run.damage("delete", "control/0000")
     start_time = run.operate(lambda _, stored_run: read_round_start_time(stored_run, restart))
     assert start_time == pytest.approx(first.time, abs=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slice has only one copy")
+def test_damaged_version_is_repaired_if_a_replay_computes_other_bits():
+    """Each attempt of the trace model differs, as PyTorch does on another CPU type."""
+    run = SimulatedRun(replace(ONE_LEVEL, model="trace"))
+    run.cancel_at_version(4)
+    run.damage("corrupt", "versions/0004/0/slice-0001")
+    status = run.resume()
+    assert status.state == "succeeded", status.reason

@@ -1,15 +1,19 @@
 """Workers whose lifetimes are about as short as the timeouts of a takeover."""
 
 import math
+import re
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.data.row_order import RowOrder
 from simulation.checker import check_history
 from simulation.faults import Fault
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
+from tests.planner.datasets import describe_logs, plan_logs
 from tests.simulation.test_scripted_faults import simulate_and_check
 
 SCENARIO = Scenario(concurrency_quota=1, lifetime_seconds=10, round_count=2)
@@ -45,3 +49,29 @@ def test_the_checker_allows_a_stall_only_if_one_task_takes_a_lifetime(train_seco
     assert (
         any(r.body and b'"state":"stalled"' in r.body for r in world.history.requests) == expected
     )
+
+
+def plan_shuffled_logs(lifetime_seconds):
+    logs = describe_logs(1_200_000, 1)
+    return plan_logs(
+        msgspec.structs.replace(logs, order=RowOrder(shuffles_blocks=True)),
+        model={"parameter_count": 100_000},
+        training={"shard_count": 1, "epoch_count": 2, "round_count": 2},
+        workers={"lifetime_seconds": lifetime_seconds},
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task cannot span two lifetimes")
+def test_accepted_lifetime_suffices_for_a_shuffled_task_at_half_the_predicted_speed():
+    task_seconds = float(re.search(r"task takes about (\S+)", plan_shuffled_logs(1).refusals[0])[1])
+    plan = next(plan for plan in map(plan_shuffled_logs, range(10, 900, 5)) if not plan.refusals)
+    history = simulate(
+        Scenario(
+            shard_count=1,
+            round_count=plan.round_count,
+            lifetime_seconds=plan.lifetime_seconds,
+            workload=Workload(input_bytes=100 * 128, train_seconds=2 * task_seconds),
+            max_resume_count=0,
+        )
+    ).history
+    assert history.final_state == "succeeded", history.final_reason

@@ -12,6 +12,7 @@ from scatterfit.service.runs import follow
 from scatterfit.service.runs.reader import VersionReader, wait_for_version
 from scatterfit.service.status import read_status
 from simulation.faults import Fault
+from simulation.limits import MAX_STALL_DELAY_SECONDS
 from tests.simulation.test_blocked_writes import block_writes, simulate_stall
 from tests.simulation.test_repair import ONE_LEVEL, SimulatedRun
 
@@ -70,3 +71,12 @@ def test_reader_ends_at_a_stall_that_nobody_records(platform_start_time, max_sec
         run.operate(read_last_version)
     assert run.world.loop.now < start_time + max_seconds
     assert run.operate(read_states) == ["running"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watchdog restarts it first")
+def test_detached_run_whose_workers_all_die_is_stalled_on_time():
+    kill = Fault("kill", methods=("start",), max_count=math.inf)
+    limits = LimitsConfig(stall_timeout_seconds=10)
+    run = SimulatedRun(replace(ONE_LEVEL, faults=(kill,), limits=limits))
+    run.world.loop.run_until(lambda: False, limits.stall_timeout_seconds + MAX_STALL_DELAY_SECONDS)
+    assert run.get_status().state == "stalled"

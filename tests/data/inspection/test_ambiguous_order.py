@@ -1,5 +1,6 @@
 """Rows whose order only `data.time` can tell from a sort key or a partition key."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -70,3 +71,12 @@ def test_hour_partition_keeps_its_order_under_any_name(key):
 def test_unrelated_or_equal_partitions_are_interleaved(correlation, partition_count):
     write_partitions("region", correlation, partition_count, partition_count)
     assert inspect_job("logs", categorical=NAMES[1:3]).train.order.file_groups
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the feature looks like a sort key")
+def test_feature_that_changes_in_steps_keeps_file_order_without_a_declared_time():
+    rows = generate_rows()
+    rankers = 5 * np.arange(len(rows)) // len(rows)
+    write_parts(np.column_stack([rows, rankers]), "logs/part-{}", 10)
+    with suppress(InvalidInputError):
+        assert not inspect_job("logs", categorical=NAMES[1:5]).train.order.is_mixed

@@ -328,3 +328,38 @@ def test_every_round_has_rows_if_a_filter_keeps_few_days(monkeypatch, kept_days)
     counts = [len(labels) for labels, _ in read_rounds(dataset, storage, 4)]
     assert sum(counts) == 10_000 * len(kept_days)
     assert min(counts) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like sorted labels")
+def test_lasting_large_rise_of_the_click_rate_keeps_file_order():
+    rates = np.where(np.arange(ROW_COUNT) < 0.9 * ROW_COUNT, 0.005, 0.4)
+    assert inspect_rows({"part": generate_rows(click_rate=rates)})[0].order == FILE_ORDER
+
+
+def generate_grouped_rows(row_count, effects, seed):
+    """Return rows that are sorted by `group`, with the logit `effects[group, ad]`."""
+    generator = np.random.default_rng(seed)
+    groups = np.sort(generator.integers(0, len(effects), row_count))
+    ads = generator.integers(0, effects.shape[1], row_count)
+    labels = generator.random(row_count) < 1 / (1 + np.exp(1.5 - effects[groups, ads]))
+    return pa.table({"label": labels, "ad": ads, "group": groups})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sort key is not detected")
+@pytest.mark.parametrize(
+    ("effect_shape", "deviation", "columns"),
+    [((4, 100), 1.0, ["ad"]), ((800, 1), 1.5, ["ad", "group"])],
+    ids=["key is no feature", "small groups"],
+)
+def test_grouped_rows_give_the_gain_of_shuffled_ones(effect_shape, deviation, columns):
+    generator = np.random.default_rng(9)
+    effects = generator.normal(0, 0.6, 100) + generator.normal(0, deviation, effect_shape)
+    train = generate_grouped_rows(ROW_COUNT, effects, seed=0)
+    holdout = generate_grouped_rows(20_000, effects, seed=1)
+
+    def measure_gain(**keys):
+        data = {"train": train, "holdout": holdout, "categorical": columns} | keys
+        job = {"data": data, "training": {"shard_count": 4, "tune": False}}
+        return 1 - scatterfit.train_reference(job).metrics.normalized_entropy
+
+    assert measure_gain() > 0.98 * measure_gain(shuffle=True)

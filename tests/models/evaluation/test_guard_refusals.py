@@ -2,7 +2,9 @@
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
+from pyarrow import csv, parquet
 
 import scatterfit
 from scatterfit.errors import ModelError
@@ -42,6 +44,28 @@ def test_partitions_with_the_same_rows_do_not_diverge(tmp_path):
         (tmp_path / f"logs/region={index}/part.tsv").hardlink_to(path)
     job = {
         "data": {"train": tmp_path / "logs"},
+        "model": {"parameter_count": 1_000_000},
+        "training": {"shard_count": 4, "tune": False},
+    }
+    assert scatterfit.train_reference(job).row_count == 16_000_000
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=ModelError, reason="the copies are not detected")
+def test_partitions_whose_rows_differ_in_two_fields_do_not_diverge(tmp_path):
+    names = [f"field_{index}" for index in range(39)]
+    rows = csv.read_csv(
+        pa.BufferReader(generate_text(Workload(), 0, 1_000_000, 1_000_000)),
+        csv.ReadOptions(column_names=["label", *names]),
+        csv.ParseOptions(delimiter="\t"),
+    )
+    parquet.write_table(rows, tmp_path / "part", row_group_size=50_000)
+    for index in range(16):
+        (directory := tmp_path / f"logs/region={index}/server={index}").mkdir(parents=True)
+        (directory / "part").hardlink_to(tmp_path / "part")
+    columns = {"numeric": names[:13], "categorical": [*names[13:], "region", "server"]}
+    job = {
+        "data": {"train": tmp_path / "logs", **columns},
         "model": {"parameter_count": 1_000_000},
         "training": {"shard_count": 4, "tune": False},
     }

@@ -2,6 +2,7 @@
 
 import datetime
 import random
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from deltalake import DeltaTable, write_deltalake
 from msgspec.structs import replace
 from pyiceberg.manifest import write_manifest_list
 
+from scatterfit.errors import InvalidInputError
 from tests.service.submission.test_table_selection import create_iceberg_table
 from tests.service.submission.time_helpers import (
     assert_ascending,
@@ -335,3 +337,16 @@ def test_rewritten_file_keeps_its_position(values, is_delta, keys):
     (table or DeltaTable("table")).delete("row_id = 2")
     assert_needs_time(get_path(table))
     assert list_row_ids(get_path(table), time="row_id") == [0, 1, *range(3, 16)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit looks like new rows")
+@pytest.mark.parametrize("operation", ["backfill", "rewrite"])
+def test_table_without_a_declared_time_is_read_in_time_order_or_refused(operation):
+    table = Table("delta")
+    table.append_rows(range(4, 8))
+    if operation == "backfill":
+        table.append_rows(range(4))
+    else:
+        write_deltalake("table", create_rows([6, 7, 4, 5]), mode="overwrite")
+    with suppress(InvalidInputError):
+        assert_ascending("table")

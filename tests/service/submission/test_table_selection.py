@@ -353,13 +353,14 @@ def test_footer_of_another_writer_needs_no_listing_of_the_metadata(model_name):
     assert len(list_restricted_prefix("a.parquet", "", Path("rows.parquet").read_bytes())) == 1
 
 
-def list_restricted_prefix(name, pattern, content=b"content"):
-    class RestrictedStore(MemoryStore):
-        async def list_objects(self, prefix):
-            if not prefix.key.startswith("table/data/"):
-                raise StoreError("AccessDenied")
-            return await super().list_objects(prefix)
+class RestrictedStore(MemoryStore):
+    async def list_objects(self, prefix):
+        if not prefix.key.startswith("table/data/"):
+            raise StoreError("AccessDenied")
+        return await super().list_objects(prefix)
 
+
+def list_restricted_prefix(name, pattern, content=b"content"):
     client = StoreClient(RestrictedStore(), random.Random(0))
     for key in ("metadata/v1.metadata.json", f"data/{name}"):
         asyncio.run(client.put(Location("logs", f"table/{key}"), content))
@@ -440,3 +441,30 @@ def test_iceberg_tells_the_null_partition_from_the_empty_string(value, expected)
     rows = pa.table({"row_id": [0, 1, 2], "campaign": [None, "", "c"]})
     create_iceberg_table("table", rows.schema, ["campaign"]).append(rows)
     assert read_row_ids(f"table/campaign={value}") == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing there refers to the table")
+def test_iceberg_data_path_selects_no_replaced_file():
+    properties = {"write.data.path": Path("files").absolute().as_uri()}
+    table = create_iceberg_table("table", create_row(0).schema, **properties)
+    table.append(create_row(0))
+    table.overwrite(create_row(1))
+    with suppress(InvalidInputError):
+        assert read_row_ids("files") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="add_files changes no data file")
+def test_deleted_file_of_add_files_is_not_selected_if_the_metadata_cannot_be_listed():
+    table = create_iceberg_table("table", create_row(0).schema)
+    Path("table/data").mkdir()
+    for row_id in range(2):
+        path = Path(f"table/data/{row_id}.parquet").absolute()
+        pq.write_table(create_row(row_id), path)
+        table.add_files([path.as_uri()])
+    table.delete("row_id = 0")
+    client = StoreClient(RestrictedStore(), random.Random(0))
+    for path in filter(Path.is_file, Path("table").rglob("*")):
+        asyncio.run(client.put(Location("logs", str(path)), path.read_bytes()))
+    with suppress(InvalidInputError):
+        files = asyncio.run(list_input_files(["s3://logs/table/data/"], client))
+        assert [Path(file.name).name for file in files] == ["1.parquet"]

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from llvmlite.binding import get_host_cpu_features
 
 import scatterfit
 from tests.jobs import run_command, run_json_command, write_job
@@ -77,3 +78,16 @@ def test_missing_torch_is_explained(tmp_path, monkeypatch):
     monkeypatch.setitem(sys.modules, "torch", None)
     with pytest.raises(scatterfit.errors.InvalidJobError, match=r"scatterfit\[torch\]"):
         scatterfit.train_reference(write_job(tmp_path, model={"type": "dcn"}))
+
+
+@requires_torch
+@pytest.mark.skipif(not get_host_cpu_features().get("avx2"), reason="the CPU has no AVX2")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="PyTorch selects its kernels")
+def test_dcn_has_the_same_digest_on_two_cpu_types(tmp_path, monkeypatch):
+    job = write_job(tmp_path, 500, model={"type": "dcn"}, training={"tune": False})
+    digests = set()
+    for capability in ("default", "avx2"):
+        monkeypatch.setenv("ATEN_CPU_CAPABILITY", capability)
+        digests.add(run_json_command(tmp_path, "reference", job)["model_digest"])
+    if len(digests) > 1:  # An `AssertionError` means that the command failed.
+        pytest.fail(f"the digests differ: {digests}")

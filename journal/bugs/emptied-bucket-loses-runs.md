@@ -1,0 +1,14 @@
+# An emptied bucket loses committed versions and schedules
+
+**Found by:** a model that reviewed the documented limits.
+
+**Symptom:** After one of several buckets is emptied, a run's version is damaged. If it was the first bucket, the run
+and all schedules are gone.
+
+**Cause:** Only the registry and its models have a mirror.
+
+**Status:** open. A mirror of runs was not tried. One of schedules was [rejected](../lost-buckets.md), because it could
+restore a removed schedule.
+
+**Test:** `tests/nightly/test_lost_buckets.py::test_committed_version_of_a_run_is_readable_after_one_bucket_is_emptied`
+and `tests/nightly/test_lost_buckets.py::test_schedule_exists_after_the_first_bucket_is_emptied` are expected to fail.
