@@ -68,6 +68,12 @@ def test_one_undated_week_may_end_in_a_low_weekend(holdout_level):
     assert fit_levels(0, -0.6 * (DAYS >= 10), holdout_level).basis == "all rows"
 
 
+@pytest.mark.parametrize("times", [None, list_times(14, 2)], ids=["undated", "dated"])
+@pytest.mark.parametrize("ratio", [0.25, 0.4])
+def test_low_last_rows_are_accepted_if_the_holdout_has_the_earlier_rate(ratio, times):
+    assert fit_levels(0, np.log(ratio) * (DAYS >= 12), 0, facts=LogFacts(times=times))
+
+
 @pytest.mark.parametrize("hour", range(0, 24, 2))
 def test_single_day_with_a_daily_cycle_is_never_refused(hour):
     phases = (DAYS / 14 + hour / 24) % 1

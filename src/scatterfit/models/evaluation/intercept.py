@@ -51,7 +51,7 @@ MEMORIZATION_FACTOR = 3
 MEMORIZATION_RESOLUTION = 2**-7
 MIN_HIDDEN_TREND = 0.04
 """A trend that is closer to the other estimates of the level is within their error."""
-MIN_TEMPORARY_RATIO = 0.5
+MIN_TEMPORARY_RATIO = 0.2
 """A deeper plateau that the holdout lacks may have lost its labels, which no offset repairs."""
 
 
