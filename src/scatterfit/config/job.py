@@ -172,8 +172,11 @@ def describe_settings(job: Job) -> dict[str, Any]:
     settings["data"].pop("table_schemas", None)
     settings["data"].pop("path_templates", None)
     settings["data"].pop("undelayed_labels", None)
-    if settings["training"].pop("tuned"):  # As a job, these settings must give the same model.
+    # As a job, these settings must give the same model, or `load_job` must refuse them.
+    if tuned := job.training.tuned:
         settings["training"]["tune"] = False
+    if not (tuned and tuned.has_different_heads):
+        del settings["training"]["tuned"]
     if job.model.type in BUILT_IN_TYPES:  # The package of another type may not be installed here.
         for name in ("model", "training"):
             for key in list_unused_keys(getattr(job, name), job.model.type):
@@ -332,7 +335,10 @@ def load_job_template(
     if job.model.pinned is not msgspec.UNSET:
         raise InvalidJobError("model.pinned is set at submission: remove it from the job")
     if job.training.tuned is not None:
-        raise InvalidJobError("training.tuned is set by tuning: remove it from the job")
+        raise InvalidJobError(
+            "training.tuned is set by tuning: remove it from the job. Each value of [training] "
+            "then applies to every head. To repeat a run with tuned heads, use its original job"
+        )
     if job.data.path_templates and not isinstance(source, Job):
         raise InvalidJobError("data.path_templates is set by load_job: remove it from the job")
     for key in ("features", "is_holdout", "undelayed_labels", "table_schemas"):

@@ -83,6 +83,12 @@ class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
     heads: tuple[TunedHead, ...] = ()
     """One per label, if there are several. Each preceding value is then the largest of these."""
 
+    @property
+    def has_different_heads(self) -> bool:
+        """Whether two heads have different values, which the keys of a job cannot express."""
+        keys = self.get_training_values()
+        return any(len({getattr(head, key) for head in self.heads}) > 1 for key in keys)
+
     def get_training_values(self) -> dict[str, Any]:
         """Return the chosen keys of `[training]`."""
         keys = TunedHead.__struct_fields__

@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 import scatterfit
+from scatterfit.config.job import apply_tuned_settings, describe_settings, load_job
 from scatterfit.config.model import TunedHead, TunedSettings
 from scatterfit.data.inspection import order_choice
+from scatterfit.errors import InvalidJobError
 from tests.models import known_truth
 
 LABELS = ["clicked", "converted"]
@@ -100,3 +102,22 @@ def test_head_values_apply_only_to_keys_that_tuning_has_chosen():
     tuned = TunedSettings(row_count=9, linear_learning_rate=0.4, heads=heads)
     assert tuned.get_head_values(1) == {"linear_learning_rate": 0.2}
     assert tuned.describe() == "linear_learning_rate = 0.4 (by label: [0.4, 0.2]) (on 9 rows)"
+
+
+def describe_tuned_job(*linear_rates):
+    data = {"train": "logs", "label": LABELS, "categorical": ["ad"]}
+    job = load_job({"data": data, "model": {"type": "deepfm"}})
+    heads = tuple(TunedHead(rate, 0.1, 1) for rate in linear_rates)
+    tuned = TunedSettings(row_count=9, linear_learning_rate=max(linear_rates), heads=heads)
+    return describe_settings(apply_tuned_settings(job, tuned))
+
+
+def test_settings_have_the_values_of_each_head_if_they_differ():
+    assert load_job(describe_tuned_job(0.4, 0.4)).training.linear_learning_rate == 0.4
+    heads = describe_tuned_job(0.4, 0.2)["training"]["tuned"]["heads"]
+    assert [head["linear_learning_rate"] for head in heads] == [0.4, 0.2]
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="no job key applies to one head")
+def test_settings_with_different_heads_are_a_valid_job():
+    assert load_job(describe_tuned_job(0.4, 0.2))
