@@ -15,7 +15,9 @@ import pyarrow.parquet as pq
 import pytest
 
 import scatterfit
+from scatterfit.errors import InvalidInputError
 from scatterfit.service.serving.inference_protocol import decode_request, describe_signature
+from tests.service.serving.logs import export_model, generate_rows
 
 STRINGS = pa.list_(pa.string())
 FLAT_TYPES = {
@@ -74,7 +76,7 @@ def generate_record(rng):
 
 def resolve_value(value, keys, default):
     if value is None or not keys:
-        return value
+        return default if keys else value
     if isinstance(value, list):
         return [resolve_value(item, keys, default) for item in value]
     return resolve_value(value[keys[0]], keys[1:], default) if keys[0] in value else default
@@ -190,7 +192,7 @@ def test_row_has_the_prediction_of_the_file_in_any_request(file_format, seed):
         assert scatterfit.evaluate(model, source).metrics.log_loss == pytest.approx(loss)
 
 
-def test_typed_file_without_a_field_has_its_serving_value_where_the_parent_is_not_null():
+def test_typed_file_without_a_field_has_its_serving_value_in_every_row():
     rng = random.Random(0)
     model = train_model(rng, "parquet", SERVING_VALUES)
     types = NESTED_TYPES | {
@@ -204,3 +206,23 @@ def test_typed_file_without_a_field_has_its_serving_value_where_the_parent_is_no
     pq.write_table(table, "rows.parquet")
     for source in ("rows.parquet", table, table.to_pylist(), pl.from_arrow(table).to_dicts()):
         np.testing.assert_array_equal(model.predict(source), expected)
+
+
+@pytest.mark.parametrize(("null_count", "row_count"), [(1, 1), (600, 50)])
+def test_renamed_key_is_refused_although_training_had_nulls(null_count, row_count):
+    rows = generate_rows(2000)[["label", "price", "ad", "site"]]
+    model = export_model("model", {"train": rows.assign(site=rows.site[null_count:])})
+    rows = rows[:row_count]
+    expected = model.predict(rows.assign(site=None))
+    records = rows.drop(columns="site").to_dict("records")
+    np.testing.assert_array_equal(model.predict(records), expected)
+    with pytest.raises(InvalidInputError, match="'site'"):
+        model.predict(rows.rename(columns={"site": "site_name"}).to_dict("records"))
+
+
+def test_feature_is_not_the_parent_of_a_flat_column_with_its_prefix():
+    rows = generate_rows(1000).rename(columns={"site": "ad.size"})
+    model = export_model("model", {"train": rows, "numeric": [], "categorical": ["ad", "ad.size"]})
+    expected = model.predict({"ad": [1, 2], "ad.size": ["a.com", None]})
+    records = [{"ad": 1, "ad.size": "a.com"}, {"ad": 2}]
+    np.testing.assert_array_equal(model.predict(records), expected)
