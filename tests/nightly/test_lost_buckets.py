@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 import pytest
 
-from scatterfit.errors import InvalidJobError, StoreError
+from scatterfit.errors import BucketNotFoundError, InvalidJobError, StoreError
 from scatterfit.nightly.manual_entries import promote_manually, roll_back_registry
 from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import promote_run
@@ -275,3 +275,26 @@ def test_gate_restores_the_slices_of_one_model_at_a_time(monkeypatch):
 
     asyncio.run(promote_after_loss())
     assert model_counts == [1] * 16
+
+
+@pytest.mark.parametrize("error_type", [BucketNotFoundError, StoreError])
+def test_removed_bucket_of_a_withdrawn_model_blocks_no_entry(error_type, monkeypatch):
+    deployment = Deployment(2)
+    buckets = deployment.buckets
+    asyncio.run(deployment.promote_night())
+    deployment.buckets = (*buckets, "removed")
+    asyncio.run(deployment.promote_night())
+    deployment.buckets = buckets
+
+    async def send_request(method, location, *arguments, **keywords):
+        if location.bucket == "removed":
+            raise error_type("the bucket is unavailable")
+        return await method(location, *arguments, **keywords)
+
+    for name in ("get", "head", "create", "list_objects"):
+        method = getattr(deployment.client, name)
+        monkeypatch.setattr(deployment.client, name, partial(send_request, method))
+    entry = asyncio.run(deployment.roll_back(1))
+    assert entry.restored_number == 1
+    asyncio.run(deployment.assert_model_is_readable(entry))
+    assert asyncio.run(deployment.promote_night()).model_number == 4

@@ -99,12 +99,13 @@ def test_each_head_trains_on_a_row_once(labels, cutoff):
         assert len(ids) >= (1 if is_exact else 0.98) * len(expected[name])
 
 
-def test_late_original_supersedes_a_listed_retry_that_is_not_trained():
+@pytest.mark.parametrize(("last_day", "id_step"), [(8.2, 1), (8.9, 8)])
+def test_late_original_supersedes_a_listed_retry_that_is_not_trained(last_day, id_step):
     platform = ToyPlatform()
     Path("rows").mkdir()
     ROWS[ROWS.clicked].to_parquet("clicked")
     rows = ROWS.drop(columns=BOTH_LABELS)
-    is_late = rows.ts.between(START + 8.1 * DAY, START + 8.9 * DAY) & (rows.id % 8 == 0)
+    is_late = rows.ts.between(START + 8.1 * DAY, START + last_day * DAY) & (rows.id % id_step == 0)
     rows.assign(ts=rows.ts + pd.to_timedelta(is_late * 1, "s")).to_parquet("rows/first")
     train_night(platform, 9, ["clicked"])
     rows[is_late].to_parquet("rows/late")

@@ -30,7 +30,7 @@ async def roll_back_registry(
     entry = await registry.select_entry(number)
     await _restore_model(client, buckets, name, entry.run_id)
     await restore_missing_entries(client, buckets, name, reserves_numbers=True)
-    await restore_recent_models(client, buckets, name)
+    await restore_recent_models(client, buckets, name, is_best_effort=True)
     return await registry.serve_model(
         replace(entry, restored_number=entry.restored_number or entry.number)
     )

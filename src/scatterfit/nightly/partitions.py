@@ -46,7 +46,8 @@ def _list_transient_names(times: Mapping[str, set[int]], interval: int) -> set[s
     """Return the sibling directories that name a period or a write, and no source of rows.
 
     Those of periods, such as months, replace each other. That of a write, such as an export's id,
-    lasts for one run, and a later run has a new one.
+    lasts for one run, and a later run has a new one. Beside a sibling that persists, two such
+    names may be a missing source and a new one, so only those of three runs are writes.
     """
     all_times = set(chain(*times.values()))
     if len(times) > 1 and len(all_times) == sum(map(len, times.values())):
@@ -54,7 +55,17 @@ def _list_transient_names(times: Mapping[str, set[int]], interval: int) -> set[s
     brief_names = {name for name, values in times.items() if max(values) - min(values) < interval}
     second_time = min(all_times) + interval
     has_new_name = any(max(times[name]) >= second_time for name in brief_names)
-    return brief_names if has_new_name else set()
+    if not has_new_name:
+        return set()
+    last_time = max(all_times)
+    if len({(last_time - max(times[name])) // interval for name in brief_names}) >= 3:
+        return brief_names
+    persistent_keys = {
+        name.rpartition("=")[0]
+        for name in times.keys() - brief_names
+        if last_time - max(times[name]) < interval
+    }
+    return {name for name in brief_names if name.rpartition("=")[0] not in persistent_keys}
 
 
 def list_missing_partitions(

@@ -137,6 +137,31 @@ def test_feed_that_has_ended_is_awaited_at_most_once(last_day):
             scheduled.train_date(get_date(day + 1))
 
 
+@pytest.mark.parametrize("layout", ["region=NAME", "NAME", "region=NAME/hour=%H"])
+def test_new_sibling_does_not_replace_a_missing_one_on_the_second_date(layout):
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+
+    def write_regions(day, *names):
+        for name in names:
+            write_hours([24 * day], f"logs/dt=%Y-%m-%d/{layout.replace('NAME', name)}/part")
+
+    write_regions(0, "asia", "eu", "us")
+    scheduled.train_date(get_date(1))
+    write_regions(1, "asia", "eu", "unknown")
+    assert is_waiting(scheduled, get_date(2))
+    write_regions(1, "us")
+    assert not is_waiting(scheduled, get_date(2))
+
+
+def test_export_ids_beside_a_persistent_directory_are_not_awaited():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    for day, export_id in enumerate("uv"):
+        for name in ("manual", f"export_id={export_id}"):
+            write_hours([24 * day], f"logs/dt=%Y-%m-%d/{name}/part")
+    scheduled.train_date(get_date(1))
+    assert not is_waiting(scheduled, get_date(2))
+
+
 def test_accepted_gap_at_the_end_of_a_day_is_not_awaited_again():
     scheduled = ScheduledJob(**RANGES)
     write_hours(set(range(0, 120, 4)) - {68})
