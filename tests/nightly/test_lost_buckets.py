@@ -10,7 +10,7 @@ from unittest.mock import patch
 import pytest
 
 import scatterfit
-from scatterfit.errors import DamagedVersionError, InvalidJobError, StoreError
+from scatterfit.errors import BucketNotFoundError, DamagedVersionError, InvalidJobError, StoreError
 from scatterfit.nightly.manual_entries import promote_manually, roll_back_registry
 from scatterfit.nightly.missing_entries import restore_missing_entries
 from scatterfit.nightly.promotion import promote_run
@@ -304,3 +304,26 @@ def test_schedule_exists_after_the_first_bucket_is_emptied():
     scatterfit.schedule(job, first_date=datetime.date(2100, 1, 1), platform=platform)
     platform.store.restore_bucket(platform.buckets[0], {})
     assert [status.name for status in scatterfit.list_schedules(platform=platform)] == ["clicks"]
+
+
+@pytest.mark.parametrize("error_type", [BucketNotFoundError, StoreError])
+def test_removed_bucket_of_a_withdrawn_model_blocks_no_entry(error_type, monkeypatch):
+    deployment = Deployment(2)
+    buckets = deployment.buckets
+    asyncio.run(deployment.promote_night())
+    deployment.buckets = (*buckets, "removed")
+    asyncio.run(deployment.promote_night())
+    deployment.buckets = buckets
+
+    async def send_request(method, location, *arguments, **keywords):
+        if location.bucket == "removed":
+            raise error_type("the bucket is unavailable")
+        return await method(location, *arguments, **keywords)
+
+    for name in ("get", "head", "create", "list_objects"):
+        method = getattr(deployment.client, name)
+        monkeypatch.setattr(deployment.client, name, partial(send_request, method))
+    entry = asyncio.run(deployment.roll_back(1))
+    assert entry.restored_number == 1
+    asyncio.run(deployment.assert_model_is_readable(entry))
+    assert asyncio.run(deployment.promote_night()).model_number == 4
