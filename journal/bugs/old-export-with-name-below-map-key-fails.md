@@ -8,5 +8,6 @@
 returned the field's text, which was then parsed as a struct.
 
 **Fix:** Before feature version 6, a name whose stored type is a struct or a map ends with its key, as it did in training.
+The first attempt covered only Arrow input, so dicts and pandas still failed.
 
 **Test:** `test_a_name_keeps_the_type_that_it_had_in_feature_version_5` in `tests/data/expressions/test_dotted_map_keys.py`.

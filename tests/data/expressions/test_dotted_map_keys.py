@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.formats.frames.object_columns import select_members
 from scatterfit.errors import InvalidInputError
 from tests.data.expressions.test_format_independence import (
     compute_expected_rows,
@@ -66,6 +67,7 @@ def test_a_misspelled_field_below_a_stored_key_is_refused():
 def test_a_name_keeps_the_type_that_it_had_in_feature_version_5(trained_type, expected):
     name = "tags.user.city"
     features = replace(get_features(CONFIG), version=5, column_types={name: trained_type})
-    config = replace(CONFIG, features=features)
+    config = replace(CONFIG, features=replace(features, object_paths=("tags.MAP",)))
     values = select_values(name, [{"user": {"city": "Rome"}}], CITY_STRUCT, config)
-    assert values.to_pylist() == [expected]
+    members = select_members([{"user": {"city": "Rome"}}], name, "user.city", config, None, False)
+    assert values.to_pylist() == members == [expected]

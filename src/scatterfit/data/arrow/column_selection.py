@@ -17,7 +17,7 @@ from scatterfit.data.arrow.maps import (
     is_map_type,
     look_up_key,
 )
-from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.columns import ends_with_map_key, get_features
 from scatterfit.data.schema import (
     ColumnFinder,
     ColumnPath,
@@ -31,8 +31,6 @@ from scatterfit.errors import InvalidInputError
 
 FieldPath = tuple[str, ...]
 """The names of nested struct fields, from the outside in. Lists between them have no name."""
-
-_OBJECT_TYPES = ("MAP(", "STRUCT(")
 
 
 class _MapKey(str):
@@ -141,10 +139,7 @@ class ColumnSelector:
         """Return each map key with which `field_name` may start, and the rest."""
         while is_list_type(value_type) and not is_map_type(value_type):
             value_type = value_type.value_type
-        features = get_features(self._config)
-        # Before feature version 6, a name ended with its key, and had the type of the map's values.
-        trained_type = features.column_types.get(name, "") if features.version < 6 else ""
-        can_continue = pa.types.is_nested(value_type) and not trained_type.startswith(_OBJECT_TYPES)
+        can_continue = pa.types.is_nested(value_type) and not ends_with_map_key(self._config, name)
         parts = field_name.split(".") if can_continue else []
         splits = [(".".join(parts[:i]), ".".join(parts[i:])) for i in range(1, len(parts))]
         return [*splits, (field_name, None)]

@@ -47,6 +47,16 @@ def get_features(config: DataConfig) -> FeatureSpec:
     return config.features or create_released_spec(tuple(config.list_field_names()), numeric_count)
 
 
+def ends_with_map_key(config: DataConfig, name: str) -> bool:
+    """Return whether training took all of `name` below a map for one key of nested values.
+
+    It did before feature version 6, and stored the type of those values for `name`.
+    """
+    features = get_features(config)
+    is_object = features.column_types.get(name, "").startswith(("MAP(", "STRUCT("))
+    return is_object and features.version < 6
+
+
 def is_sparse_column(config: DataConfig, name: str) -> bool:
     """Return whether the input column `name` is known to have had missing values in training."""
     features = get_features(config)

@@ -26,6 +26,8 @@ class MemberSelector:
     is_json: bool
     """Whether training read JSON, in which a list of entries is no map."""
     ignores_case: bool = True
+    ends_with_map_key: bool = False
+    """Whether the rest of the name is one key at the first map."""
     has_key: bool = False
     """Whether any object had the key, even with None."""
     has_value: bool = False
@@ -62,7 +64,7 @@ class MemberSelector:
         if member is not ABSENT and (member is not None or self.default is not None):
             self.has_value = self.has_value or _has_value(member)
             return member
-        key = path
+        key = "" if is_map and self.ends_with_map_key else path
         while key := key.rpartition(".")[0]:
             parent = get_member(value, key, ignores_case)
             if parent is not ABSENT and not (is_map and np.isscalar(parent)):

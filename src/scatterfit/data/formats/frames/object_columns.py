@@ -6,7 +6,7 @@ from typing import Any, Final, Literal
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
-from scatterfit.data.features.columns import get_features, is_sparse_column
+from scatterfit.data.features.columns import ends_with_map_key, get_features, is_sparse_column
 from scatterfit.data.formats.frames.json_objects import find_replacing_keys, list_object_keys
 from scatterfit.data.formats.frames.members import MemberSelector, is_json_text
 from scatterfit.data.json_paths import check_renamed_key, split_sibling_keys
@@ -91,6 +91,7 @@ def select_members(
     map_paths = resolve_object_paths(features, name)[1]
     # As in a JSON file, letter case matters, unless no row has the exact key.
     selector = MemberSelector(default, map_paths, is_json, ignores_case=not is_json)
+    selector.ends_with_map_key = ends_with_map_key(config, name)
     members = [selector.select_member(value, path, is_list) for value in values]
     other_keys = (fold_name(key) for key in known_keys if key != path)
     if is_json and not selector.has_value and fold_name(path) not in other_keys:
