@@ -14,12 +14,17 @@ start, days without rare events and gaps after the last row. It refused a campai
 3. Its prediction is scaled by the rate in the same part of the other hours, days or weeks, whichever is lowest. That covers times
    that are cut to the hour, closed nights and weekends.
 4. It is refused if 30 are still missing, and if 20 are usual there regardless of the rows. The second limit accepts a bot's rows.
+5. It is accepted if the events of unselected rows are present as usual, unless 300 are missing and none matches, as after a change of the keys.
 
-If a filter keeps few rows, 30 matches take long. So an interval without any event of any row is also refused if both its
-neighbors and the cycles have 30. The rows that have an id are tested by the same function.
+Only the rows that a chain has not trained on can miss events. If the rows' times are cut to a unit, that unit's total must be low too.
+
+If a filter or a range keeps few rows, 30 matches take long. So an interval with under a tenth of the events of any row is also
+refused, by both its neighbors and the cycles of up to eight days around the rows. If it holds almost all selected rows and a third of their
+matches, the limit is a hundredth, because nothing shows how many rows the neighbors had. The rows that have an id are tested by the same function.
 
 A bin is a minute for up to three weeks of events, and at most 20 minutes. The owners count, because only they know the matches
 and the duplicates. The counts make an answer larger, so `LabelJoin.has_details` keeps the bytes of earlier runs for their repair.
+Those runs keep the hourly rule of their release.
 
 ## What was tried
 
@@ -38,6 +43,18 @@ and at a random time.
 The limit counts the events of the selected rows, so it is weaker for other jobs. Of about 120 losses of at least an hour and 100
 events of the whole stream, it accepted 12 under a filter that keeps 30% of the rows, 33 at 3%, and 46 within the windows of one
 selected day. It also accepted 10 if 3% of the events remained as late ones, and 26 in streams with a lull, half of them filtered to 5%.
+
+Step 5 and the comparison with other days came later. On 160 streams, they changed these counts (simulated):
+
+| Streams | Before | After |
+| --- | --- | --- |
+| Complete, with a selected fifth of the rows whose rate falls to 4%: refused | 64 | 0 |
+| Complete, with one selected day: refused | 4 | 0 |
+| An hour and 100 events lost, under a filter of 30%: accepted | 20 | 23 |
+| The same under a filter of 5% | 37 | 20 |
+
+Two attempts failed. Subtracting the events at both ends of every gap, for batches, accepted 8% of the losses. Cycles with equal weights
+for all bins took the days before a stream, which have only stray events, as evidence of closed hours.
 
 Hourly bins were rejected without a run, since they miss any gap of under two hours that covers no whole hour. So was a factor for
 each bin from the other days: rare events make it zero almost everywhere.

@@ -125,3 +125,19 @@ def test_a_json_file_of_events_may_lack_an_optional_key():
     with pytest.raises(InvalidInputError, match=r"list it in data\.optional_columns"):
         join_events()
     assert join_events(optional_columns=["id"]).unmatched_event_count == 1
+
+
+@pytest.mark.parametrize(
+    "choice", ["CASE WHEN version = 1 THEN {} ELSE {} END", "if(version = 1, {}, {})"]
+)
+def test_the_time_of_json_events_may_choose_between_two_keys(choice):
+    rows = pa.table({"id": IDS, "time": TIMES, "serial": IDS, "site": IDS % 7})
+    write_streams(StreamSettings(0, len(IDS)), {"rows": rows})
+    old = [f'{{"id": {i}, "version": 1, "seconds": {TIMES[i] // 10**6}}}' for i in IDS[:2000:2]]
+    new = [f'{{"id": {i}, "version": 2, "millis": {TIMES[i] // 1000}}}' for i in IDS[2000::2]]
+    Path("clicked").mkdir()
+    Path("clicked/part.jsonl").write_text("\n".join(old + new))
+    time = choice.format("epoch_ms(1000 * seconds)", "epoch_ms(millis)")
+    table = create_data_table("", ["clicked"])["events"]["clicked"] | {"derived": {"time": time}}
+    counts = join_streams(["clicked"], events={"clicked": table})[2].counts.labels["clicked"]
+    assert (counts.event_count, counts.unmatched_event_count) == (len(IDS) // 2, 0)

@@ -1,5 +1,6 @@
 """One rule accepts complete streams, and refuses them once an interval has lost its events."""
 
+from decimal import Decimal
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,7 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.key_kernels import hash_integer_keys
 from scatterfit.data.join.exchange import JoinTasks
+from scatterfit.data.join.lost_events import list_empty_hours
 from scatterfit.data.join.reading import KeyOrigin
 from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.errors import InvalidInputError
@@ -69,7 +71,7 @@ def generate_streams(seed):
     )
 
 
-def join_streams(streams, shard_count=1):
+def join_streams(streams, shard_count=1, row_ids=None, **join_fields):
     """Run the join's tasks on arrays. A negative id of an event is missing."""
     events = EventsConfig(input=(), key="id", time="time", window_seconds=(-300, streams.window))
     config = DataConfig(train=(), time="time", row_id="id", label="y", events={"y": events})
@@ -77,9 +79,10 @@ def join_streams(streams, shard_count=1):
     config = replace(config, label_cutoff=str(cutoff), filter="is_selected")
     file = InputFile("file", 1, time_kind="instant")
     stream = KeyInput(files=(file,), config=config, requires_times=True)
-    tasks = JoinTasks(
-        LabelJoin(stream, {"y": stream}, has_details=True), config, [file], shard_count
-    )
+    join = replace(LabelJoin(stream, {"y": stream}, has_details=True), **join_fields)
+    trained_intervals = ((-(2**62), join.trained_end_time),) * join.trained_file_count
+    train_file = replace(file, excluded_intervals=trained_intervals)
+    tasks = JoinTasks(join, config, [train_file], shard_count)
 
     def create_batch(stream_index, ids, seconds, excluded_count=0):
         return RowBatch(
@@ -93,8 +96,9 @@ def join_streams(streams, shard_count=1):
         )
 
     ids = np.flatnonzero(streams.is_selected)
+    keys = ids if row_ids is None else row_ids[ids]
     batches = [
-        create_batch(0, ids, streams.row_times[ids], len(streams.row_times) - len(ids)),
+        create_batch(0, keys, streams.row_times[ids], len(streams.row_times) - len(ids)),
         create_batch(1, streams.event_ids, streams.event_times),
     ]
     shards = range(shard_count)
@@ -169,6 +173,130 @@ def test_late_events_do_not_hide_a_gap():
     ids, times = streams.event_ids[is_kept], streams.event_times[is_kept]
     with pytest.raises(InvalidInputError, match="from 2026-03-02T06:0"):
         join_streams(streams._replace(event_ids=ids, event_times=times))
+
+
+def select_events(streams, is_kept):
+    ids, times = streams.event_ids[is_kept], streams.event_times[is_kept]
+    return streams._replace(event_ids=ids, event_times=times)
+
+
+def select_rows(streams, step):
+    return streams._replace(is_selected=np.arange(len(streams.row_times)) % step == 0)
+
+
+def test_late_events_do_not_hide_a_gap_under_a_filter():
+    streams = select_rows(generate_steady_streams(), 20)
+    is_kept = (streams.event_times // 3600 != 30) | (streams.event_ids % 21 == 0)
+    with pytest.raises(InvalidInputError, match="from 2026-03-02T06:"):
+        join_streams(select_events(streams, is_kept))
+
+
+def test_a_join_of_an_earlier_release_is_refused_for_lost_hours():
+    streams = generate_steady_streams()
+    join_streams(streams, has_details=False)
+    with pytest.raises(InvalidInputError, match="is missing the hour from 2026-03-02T06:00"):
+        join_streams(lose_events(streams, 30 * 3600, 42 * 3600, "removed"), has_details=False)
+
+
+@pytest.mark.parametrize("step", [2, 5, 20])
+@pytest.mark.parametrize("divisor", [13, 27, 101])
+def test_a_campaign_whose_rate_falls_is_accepted(step, divisor):
+    streams = select_rows(generate_steady_streams(), step)
+    is_affected = streams.is_selected[streams.event_ids] & (streams.event_times > 2 * DAY)
+    join_streams(select_events(streams, ~is_affected | (streams.event_ids % divisor == 0)))
+
+
+@pytest.mark.parametrize("kind", ["removed", "null", "changed"])
+def test_a_lost_day_is_refused_under_a_filter(kind):
+    streams = select_rows(generate_steady_streams(), 5)
+    with pytest.raises(InvalidInputError, match=r"is missing the events from 2026-03-0[23]"):
+        join_streams(lose_events(streams, 2 * DAY, 3 * DAY, kind))
+
+
+def test_other_days_show_the_closed_hours_of_the_only_selected_day():
+    streams = generate_steady_streams()
+    streams = select_events(streams, streams.event_times % DAY >= DAY / 4)
+    join_streams(streams._replace(is_selected=streams.row_times // DAY == 1))
+
+
+def test_a_campaign_that_continues_alone_is_accepted():
+    streams = select_rows(generate_steady_streams(), 25)
+    is_kept = streams.is_selected[streams.event_ids] | (streams.event_times // 7200 != 15)
+    join_streams(select_events(streams, is_kept))
+
+
+@pytest.mark.parametrize("start_time", [0, DAY])
+@pytest.mark.parametrize("late_step", [10**9, 500])
+def test_the_only_selected_day_is_compared_with_the_other_days(start_time, late_step):
+    streams = generate_steady_streams(mean_delay=120)
+    streams = streams._replace(is_selected=streams.row_times // DAY == 1)
+    streams = select_events(streams, streams.event_times >= start_time)
+    join_streams(streams)
+    is_kept = (streams.event_times // DAY != 1) | (streams.event_ids % late_step == 1)
+    with pytest.raises(InvalidInputError, match=r"is missing the events from 2026-03-0[12]"):
+        join_streams(select_events(streams, is_kept))
+
+
+@pytest.mark.parametrize("hours", [(30, 30.5), (0, 48)])
+def test_a_chain_needs_only_the_events_of_its_new_rows(hours):
+    chain = {"trained_file_count": 1, "trained_end_time": START_TIME + 2 * DAY * 10**6}
+    streams = lose_events(generate_steady_streams(), *np.multiply(hours, 3600), "removed")
+    join_streams(streams, **chain)
+    with pytest.raises(InvalidInputError, match="from 2026-03-03T12:00"):
+        join_streams(lose_events(streams, 60 * 3600, 61 * 3600, "removed"), **chain)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_events_with_the_time_of_a_daily_import_are_accepted(seed):
+    streams = generate_steady_streams(mean_delay=1200)
+    streams = streams._replace(row_times=4 * streams.row_times, window=3 * DAY, end_time=12 * DAY)
+    random = np.random.default_rng(seed)
+    days = (4 * streams.event_times // DAY + 1).astype(int)
+    times = days * DAY + random.uniform(0, 1200, 20)[days]
+    times += random.uniform(0, 300 * (seed % 2), len(days))
+    join_streams(select_events(streams._replace(event_times=times), times < streams.end_time))
+
+
+@pytest.mark.parametrize("unit", [3600, DAY])
+def test_rows_with_truncated_times_may_end_early(unit):
+    streams = generate_steady_streams()._replace(window=unit + 3600)
+    is_served = (streams.row_times < DAY + 0.6 * unit) | (streams.row_times >= DAY + unit)
+    streams = streams._replace(row_times=streams.row_times // unit * unit)
+    join_streams(
+        select_events(streams, is_served[streams.event_ids])._replace(is_selected=is_served)
+    )
+    with pytest.raises(InvalidInputError, match="is missing the events from 2026-03-02 to"):
+        join_streams(lose_events(streams, DAY, DAY + unit, "removed"))
+
+
+def test_an_empty_part_beside_other_files_declares_nothing():
+    names = ["00/part-0", "00/part-1", "01/part-0", "02/empty", "02/part-1"]
+    files = [InputFile(f"clicks/dt=2026-03-01/hour={name}.csv", 1) for name in names]
+    first_hour = START_TIME // (3600 * 10**6)
+    assert list_empty_hours(files, {1, 4}) == [first_hour + 1, first_hour + 2]
+
+
+@pytest.mark.parametrize("step", [1, 4])
+def test_row_ids_in_the_shortest_notation_of_a_double_are_refused(step):
+    streams = select_rows(generate_steady_streams(), step)
+    ids = np.random.default_rng(1).integers(10**16, 10**17, len(streams.row_times))
+    streams = streams._replace(event_ids=ids[streams.event_ids])
+    join_streams(streams._replace(is_selected=ids % 2 == 0), row_ids=ids)
+    rounded_ids = np.array([int(Decimal(repr(float(key)))) for key in ids.tolist()])
+    with pytest.raises(InvalidInputError, match="row_id 'id' has lost digits"):
+        join_streams(streams, row_ids=rounded_ids)
+
+
+def test_snowflake_ids_are_refused_only_if_they_are_rounded():
+    streams = generate_steady_streams()
+    random = np.random.default_rng(1)
+    servers = random.integers(6, size=len(streams.row_times))
+    sequences = random.integers(4, size=len(servers)) * (servers > 0)
+    ids = (2**38 + np.arange(len(servers))) << 22 | servers << 12 | sequences
+    streams = streams._replace(event_ids=ids[streams.event_ids])
+    join_streams(streams._replace(is_selected=servers == 0), row_ids=ids)
+    with pytest.raises(InvalidInputError, match="row_id 'id' has lost digits"):
+        join_streams(streams._replace(is_selected=servers < 3), row_ids=ids >> 8 << 8)
 
 
 @pytest.mark.parametrize("kind", ["bot", "repetitions", "hours", "days"])

@@ -94,6 +94,26 @@ def test_padding_is_ignored_in_text_and_in_bytes(text, size):
     }
 
 
+@pytest.mark.parametrize("kind", ["<i4", ">i4", "<i8", ">i8"])
+def test_binary_integers_have_distinct_keys(kind):
+    texts = [b"7.0", b"AB# ", b"AB#", b"N/A", b"12.0"]
+    others = [
+        int.from_bytes(t.ljust(4, b"\0"), order) for t in texts for order in ("little", "big")
+    ]
+    values = np.unique([*range(1, 2**17), *others]).astype(kind)
+    array = pa.array([value.tobytes() for value in values.view(f"V{values.itemsize}")])
+    keys = hash_keys(array.cast(pa.binary(values.itemsize)))
+    assert keys.all()
+    assert len(np.unique(keys[:, 0])) == len(values)
+
+
+def test_text_that_resembles_a_float_among_other_text_is_text():
+    texts = ["3.012345678901e234", "3.012345678901e235", "3.0a", "3.0b", "3.0c", None, "1.5e+03"]
+    keys = hash_keys(pa.array([*texts, "3.0d"]))
+    assert len(np.unique(keys[:, 0])) == len(keys)
+    assert tuple(keys[6].tolist()) == hash_value(1500)
+
+
 def test_the_last_bytes_of_a_uuid_are_no_padding():
     for ending in (b" ", b"\0", bytes(7)):
         key = uuid.UUID(bytes=b"abcdefgh\x80ijklmno"[: -len(ending)] + ending)

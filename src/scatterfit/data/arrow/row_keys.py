@@ -19,6 +19,7 @@ Keys = NDArray[np.uint64]
 
 _EXPONENT_PATTERN = r"^ *(-?[1-9](?:\.[0-9]+[eE]\+?|[eE]\+)[0-9]{1,3}) *$"
 """How programs print a large float. Without a point or a plus, the text may be hexadecimal."""
+_NUMBER_PATTERN = r"^ *-?[0-9]+(\.[0-9]+)?([eE][+-]?[0-9]+)? *$"
 
 
 def hash_keys(array: pa.Array) -> Keys:
@@ -58,14 +59,22 @@ def _hash_text(entries: pa.Array, indices: NDArray[np.int64], is_binary: bool) -
         texts = replace_views(entries).take(indices[rows]).cast(pa.large_binary())
         is_float = pc.match_substring_regex(texts, _EXPONENT_PATTERN).fill_null(False)
         floats = pc.ascii_trim(texts.filter(is_float).cast(pa.string()), " ").cast(pa.float64())
-        if not _is_exact(values := view_numbers(floats)).all():
+        is_exact = _is_exact(values := view_numbers(floats))
+        if not is_exact.all() and _has_mostly_numbers(entries, indices, keys):
             raise ColumnTypeError(
-                f"has the value {values[~_is_exact(values)][0]}, a float that is no exact integer; "
+                f"has the value {values[~is_exact][0]}, a float that is no exact integer; "
                 "write the key as integers or strings"
             )
-        rows = rows[is_float.to_numpy(zero_copy_only=False)]
-        keys[rows] = hash_integer_keys(values.astype(np.int64), True)
+        rows = rows[is_float.to_numpy(zero_copy_only=False)][is_exact]
+        keys[rows] = hash_integer_keys(values[is_exact].astype(np.int64), True)
     return keys
+
+
+def _has_mostly_numbers(entries: pa.Array, indices: NDArray[np.int64], keys: Keys) -> bool:
+    """Among other text, such as hexadecimal digits, a value resembles a float only by chance."""
+    texts = replace_views(entries).take(indices[keys.any(axis=1)]).cast(pa.large_binary())
+    number_count: int = pc.sum(pc.match_substring_regex(texts, _NUMBER_PATTERN)).as_py()
+    return 2 * number_count > len(texts)
 
 
 def _is_exact(values: NDArray[np.floating]) -> NDArray[np.bool_]:

@@ -33,13 +33,22 @@ def check_skipped_events(config: DataConfig, name: str, skipped_count: int) -> N
         )
 
 
+def estimate_own_event_count(
+    config: DataConfig, rows: HourCounts, events: HourCounts, excluded_row_count: int
+) -> float:
+    """Return the events in the rows' hours, times the share of the rows that a filter keeps."""
+    row_count = int(rows.counts.sum())
+    kept_share = row_count / (row_count + excluded_row_count) if config.filter else 1
+    return kept_share * int(events.counts[np.isin(events.hours, rows.hours)].sum())
+
+
 def check_keys(
     config: DataConfig,
     name: str,
     parts: Sequence[LabelSummary],
     rows: HourCounts,
     events: HourCounts,
-    excluded_row_count: int,
+    own_event_count: float,
 ) -> None:
     """Refuse a key that matches almost no row, although events occur in the rows' hours."""
     table = config.events[name]
@@ -50,9 +59,7 @@ def check_keys(
         )
     matched_count = sum(part.matched_row_count for part in parts)
     row_count = int(rows.counts.sum())
-    kept_share = row_count / (row_count + excluded_row_count) if config.filter else 1
-    concurrent_count = kept_share * events.counts[np.isin(events.hours, rows.hours)].sum()
-    min_count = min(MIN_MATCHED_EVENT_SHARE * concurrent_count, MIN_MATCHED_ROW_SHARE * row_count)
+    min_count = min(MIN_MATCHED_EVENT_SHARE * own_event_count, MIN_MATCHED_ROW_SHARE * row_count)
     if not matched_count or matched_count < min_count:
         raise InvalidInputError(
             f"data.events.{name}.key {table.key!r} matches almost nothing: {event_count:,} events "

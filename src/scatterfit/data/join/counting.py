@@ -19,6 +19,7 @@ from scatterfit.data.join.messages import (
     join_integers,
     sum_hour_counts,
 )
+from scatterfit.data.join.missing_hours import check_missing_hours
 from scatterfit.data.join.owner_kernels import MINUTE
 from scatterfit.data.join.spec import LabelJoin
 
@@ -39,13 +40,17 @@ def count_results(
         labels[name] = _count_label(config, hours, parts)
         if not len(row_hours.hours):  # The training reports that no row is selected.
             continue
-        checks.check_keys(config, name, parts, row_hours, hours, excluded_count)
+        own_count = checks.estimate_own_event_count(config, row_hours, hours, excluded_count)
+        checks.check_keys(config, name, parts, row_hours, hours, own_count)
         checks.check_delays(config, name, parts)
         if join.has_details:
-            check_key_classes(config, name, *(_sum_key_classes(details[i]) for i in (0, index)))
+            row_classes, event_classes = (_sum_key_classes(details[i]) for i in (0, index))
+            check_key_classes(config, name, row_classes, event_classes, parts, own_count)
             filled_indices = {i for part in details[index] for i in part.file_indices}
             empty_hours = list_empty_hours(join.events[name].files, filled_indices)
             check_lost_events(config, name, parts, labels[name].cutoff, empty_hours)
+        else:
+            check_missing_hours(config, name, join, row_hours, hours, labels[name].cutoff)
     checks.check_closed_rows(config, labels, min(s.first_training_time for s in sources))
     return JoinCounts(
         row_count=sum(summary.row_count for summary in summaries),

@@ -13,7 +13,16 @@ Series = NDArray[np.float64]
 
 MIN_PREDICTED_COUNT = 30
 """So many are not absent by chance, even if the rows' true rate is half of the usual one."""
+MIN_UNMATCHED_COUNT = 300
+"""Replaces that limit if the other rows have their events, since a campaign's rate may collapse."""
 MIN_USUAL_COUNT = 20
+MIN_OTHER_RATIO = 0.1
+"""Fewer events of other rows per match are no evidence of a complete stream."""
+STRAY_SHARE = 0.01
+MAX_PREDICTED_SHARE = 0.95
+MIN_RELEVANT_COUNT = 0.5
+MAX_REMAINING_MATCH_SHARE = 1 / 3
+BINS_PER_BATCH_BIN = 50
 MIN_DEFICIT_FACTOR = 10
 """The late events of a lost interval remain, because they are in other files."""
 MAX_BIN_EVENT_COUNT = 2
@@ -24,43 +33,131 @@ CYCLE_HOUR_COUNTS = (1, 24, 168)
 
 class Gap(NamedTuple):
     bins: slice
-    match_count: int
+    event_count: int
     expected_count: float
 
 
-def find_gap(predicted: Series, matches: Series, events: Series, hour_size: int) -> Gap | None:
-    """Return an interval that has almost no events, although no cycle explains that.
+def find_gap(
+    predicted: Series, relevant: Series, matches: Series, events: Series, hour_size: int
+) -> Gap | None:
+    """Return an interval that has almost no matches, although no cycle explains that.
 
     `matches` counts each row's first event, and `predicted` is their number if all rows had one
-    rate and one distribution of delays. `events` counts those of any key, without the usual share
-    of repetitions. An hour has `hour_size` bins.
+    rate and one distribution of delays. Only its part `relevant` can be missing. `events` counts
+    those of any key, without the usual share of repetitions. An hour has `hour_size` bins.
     """
     cycles = _Cycles(predicted, matches, hour_size)
-    balance = np.cumsum(predicted - MIN_DEFICIT_FACTOR * matches)
-    deficits = balance - np.minimum.accumulate(balance.clip(max=0))
+    deficits = _accumulate_deficits(predicted, matches)
     for levels in (deficits, _accumulate_while_empty(predicted, matches)):
         for bins in _iterate_rises(levels, MIN_PREDICTED_COUNT / 4):
             count = float(matches[bins].sum())
             margin = MIN_DEFICIT_FACTOR * count
             expected_count, usual_count = cycles.estimate_counts(bins)
-            # Within a bin, rows are not uniform, so their events may be in an adjacent one.
-            expected_count -= matches[max(0, bins.start - 1) : bins.stop + 1].max()
+            expected_count -= _count_displaced_events(matches, bins)
             # Rows that never have events, such as a bot's, raise the prediction but lower no count.
             usual_count = max(usual_count, *(matches[side].sum() for side in _list_sides(bins)))
-            if min(expected_count - MIN_PREDICTED_COUNT, usual_count - MIN_USUAL_COUNT) >= margin:
+            missing_count = (expected_count - margin) * relevant[bins].sum() / predicted[bins].sum()
+            if missing_count < MIN_PREDICTED_COUNT or usual_count - margin < MIN_USUAL_COUNT:
+                continue
+            # The days of other rows may show a cycle that those of the selected ones cannot.
+            stream_count = _estimate_by_time(events, bins, hour_size)
+            mean_count = min(usual_count, events.mean() * (bins.stop - bins.start))
+            if stream_count < min(MIN_USUAL_COUNT, mean_count / MIN_DEFICIT_FACTOR):
+                continue
+            # Unlike a lower rate, a change of the keys leaves no match in the whole deficit.
+            is_unmatched = levels is deficits and not matches[bins][1:-1].any()
+            is_changed = is_unmatched and missing_count >= MIN_UNMATCHED_COUNT
+            lost_count = min(expected_count, usual_count)
+            if is_changed or not _has_other_events(matches, events, bins, lost_count, hour_size):
                 return Gap(bins, round(count), expected_count)
-    # If a job selects few of the rows, the events of the others show a gap sooner.
-    events = events.clip(max=MAX_BIN_EVENT_COUNT)
-    cycles = _Cycles(predicted, events, hour_size)
-    for bins in _iterate_rises(_accumulate_while_empty(predicted, events), 1):
-        total = predicted[bins].sum()
-        sides = (side for side in _list_sides(bins) if len(events[side]))
-        counts = (events[side].sum() * total / max(total, predicted[side].sum()) for side in sides)
-        if (expected_count := min(counts, default=0)) >= MIN_PREDICTED_COUNT:
-            expected_count = min(expected_count, *cycles.estimate_counts(bins))
-        if expected_count >= MIN_PREDICTED_COUNT:
-            return Gap(bins, 0, expected_count)
     return None
+
+
+def find_stream_gap(
+    predicted: Series, relevant: Series, matches: Series, events: Series, hour_size: int
+) -> Gap | None:
+    """Like `find_gap`, but compares `events`, which show a gap if a job selects few rows."""
+    capped = events.clip(max=MAX_BIN_EVENT_COUNT)
+    typical = events.clip(max=max(MAX_BIN_EVENT_COUNT, np.quantile(events, 0.9)))
+    uniform = np.full(len(events), typical.mean())
+    cycles = _Cycles(predicted, typical, hour_size)
+    deficits = _accumulate_deficits(uniform, events)
+    for levels in (deficits, _accumulate_while_empty(uniform, events)):
+        for bins in _iterate_rises(levels, MIN_PREDICTED_COUNT / 4):
+            if relevant[bins].sum() < MIN_RELEVANT_COUNT:
+                continue
+            total = predicted[bins].sum()
+            sides = [side for side in _list_sides(bins) if len(events[side])]
+            # Fewer selected rows than beside the interval suggest fewer rows of any kind.
+            scales = [total / max(total, predicted[side].sum()) for side in sides]
+            capped_count, expected_count = (
+                min(np.multiply(scales, [counts[side].sum() for side in sides]), default=0)
+                for counts in (capped, typical)
+            )
+            if capped_count < MIN_PREDICTED_COUNT:
+                continue
+            has_matches = matches[bins].sum() > MAX_REMAINING_MATCH_SHARE * total
+            # Otherwise the prediction comes from the remaining matches, and shows nothing.
+            if total < MAX_PREDICTED_SHARE * predicted.sum():
+                if has_matches:
+                    continue
+                expected_count = min(expected_count, cycles.estimate_counts(bins)[0])
+            factor = MIN_DEFICIT_FACTOR**2 if has_matches else MIN_DEFICIT_FACTOR
+            expected_count = min(expected_count, _estimate_by_time(typical, bins, hour_size))
+            expected_count -= _count_displaced_events(events, bins)
+            if expected_count - factor * (count := events[bins].sum()) >= MIN_PREDICTED_COUNT:
+                return Gap(bins, round(count), expected_count)
+    return None
+
+
+def _has_other_events(
+    matches: Series, events: Series, bins: slice, lost_count: float, hour_size: int
+) -> bool:
+    """Whether the events of the rows that the job does not select show that `bins` is complete.
+
+    They would fall with a loss, and rise by `lost_count` with a change of the keys.
+    """
+    others = events - matches
+    count = others[bins].sum()
+    ratio = (others.sum() - count) / max(1, matches.sum() - matches[bins].sum())
+    if ratio < MIN_OTHER_RATIO or count < MIN_USUAL_COUNT:
+        return False
+    # Among many other events, a rise by `lost_count` is within the usual variation.
+    if ratio < 1 / 2 and count > (2 * ratio + 1 / 2) * lost_count:
+        return False
+    usual_count = _estimate_by_time(others.clip(min=0), bins, hour_size)
+    return bool(count >= min(usual_count, ratio * lost_count) / 4)
+
+
+def _estimate_by_time(counts: Series, bins: slice, hour_size: int) -> float:
+    """Return the lowest count that the cycles suggest for `bins`, regardless of the rows.
+
+    The times before and after the stream, which have only stray events, are no evidence.
+    """
+    shares = np.cumsum(counts) / max(1, counts.sum())
+    weights = ((shares >= STRAY_SHARE) & (shares <= 1 - STRAY_SHARE)).astype(np.float64)
+    weights[bins] = 1
+    return _Cycles(weights, weights * counts, hour_size).estimate_counts(bins)[0]
+
+
+def _count_displaced_events(counts: Series, bins: slice) -> float:
+    """Return the events at the ends of `bins` that may belong into it."""
+    # Within a bin, rows are not uniform, so their events may be in an adjacent one.
+    adjacent_count = counts[max(0, bins.start - 1) : bins.stop + 1].max()
+    # Events may have the time of a batch, whose start and size vary.
+    length = bins.stop - bins.start
+    width = length // BINS_PER_BATCH_BIN
+    before, after = counts[max(0, bins.start - width) : bins.start], counts[bins.stop :][:width]
+    batch_count = max(before.sum(), after.sum())
+    # Unlike the edge of a gap, a batch has almost no events on its other side either.
+    nearby_count = counts[max(0, bins.start - 10 * width) : bins.stop + 10 * width].sum()
+    is_batch = before.sum() + after.sum() > 0.9 * nearby_count
+    return float(max(adjacent_count, 2 * batch_count * is_batch))
+
+
+def _accumulate_deficits(predicted: Series, counts: Series) -> Series:
+    balance = np.cumsum(predicted - MIN_DEFICIT_FACTOR * counts)
+    return balance - np.minimum.accumulate(balance.clip(max=0))
 
 
 def _list_sides(bins: slice) -> list[slice]:

@@ -1,5 +1,7 @@
 """Refuses integer keys that a conversion has changed in only one of the streams."""
 
+import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -7,6 +9,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.key_kernels import recover_integers
+from scatterfit.data.join.messages import LabelSummary
 from scatterfit.errors import InvalidInputError
 
 MIN_KEY_COUNT = 30
@@ -41,8 +44,28 @@ def count_key_classes(keys: NDArray[np.uint64]) -> KeyClasses:
     return KeyClasses(*(int(np.count_nonzero(mask)) for mask in masks))
 
 
-def check_key_classes(config: DataConfig, name: str, rows: KeyClasses, events: KeyClasses) -> None:
-    """Raise `InvalidInputError` if many keys cannot match, although others do."""
+def _has_matches_of_exact_ids(
+    events: KeyClasses, parts: Sequence[LabelSummary], own_event_count: float
+) -> bool:
+    """Rounded ids would match only the events whose key a double holds, and exact ones all of
+    their own. The limit is the geometric mean of the two."""
+    unchanged_share = 1 - events.precise_count / sum(part.event_count for part in parts)
+    matched_count = sum(max(part.matched_row_count, part.labelling_event_count) for part in parts)
+    return matched_count > own_event_count * math.sqrt(max(MAX_REMAINING_SHARE, unchanged_share))
+
+
+def check_key_classes(
+    config: DataConfig,
+    name: str,
+    rows: KeyClasses,
+    events: KeyClasses,
+    parts: Sequence[LabelSummary],
+    own_event_count: float,
+) -> None:
+    """Raise `InvalidInputError` if many keys cannot match, although others do.
+
+    `own_event_count` estimates the events that belong to the selected rows.
+    """
     key = f"data.events.{name}.key {config.events[name].key!r}"
     row_id = f"data.row_id {config.row_id!r}"
     signed_count = rows.signed_count + events.signed_count
@@ -53,10 +76,14 @@ def check_key_classes(config: DataConfig, name: str, rows: KeyClasses, events: K
             f"negative and {unsigned_count:,} are at least 2^63, so those cannot match. Store or "
             "derive both with one type"
         )
-    for column, other_column, count, other_count, counts, other_counts in (
-        (key, row_id, events.odd_count, rows.odd_count, events, rows),
-        (row_id, key, rows.precise_count, events.precise_count, rows, events),
-    ):
+    comparisons = [(key, row_id, events.odd_count, rows.odd_count, events, rows)]
+    # The ids of the selected rows may differ from the others', as those of one server do.
+    if not _has_matches_of_exact_ids(events, parts, own_event_count):
+        comparisons += [
+            (row_id, key, rows.odd_count, events.odd_count, rows, events),
+            (row_id, key, rows.precise_count, events.precise_count, rows, events),
+        ]
+    for column, other_column, count, other_count, counts, other_counts in comparisons:
         expected_count = counts.large_count * other_count / max(1, other_counts.large_count)
         if expected_count >= MIN_KEY_COUNT and count < MAX_REMAINING_SHARE * expected_count:
             raise InvalidInputError(

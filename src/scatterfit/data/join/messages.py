@@ -49,6 +49,8 @@ class EventTimes(msgspec.Struct, array_like=True, kw_only=True):
     bin_size: int
     rows: memoryview
     """Without the duplicates."""
+    trained_rows: memoryview
+    """Those that a chain has trained on, and that the join reads only to find duplicates."""
     keyless_rows: memoryview
     events: memoryview
     """Those that have a key."""

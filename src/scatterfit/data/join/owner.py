@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
@@ -140,12 +141,18 @@ class Owner:
                 )
                 duplicates.append(entries)
                 for name, rule in self._rules.items():
-                    self._time_counters[name].add_rows(records, records[:, ENTRY] != 0)
+                    is_trained = self._mark_trained_rows(records)
+                    self._time_counters[name].add_rows(records, records[:, ENTRY] != 0, is_trained)
                     if not rule.event_condition:
                         self._count_closed_rows(name, records, self._closed_counts[name])
             self._source_ends.append(end_position)
         self._candidates = self._candidates._replace(records=self._candidates.records[:count])
         return np.concatenate(duplicates)
+
+    def _mark_trained_rows(self, records: Integers) -> NDArray[np.bool_]:
+        entries = records[:, ENTRY]
+        is_listed = (entries < self._first_new_entry) & (records[:, TIME] < self._trained_end_time)
+        return np.asarray(is_listed & (entries & (self._late_flag | TRAINING_FLAG) == 0))
 
     def _count_closed_rows(self, name: str, records: Integers, counts: Integers) -> Integers:
         rule = self._rules[name]
@@ -162,7 +169,7 @@ class Owner:
         rows = self._candidates.records
         nearest_delays = np.full(len(rows), -MISSING_TIME)
         time_counter = self._time_counters[name]
-        time_counter.add_rows(rows, slice(None))
+        time_counter.add_rows(rows, slice(None), self._mark_trained_rows(rows))
         for events in self._iterate_records(self._stream_indices[name], self._parts):
             count, first_delays = owner_kernels.match_events(
                 self._candidates, rule, events, nearest_delays

@@ -86,11 +86,16 @@ class EventTimeCounter:
         self._rule = rule
         self._end_time = cutoff_hour.start_time + HOUR * bool(cutoff_hour.rank)
         self._rows = BinCounter()
+        self._trained_rows = BinCounter()
         self._keyless_rows = BinCounter()
         self._events = BinCounter()
 
-    def add_rows(self, records: Integers, selection: NDArray[np.bool_] | slice) -> None:
-        self._rows.add_times(records[:, TIME][selection], self._bin_size)
+    def add_rows(
+        self, records: Integers, selection: NDArray[np.bool_] | slice, is_trained: NDArray[np.bool_]
+    ) -> None:
+        times = records[:, TIME][selection]
+        self._rows.add_times(times, self._bin_size)
+        self._trained_rows.add_times(times[is_trained[selection]], self._bin_size)
         self._keyless_rows.add_times(records[:, TIME][~_has_key(records)], self._bin_size)
 
     def add_events(self, records: Integers) -> None:
@@ -112,6 +117,7 @@ class EventTimeCounter:
         return EventTimes(
             bin_size=self._bin_size,
             rows=self._rows.encode_counts(),
+            trained_rows=self._trained_rows.encode_counts(),
             keyless_rows=self._keyless_rows.encode_counts(),
             events=self._events.encode_counts(),
             matches=matches.encode_counts(),

@@ -27,6 +27,10 @@ FIRST_ROW_COUNT = 256
 MAX_RARE_SHARE = 0.1
 
 _DECODER = json.JSONDecoder(parse_int=str)
+_CHOICE = re.compile(
+    r"\bCASE |\b(?:coalesce|concat|concat_ws|greatest|if|least)\"?\(", re.IGNORECASE
+)
+"""The expressions that have a value although an operand is null."""
 _NEXT_RECORD = re.compile(r"\n|\}(?=(?:\s|\\n)*\{)")
 
 
@@ -124,7 +128,7 @@ def list_watched_time_keys(config: DataConfig, columns: Columns) -> list[str]:
     if columns.time_kind is None or columns.allows_time_gaps:
         return []
     steps = list_steps(config, [str(config.time)], has_filter=False)
-    has_choice = any("COALESCE(" in step.expression.sql for step in steps)
+    has_choice = any(_CHOICE.search(step.expression.sql) for step in steps)
     return [] if has_choice and not columns.excluded_intervals else list_time_sources(config)
 
 

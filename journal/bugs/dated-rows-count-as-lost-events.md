@@ -1,0 +1,11 @@
+# A short day of dated rows counted as lost events
+
+**Found by:** a model that tested the fixes of the join after release 785eb06d.
+
+**Symptom:** If rows had only a date and a day's delivery ended early, the stream was refused.
+
+**Cause:** A row's position within its day counted as a delay.
+
+**Fix:** A unit of the rows' times that has two thirds of its predicted matches is complete.
+
+**Test:** `tests/data/join/test_lost_events.py::test_rows_with_truncated_times_may_end_early`
