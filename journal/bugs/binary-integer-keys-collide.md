@@ -6,7 +6,11 @@
 
 **Cause:** Printable bytes before NULs or spaces were trimmed, and then read as null markers and notations of integers.
 
-**Fix:** Up to 4 bytes have no padding. Longer values keep theirs if the rest is a null marker, or a short second notation of an
-integer. A decision for the whole column was rejected, since it would depend on the batch.
+**Fix:** Up to 4 bytes are padded only with NULs. Bytes keep their padding if the rest is a null marker, or a short second notation
+of an integer. A decision for the whole column was rejected, since it would depend on the batch. Keeping all padding in up to 4 bytes
+was tried first, but short text ids then missed their text.
+
+**Open:** Two binary integers that spell the same text, such as `ABCDEFG` before a NUL and before a space, are one key. Up to 4 bytes
+with spaces do not match their text. Both have expected failures beside the test.
 
 **Test:** `tests/data/join/test_row_keys.py::test_binary_integers_have_distinct_keys`

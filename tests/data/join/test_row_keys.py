@@ -96,7 +96,7 @@ def test_padding_is_ignored_in_text_and_in_bytes(text, size):
 
 @pytest.mark.parametrize("kind", ["<i4", ">i4", "<i8", ">i8"])
 def test_binary_integers_have_distinct_keys(kind):
-    texts = [b"7.0", b"AB# ", b"AB#", b"N/A", b"12.0"]
+    texts = [b"7.0", b"AB# ", b"AB#", b"N/A", b"AB ", b"AB  ", b" AB "]
     others = [
         int.from_bytes(t.ljust(4, b"\0"), order) for t in texts for order in ("little", "big")
     ]
@@ -105,6 +105,29 @@ def test_binary_integers_have_distinct_keys(kind):
     keys = hash_keys(array.cast(pa.binary(values.itemsize)))
     assert keys.all()
     assert len(np.unique(keys[:, 0])) == len(values)
+
+
+@pytest.mark.parametrize("text", ["a", "a1", "12", "x_7"])
+def test_short_text_that_is_padded_with_nuls_matches_its_text(text):
+    assert hash_value(text.encode().ljust(4, b"\0"), pa.binary(4)) == hash_value(text)
+
+
+def test_trailing_nuls_distinguish_values_that_are_no_padded_text():
+    values = [b"\1", b"\1\0", b"\1\0\0", b"a\0b", b"a\0b\0", b"\0", b"\0\0", b"NA\0", b"a"]
+    keys = hash_keys(pa.array(values))
+    assert keys.all()
+    assert len(np.unique(keys[:, 0])) == len(values)
+
+
+@pytest.mark.xfail(strict=True, reason="One value does not tell whether its column has text.")
+@pytest.mark.parametrize("values", [(b"ABCDEFG\0", b"ABCDEFG "), (b"12\0\0", b"12.0")])
+def test_binary_integers_that_spell_the_same_text_have_distinct_keys(values):
+    assert hash_value(values[0]) != hash_value(values[1])
+
+
+@pytest.mark.xfail(strict=True, reason="Up to 4 bytes keep their spaces.")
+def test_short_text_that_is_padded_with_spaces_matches_its_bytes():
+    assert hash_value(b"a1  ") == hash_value("a1  ")
 
 
 def test_text_that_resembles_a_float_among_other_text_is_text():

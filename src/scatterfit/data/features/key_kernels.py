@@ -17,7 +17,7 @@ Words = tuple[uint64, uint64]
 
 _SPACE, _MINUS, _POINT, _ZERO = b" -.0"
 _UUID_SIZE = 16
-_MAX_UNPADDED_SIZE = 4
+_MAX_SHORT_SIZE = 4
 _NULL_WORDS = np.frombuffer(b"".join(m.ljust(8, b"\0") for m in MISSING_NOTATIONS), uint64)
 _ONES = uint64(0x0101010101010101)
 _INTEGER_SIZE = -2
@@ -133,9 +133,10 @@ def _trim_padding(start: int, end: int, is_binary: bool) -> tuple[int, int]:
     # The bytes of a binary integer must not become the same key as those of another.
     size = text_end - text_start
     if is_binary and size:
-        if end - start <= _MAX_UNPADDED_SIZE or _is_missing(text_start, size):
+        is_short = end - start <= _MAX_SHORT_SIZE
+        if (is_short and load_byte(end - 1) != 0) or _is_missing(text_start, size):
             return start, end
-        if size <= _MAX_UNPADDED_SIZE and load_byte(text_end - 1) == _ZERO and size > 1:
+        if size <= _MAX_SHORT_SIZE and load_byte(text_end - 1) == _ZERO and size > 1:
             symbol = load_byte(text_end - 2)
             if symbol == _POINT or symbol == _MINUS:  # noqa: SIM109
                 return start, end
