@@ -91,7 +91,7 @@ class Job(ConfigSection, frozen=True, kw_only=True):
     warm_start_run: str | None = None
     """The id of a succeeded run whose model and optimizer state this job continues from."""
     warm_start_version: Annotated[int, msgspec.Meta(ge=1)] | None = None
-    """The last committed version of `warm_start_run`, if an earlier release left it unfinished."""
+    """The last checkpoint of `warm_start_run`, if an earlier release left it unfinished."""
     data: DataConfig
     model: ModelConfig = ModelConfig()
     training: TrainingConfig = TrainingConfig()

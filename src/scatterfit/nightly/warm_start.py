@@ -19,6 +19,7 @@ from scatterfit.data.schema import fold_name
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import load_family
 from scatterfit.nightly.registry import DamagedEntry, Registry
+from scatterfit.protocol.changed_readers import has_changed_reader
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_model, read_model
 from scatterfit.protocol.outcome import read_evaluation, read_revision, read_success
@@ -85,14 +86,15 @@ async def _open_named_base(
 
 
 async def _check_unfinished_base(job: Job, base: Run) -> None:
-    """Only the last version of a run that cannot resume is safe from `prune`."""
-    version = await base.find_latest_version()
+    """Only the last checkpoint of a run that cannot resume is safe from `prune`."""
+    version = await base.find_latest_checkpoint()
     prefix = f"cannot warm start from run {base.spec.run_id}"
-    if base.spec.kernel_version in RESUMABLE_KERNEL_VERSIONS:
+    if base.spec.kernel_version in RESUMABLE_KERNEL_VERSIONS and not has_changed_reader(base.spec):
         raise InvalidJobError(f"{prefix}: remove warm_start_version, and let that run succeed")
     if job.warm_start_version != version:
         raise InvalidJobError(
-            f"{prefix}: warm_start_version = {job.warm_start_version}, and its last is {version}"
+            f"{prefix}: warm_start_version = {job.warm_start_version}, "
+            f"but only the last checkpoint is a base, and its last is {version}"
         )
 
 

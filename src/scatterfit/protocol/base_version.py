@@ -53,7 +53,7 @@ class StoredBaseVersion:
             return await read(await self._open_version(run))
 
         async def read_base() -> Result:
-            return await read_model(await self._get_model(), read_last_version, [slice_index])
+            return await self._read_model(await self._get_model(), read_last_version, [slice_index])
 
         return self._bridge.run(read_base())
 
@@ -61,9 +61,15 @@ class StoredBaseVersion:
         async with self._lock:
             if self._model is None:
                 model = await self._open_model()
-                await read_model(model, self._open_version, [])  # This caches the manifests.
+                await self._read_model(model, self._open_version, [])  # This caches the manifests.
                 self._model = model
             return self._model
+
+    async def _read_model(
+        self, model: Run, read: Callable[[Run], Awaitable[Result]], slice_indices: Sequence[int]
+    ) -> Result:
+        """An unfinished base has no result and no copy, which `read_model` would look for."""
+        return await (read(model) if self._version else read_model(model, read, slice_indices))
 
     async def _open_version(self, run: Run) -> Version:
         return await open_version(run, self._version or run.spec.round_count)

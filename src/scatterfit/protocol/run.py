@@ -174,6 +174,11 @@ class Run:
         await self.find_latest_commit()
         return self.get_latest_version()
 
+    async def find_latest_checkpoint(self) -> int:
+        """Return the latest version whose slices are stored whole, or 0."""
+        version = await self.find_latest_version()
+        return version and self.topology.get_checkpoint(version)
+
     def get_latest_version(self) -> int:
         return next(
             filter(self.topology.has_version, reversed(range(self.get_open_round_index()))), 0

@@ -15,6 +15,7 @@ from scatterfit.fleet.meter import describe_cost_limit, find_limit_refusal, is_b
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS
 from scatterfit.fleet.watchdog import read_activity
 from scatterfit.nightly.verdicts import read_latest_verdict
+from scatterfit.protocol.changed_readers import may_mix_readings
 from scatterfit.protocol.control import (
     Control,
     Fleet,
@@ -111,7 +112,7 @@ async def resume_run(
         if restore_inputs is not None and verdict is not None and not verdict.is_final:
             await restore_inputs(run, None)
         return await _accept_result(launcher, view, control)
-    await _check_kernel_version(run)
+    await _check_kernel_version(run, replay)
     fleet, limits = changes.apply_to(control, run.spec.shard_count)
     is_served = replay is None or await is_replay_open(run, control.replay)
     is_unchanged = (fleet, limits) == (control.fleet, control.limits)
@@ -137,16 +138,19 @@ async def resume_run(
     )
 
 
-async def _check_kernel_version(run: Run) -> None:
+async def _check_kernel_version(run: Run, replay: Replay | None) -> None:
     spec = run.spec
-    if spec.kernel_version in RESUMABLE_KERNEL_VERSIONS:
+    cause = f"it has kernel version {spec.kernel_version}, and this release has {KERNEL_VERSION}"
+    if await may_mix_readings(run, replay):
+        cause += ", whose corrected readers may give the job's input other values"
+    elif spec.kernel_version in RESUMABLE_KERNEL_VERSIONS:
         return
-    remedy = "Train its job again"
-    if version := await run.find_latest_version():
+    remedy = "Run `score` again" if spec.scoring else "Train its job again"
+    if not spec.scoring and (version := await run.find_latest_checkpoint()):
         remedy += f' with warm_start_run = "{spec.run_id}" and warm_start_version = {version}'
     raise InvalidJobError(
-        f"cannot resume run {spec.run_id}: it has kernel version {spec.kernel_version}, and this "
-        f"release has {KERNEL_VERSION}. {remedy}, or resume it with the release that started it"
+        f"cannot resume run {spec.run_id}: {cause}. "
+        f"{remedy}, or resume it with the release that started it"
     )
 
 
