@@ -62,6 +62,23 @@ def test_shards_retain_the_gain_of_one_shard(shape, model, row_count, shard_coun
     assert shares[1] > 0.95 * shares[0]
 
 
+def test_later_epochs_of_deepfm_are_stable_under_a_weekly_cycle():
+    random = np.random.default_rng(0)
+    rows, logits = pd.DataFrame(), np.zeros(200_000)
+    for name, count in {"ad_id": 2000, "site_id": 30, "position": 5}.items():
+        rows[name] = known_truth.draw_zipf(random, len(logits), count, 1)
+        logits += random.normal(size=count)[rows[name]]
+    is_weekend = np.arange(len(rows)) / 150_000 * 21 % 7 >= 5
+    logits = 0.3 * (logits - logits.mean()) / logits.std() - 2 - 0.4 * is_weekend
+    train = rows.assign(label=known_truth.draw_labels(random, logits))[:150_000]
+    job = {
+        "data": {"train": train, "categorical": list(rows)},
+        "model": {"type": "deepfm", "parameter_count": 100_000},
+        "training": {"epoch_count": 5, "shard_count": 16, "tune": False},
+    }
+    assert max(scatterfit.train_reference(job).progressive_losses) < 0.45
+
+
 def test_only_rows_that_share_many_fields_raise_the_collinearities():
     def derive_values(overlap, rank=7):
         return _derive_collinearities(InputSummary(40, 0, 10**6, 0.1, overlap=overlap), rank)

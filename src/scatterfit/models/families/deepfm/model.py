@@ -111,10 +111,14 @@ def _list_plans(training: ResolvedTraining, summary: InputSummary) -> list[Round
     """The dense layers train in the first epoch only.
 
     The embedding of a rare value encodes the labels of its rows, which they would learn to read.
+    Later epochs have no momentum, with which the table alone overshoots each round's click rate.
     """
     plans = list_round_plans(training, summary)
     count = count_rounds(training, 1)
-    return plans[:count] + [plan._replace(dense_step_size=0.0) for plan in plans[count:]]
+    later_plans = [plan._replace(dense_step_size=0.0) for plan in plans[count:]]
+    if summary.overlap is not None:  # A run of kernel version 6 must keep its merges.
+        later_plans = [plan._replace(momentum=0.0) for plan in later_plans]
+    return plans[:count] + later_plans
 
 
 def _list_matrices(network: Network) -> list[WeightMatrix]:
