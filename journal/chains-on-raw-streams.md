@@ -93,6 +93,8 @@ weekday differences removed. Measured once each, and only seed 1 decided anythin
 
 The error of the conversion head falls from 6.2% to 3.0%. Two of 21 nights still miss 5%. For both, the only closed day of that
 weekday had 4% fewer conversions than its true probabilities predict, and one of the newest days 7% fewer.
+`tests/models/evaluation/test_offset_forecast.py::test_every_forecast_is_within_5_percent` is an expected failure for such
+noise, a trend and a step.
 
 The benchmark also found that the gate refused these chains. It compared the rows of the largest head with the new time of all
 heads together, which is two days a night.

@@ -28,3 +28,5 @@ Holdout AUC of `fm`, and the chosen measure (measured once each with `python -m 
 
 The margin and the bound were chosen on these two data sets. The other seven leaks gain about as much as an honest change, so no
 bound on the gain refuses them.
+
+`tests/nightly/test_gate.py::test_leaked_label_is_refused` is an expected failure for a first model and for a partial leak.

@@ -40,3 +40,9 @@ Workers sum the labels of each hour, and the fit sorts its sample by time and sc
 | Weekly cycle and a trend | 0.85 | **0.85** |
 
 The last row was [fixed later](bugs/weekly-cycle-hides-trend.md). None of the 23 workloads is refused, and in time order none moved away from 1 by more than 0.01.
+
+## Open: slow labels without a declared delay
+
+With a mean delay of 7 days in logs of 14, the offset is 0.26 too low. If the labels were read 3 days after the last row, the fit
+follows them as a trend, and it is 0.93 too low (measured on generated logits). The expected failure is
+`tests/models/evaluation/test_intercept.py::test_labels_that_mature_over_days_are_refused_or_get_the_mature_level`.

@@ -58,3 +58,5 @@ brackets the holdout gain relative to the default's (measured, 32 shards, root m
 An error of 10% remains under every rule with 20,000 clicks and drift. Without drift, the best rule saves under 2 points, and each
 saved point costs 2% to 13% of the gain under full drift. So the default stays, and `data.shuffle = true` declares that logs do not drift.
 A test for drift over all features could make that choice by itself, for those 2 points. It was not built.
+
+The expected failure is `tests/models/evaluation/test_segment_calibration.py::test_every_campaign_is_calibrated_in_time_order`.

@@ -29,3 +29,6 @@ earlier. Calibration on later weeks, for 200,000 shuffled rows of 14 days with f
 
 The price is that single weekdays keep a part of a past change: the first later day has 0.82 after that sale and 0.90
 under that trend. Under the weekly cycle, it went from 1.50 to 1.01. No real data set of this project has a timestamp feature.
+
+The expected failure is
+`tests/models/evaluation/test_segment_calibration.py::test_every_weekday_is_calibrated_after_a_sale_with_a_timestamp_feature`.

@@ -50,3 +50,6 @@ bits, which merges exactly. The mean prediction over the true rate, eight seeds 
 | lognormal(1) | 0.91 to 1.07 | 0 | The same |
 
 The 0.91 occurred on 1M rows, where the weights cannot explain it. Its cause is unknown.
+
+`tests/data/profile/test_weights.py::test_tail_just_below_the_threshold_is_refused_or_calibrated` is an expected failure for
+accepted lognormal(2) weights, with a calibration of 1.085.

@@ -14,4 +14,5 @@ that trained 140 million rows in four rounds peaked at 1,199 MB, against a predi
 from 72 to at most 133 MB (one run, 8 distinct files, a link of 400 MB/s). Pauses, which cause hedges and long barriers, explain
 little: three workers of 1,024 MB on 90 million rows peaked at 870 to 920 MB, against a predicted 892 MB (one run).
 
-**Test:** none.
+**Test:** none, because the excess appeared only on hundreds of gigabytes. `test_run_stalls_with_its_size_if_no_larger_one_is_allowed`
+in `tests/simulation/test_memory_growth.py` simulates the stall that follows it.

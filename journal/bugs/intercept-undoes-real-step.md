@@ -13,3 +13,4 @@ the two apart, and is then followed. An attempt without the allowance for abrupt
 logits).
 
 **Test:** `tests/models/evaluation/test_intercept.py::test_late_rise_without_a_holdout_counts_as_a_sale`.
+`test_offset_follows_a_lasting_late_rise_without_a_holdout` in that file is the expected failure.

@@ -23,3 +23,4 @@ harms logs that are calibrated today. The second needs eight nights, and so leav
 **Status:** fixed by a [forecast](../chain-level.md), from the third week on.
 
 **Test:** `tests/nightly/test_level_forecast.py`.
+Its `test_chain_serves_the_level_of_the_next_day_in_its_first_week` is an expected failure.

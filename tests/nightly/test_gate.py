@@ -60,6 +60,21 @@ def test_implausible_gain_is_refused(old_auc, new_auc, is_refused):
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a valid model can have that AUC")
+@pytest.mark.parametrize(
+    ("old_auc", "new_auc"),
+    [
+        pytest.param(None, 1.0, id="first model with a copy of the label"),
+        pytest.param(0.816, 0.902, id="leak in half of the positive rows"),
+    ],
+)
+def test_leaked_label_is_refused(old_auc, new_auc):
+    candidate = Metrics(0.1, 0.3, new_auc, 1.0)
+    comparison = Comparison(candidate, Metrics(0.3, 0.9, old_auc, 1.0)) if old_auc else None
+    evaluation = Evaluation(model_digest="", metrics=candidate)
+    assert list_gate_failures(RegistryConfig(), evaluation, [Statistics()], comparison)
+
+
 def test_groups_without_rows_are_ignored():
     assert estimate_ratio_error([0.3, None, None], [0.2, None, None]) == 0
 

@@ -33,3 +33,9 @@ def test_chain_serves_the_level_of_the_next_day(tmp_path, feature, holdout):
     assert all(result.promotion.is_promoted for result in results)
     assert calibrations[1] > 1.15
     assert calibrations[-3:] == pytest.approx([1, 1, 1], abs=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lasting rise gives the same days")
+def test_chain_serves_the_level_of_the_next_day_in_its_first_week(tmp_path):
+    *_, (_, calibration) = train_chain(tmp_path, [1, 1.25, 1.25, 1], 0)
+    assert calibration == pytest.approx(1, abs=0.1)

@@ -208,6 +208,28 @@ def test_export_whose_marker_has_expired_is_not_committed(exports):
     asyncio.run(pause_for_a_day())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deletion is unconditional")
+def test_delayed_deletion_of_an_earlier_export_keeps_the_description(exports, monkeypatch):
+    destination = Destination(exports)
+    delete_keys = destination.store.delete
+    deletions = []
+
+    async def record_deletion(*arguments):
+        deletions.append(arguments)
+        await delete_keys(*arguments)
+
+    async def deliver_deletions_late():
+        with monkeypatch.context() as patch:
+            patch.setattr(destination.store, "delete", record_deletion)
+            await destination.start_export("small-0").send_requests()
+        await destination.start_export("small-1").send_requests()
+        for arguments in deletions:  # Attempts that timed out arrive after their retries.
+            await delete_keys(*arguments)
+
+    asyncio.run(deliver_deletions_late())
+    assert destination.find_whole_model(has_description=True) == "small-1"
+
+
 def test_export_to_a_directory_excludes_another_between_its_renames(exports, monkeypatch):
     def write_export(name):
         with replacement.open_export_writer("model") as writer:

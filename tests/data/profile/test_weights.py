@@ -1,5 +1,7 @@
 """Which weights need `data.weight_kind`, and which are refused as dominated by a few rows."""
 
+from contextlib import suppress
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -67,6 +69,15 @@ def test_heavy_tails_are_refused_until_they_are_capped(tmp_path, tail, seed):
     job["data"]["derived"] = {"weight": "least(weight, 20)"}
     scatterfit.train_reference(job, tmp_path)
     assert scatterfit.load_model(tmp_path).predict(rows).mean() == pytest.approx(0.1, rel=0.08)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a standard error of 5% is accepted")
+def test_tail_just_below_the_threshold_is_refused_or_calibrated(tmp_path):
+    rows, random = generate_rows(21, 200_000)
+    rows["weight"] = random.lognormal(0, 2, len(rows))
+    with suppress(InvalidInputError):
+        scatterfit.train_reference(create_job(rows), tmp_path)
+        assert scatterfit.load_model(tmp_path).predict(rows).mean() == pytest.approx(0.1, rel=0.05)
 
 
 def test_tasks_find_a_heavy_row_that_the_sample_misses(tmp_path, monkeypatch):

@@ -1,8 +1,11 @@
 """The choice of the intercept, for a model whose logits are right except for a constant."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 
+from scatterfit.errors import InvalidInputError
 from scatterfit.models.evaluation.intercept import NO_FACTS, fit_intercept, solve_offset
 from scatterfit.models.evaluation.logit_sums import LogitSums, sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics
@@ -79,6 +82,21 @@ def test_offset_does_not_fit_the_rows_of_the_metrics():
 
 def test_late_rise_without_a_holdout_counts_as_a_sale():
     assert fit_levels(0, 0.34 * (DAYS >= 11)).basis == "all rows"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sale gives the same rows")
+def test_offset_follows_a_lasting_late_rise_without_a_holdout():
+    fit = fit_levels(0, 0.34 * (DAYS >= 11))
+    assert fit.offset + MODEL_ERROR == pytest.approx(0.34, abs=0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a falling trend gives the same rows")
+@pytest.mark.parametrize("cutoff_day", [14, 17])
+def test_labels_that_mature_over_days_are_refused_or_get_the_mature_level(cutoff_day):
+    mean_delay_days = 7
+    with suppress(InvalidInputError):
+        fit = fit_levels(0, np.log(-np.expm1((DAYS - cutoff_day) / mean_delay_days)))
+        assert fit.offset + MODEL_ERROR == pytest.approx(0, abs=0.05)
 
 
 @pytest.mark.parametrize("seed", range(5))

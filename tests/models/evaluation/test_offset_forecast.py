@@ -29,6 +29,22 @@ def test_forecast_has_a_small_error(levels, max_error):
     assert np.sqrt(np.mean(np.square(errors))) < max_error
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="closed days are few, noisy and old")
+@pytest.mark.parametrize(
+    ("levels", "noise"),
+    [(-0.3 * (DAYS % 7 > 4), NOISE), (-0.01 * DAYS, 0.001), (0.22 * (DAYS > 15), 0.001)],
+    ids=["1,100 daily conversions", "trend", "step"],
+)
+def test_every_forecast_is_within_5_percent(levels, noise):
+    values = levels + np.random.default_rng(2).normal(0, noise, len(DAYS))
+    offsets = [DayOffset(value, noise**2, value) for value in values]
+    days = DAYS[-21:]
+    forecasts = [
+        forecast_offset(dict(enumerate(offsets[: day - LAG_DAY_COUNT + 1])), day) for day in days
+    ]
+    assert np.abs(forecasts - levels[days]).max() < 0.05
+
+
 def test_forecast_removes_weekday_effects_that_only_the_model_has():
     errors = [0.03, -0.03, -0.08, -0.05, -0.04, 0.02, 0.1, 0.03]
     offsets = {day: DayOffset(-error, NOISE**2, -2) for day, error in enumerate(errors)}
