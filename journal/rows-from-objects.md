@@ -21,9 +21,10 @@ still converts every key, because it has no types yet.
 
 A record with `"page": null` could have the serving value of `page.position`, or a missing value. JSON lines gave the first, and a
 Parquet struct with that field the second. Missing was first chosen for all formats, because training never saw a position without a
-page. That was wrong: a table turns an absent parent into a null one, so requests without any position had one prediction as
-records and another as a table, while 785eb06d gave the serving value to both. A null parent now counts as an empty object, except in
-a typed column that has the field.
+page. But a table turns an absent parent into a null one, so requests without any position had one prediction as
+records and another as a table. Counting every null parent as an empty object failed too: logs with positions then had one prediction
+as Parquet and another as a data frame. No rule by row fits both, because a table cannot tell null from absence. A null parent is
+therefore missing, except in a table or data frame that has the field in no row.
 
 ## Absent keys
 

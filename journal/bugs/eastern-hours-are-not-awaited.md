@@ -11,3 +11,7 @@ had them. The price is that, with UTC logs, such a schedule waits for the whole 
 
 **Test:** `test_hours_of_a_day_that_has_ended_in_an_eastern_zone_are_awaited` in
 `tests/service/scheduling/test_layouts.py`.
+
+**Status:** that price is open, and `test_future_hours_of_utc_logs_are_not_awaited_at_noon` is expected to fail for it. The
+first version of the fix also delayed a schedule without any run, which a model found. The modification times of the files
+could tell the zones apart, but were not tried.

@@ -6,6 +6,6 @@
 
 **Cause:** Without `train_range`, only entries of the same hour were compared.
 
-**Fix:** Without such entries, the gate uses the hours of the chain's record, unless its times are whole days.
+**Fix:** Without such entries, the gate uses the hours of the chain's record, except those that stand for whole days.
 
 **Test:** `test_first_hourly_path_is_compared_with_that_hour_of_its_chain` in `tests/service/scheduling/test_hourly.py`.

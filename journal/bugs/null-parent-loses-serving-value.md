@@ -6,8 +6,8 @@
 
 **Cause:** A null parent made the member missing, but a table cannot tell null from absence.
 
-**Fix:** A null parent [counts as an empty object](../rows-from-objects.md), unless the schema has the field. The oracle
-of the tests was changed likewise.
+**Fix:** A table or data frame without the field has the value in every row. Giving it to every null parent was
+[tried and undone](../rows-from-objects.md).
 
 **Test:** `test_typed_file_without_a_field_has_its_serving_value_in_every_row` in
 `tests/service/serving/test_request_invariance.py`.

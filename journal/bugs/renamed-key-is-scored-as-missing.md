@@ -6,9 +6,11 @@
 
 **Cause:** Any key that was ever missing in training could be absent from all dicts.
 
-**Fix:** If the dicts have a key that the model does not read, the absent one is required if under 0.1% of the training
-rows lacked it, or if its absence from all rows has a probability below 1e-12. A few rows with a renamed sparse key
-still pass, because an export does not list the unused columns of training.
+**Fix:** If the dicts or nested objects have a key that the model does not read, an absent feature is required if under 0.1% of the
+training rows lacked it. Refusing an absence from improbably many rows was tried and undone: the rows of an auction share
+their context, so 30 candidates of an anonymous user were refused.
+
+**Status:** open for a key that training lacked more often, because an export does not list the unused columns of training.
 
 **Test:** `test_renamed_key_is_refused_although_training_had_nulls` in
 `tests/service/serving/test_request_invariance.py`.

@@ -13,6 +13,7 @@ from scatterfit.service.maintenance import pruning
 from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.maintenance.verification import verify_run
 from scatterfit.service.runs.lifecycle import resume_run
+from scatterfit.storage.client import StoreClient
 from simulation.chaos import create_chaos_scenario
 from simulation.checker import check_history
 from simulation.models import SumModel
@@ -49,6 +50,17 @@ def test_no_version_is_an_interval_behind_its_checkpoint(round_count, interval):
         for version in rounds:
             expected = max(checkpoint for checkpoint in checkpoints if checkpoint <= version)
             assert topology.get_checkpoint(version) == expected
+
+
+def test_prune_reports_a_version_whose_marker_is_sent_twice(monkeypatch):
+    async def create_twice(client, location, data, create=StoreClient.create):
+        await create(client, location, data)
+        return await create(client, location, data)
+
+    run = SimulatedRun(SCENARIOS["one level, broadcast"])
+    run.assert_reference_result(run.follow())
+    monkeypatch.setattr(StoreClient, "create", create_twice)
+    assert run.operate(prune_run).pruned_versions == list(range(1, 10))
 
 
 @with_each_scenario

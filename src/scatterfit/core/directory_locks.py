@@ -23,7 +23,7 @@ def lock_temporary_file(path: Path) -> Iterator[None]:
     """Hold an exclusive lock on `path`, which exists only meanwhile, or after a kill."""
     while True:
         with ExitStack() as stack:
-            descriptor = os.open(path, os.O_RDONLY | os.O_CREAT, 0o644)
+            descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o666)  # NFS needs write access.
             stack.callback(os.close, descriptor)
             fcntl.flock(descriptor, fcntl.LOCK_EX)
             stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)

@@ -116,20 +116,22 @@ async def _compare_with_earlier_days(
     entries = await _list_entries_of_hour(run, registry, last_number)
     if promoted := await _read_row_inputs(run, entries):
         usual_count = median_low(scale_row_counts(own, promoted))
+        row_count = own.row_count
     elif counts and counts.hours and not bounds:
         hours = (await read_chain(run)).counts.hours
         usual_count = _estimate_from_own_hours(hours, counts.hours, get_interval_seconds(job))
+        row_count = sum(count.row_count for count in counts.hours.values())  # With held-out rows.
     else:
         return None
-    return list_hourly_row_failures(config, own.row_count, usual_count) if usual_count else None
+    return list_hourly_row_failures(config, row_count, usual_count) if usual_count else None
 
 
 def _estimate_from_own_hours(
     chain: Mapping[int, RowCount], own: Mapping[int, RowCount], interval_seconds: float
 ) -> float:
     """Return the usual rows of the interval that ends with `own`, or 0 if times are whole days."""
-    if not any(hour % 24 for hour in chain):
-        return 0.0
+    # The first hour has all rows of a day whose path had no hour.
+    chain = {hour: count for hour, count in chain.items() if hour % 24 or hour + 1 in chain}
     min_count = MIN_INTERVAL_SHARE * max(count.row_count for count in own.values())
     last_hour = max(hour for hour, count in own.items() if count.row_count >= min_count)
     end = (last_hour + 1) * MICROSECONDS_PER_HOUR

@@ -118,11 +118,12 @@ async def prune_versions(run: Run, control: Control, kept_count: int) -> list[in
         min(versions[-max(1, kept_count) :], default=1)
     )
     kept_versions = [version for version in versions if version >= first_kept_version]
-    pruned_versions = [
-        version
-        for version in versions[: -len(kept_versions)]
-        if await run.client.create(run.keys.get_prune_marker(version), b"")
-    ]
+    pruned_versions = []
+    for version in versions[: -len(kept_versions)]:
+        # `create` also returns False if a repeated request meets the marker of its first attempt.
+        if not await run.is_pruned(version):
+            await run.client.create(run.keys.get_prune_marker(version), b"")
+            pruned_versions.append(version)
     # A reader that finds a slice missing must find the marker, or it reports damage.
     for marker in map(run.keys.get_prune_marker, pruned_versions):
         await wait_until_visible(run.client, partial(run.client.head, marker), marker.key)

@@ -129,6 +129,17 @@ def test_first_hourly_path_is_compared_with_that_hour_of_its_chain(usual_count, 
         scheduled.train_date(get_hour(28))
 
 
+def test_first_hour_is_not_compared_with_a_daily_file():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    write_hours([0], "logs/dt=%Y-%m-%d/part", row_count=2400)
+    scheduled.train_date(get_date(1))
+    write_hours([47, 48], row_count=100)
+    scheduled.job["data"]["train"] = "logs/{date-1h:dt=%Y-%m-%d/hour=%H}"
+    scheduled.train_date(get_hour(48))
+    scheduled.train_date(get_hour(49))
+    assert len(scatterfit.list_models("job", platform=scheduled.platform)) == 3
+
+
 def test_late_rows_do_not_count_for_the_new_hour():
     scheduled = ScheduledJob(HOURLY, time="ts", **RANGES)
     write_hours(range(30), row_count=100)

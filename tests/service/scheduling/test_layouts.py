@@ -197,6 +197,20 @@ def test_hours_of_a_day_that_has_ended_in_an_eastern_zone_are_awaited():
     assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(2)}/hour=23/part"))
 
 
+BACKFILL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a backfill resembles logs of an eastern zone"
+)
+
+
+@pytest.mark.parametrize("has_backfill", [False, pytest.param(True, marks=BACKFILL)])
+def test_future_hours_of_utc_logs_are_not_awaited_at_noon(has_backfill):
+    scheduled = ScheduledJob({"time": "12:00"}, train="logs/dt={date}")
+    write_hours(range(48 + 12))
+    if has_backfill:
+        scheduled.train_date(get_date(1))
+    assert not is_waiting(scheduled, get_date(2))
+
+
 @pytest.mark.parametrize("publisher", ["a", "e"])
 def test_each_of_many_series_is_awaited(publisher, monkeypatch):
     monkeypatch.setattr("scatterfit.nightly.stored_partitions.MAX_RANGE_COUNT", 2)

@@ -76,7 +76,7 @@ def generate_record(rng):
 
 def resolve_value(value, keys, default):
     if value is None or not keys:
-        return default if keys else value
+        return value
     if isinstance(value, list):
         return [resolve_value(item, keys, default) for item in value]
     return resolve_value(value[keys[0]], keys[1:], default) if keys[0] in value else default
@@ -204,20 +204,63 @@ def test_typed_file_without_a_field_has_its_serving_value_in_every_row():
     records = [row | {"tags": {} if row["tags"] == [] else row["tags"]} for row in records]
     expected = model.predict(flatten_records(records, SERVING_VALUES))
     pq.write_table(table, "rows.parquet")
-    for source in ("rows.parquet", table, table.to_pylist(), pl.from_arrow(table).to_dicts()):
+    for source in (table.to_pylist(), pl.from_arrow(table).to_dicts()):
+        np.testing.assert_array_equal(model.predict(source), expected)
+    for row in records:  # In a table, a null parent may be an absent one.
+        row["page"] = (row["page"] or {}) | {"site": (row["page"] or {}).get("site") or {}}
+        row["cart"] = [{}] if row["cart"] is None else row["cart"]
+    expected = model.predict(flatten_records(records, SERVING_VALUES))
+    for source in ("rows.parquet", table):
         np.testing.assert_array_equal(model.predict(source), expected)
 
 
-@pytest.mark.parametrize(("null_count", "row_count"), [(1, 1), (600, 50)])
-def test_renamed_key_is_refused_although_training_had_nulls(null_count, row_count):
-    rows = generate_rows(2000)[["label", "price", "ad", "site"]]
-    model = export_model("model", {"train": rows.assign(site=rows.site[null_count:])})
-    rows = rows[:row_count]
-    expected = model.predict(rows.assign(site=None))
-    records = rows.drop(columns="site").to_dict("records")
+@pytest.mark.parametrize("key", ["position", "other"])
+def test_data_frame_with_null_parents_has_the_predictions_of_its_file(key):
+    def write_rows(path, key):
+        rows.assign(page=[{key: ad % 3} if ad % 2 else None for ad in rows.ad]).to_parquet(path)
+        return path
+
+    rows = generate_rows(1000)
+    data = {"categorical": ["page.position"], "serving_values": {"page.position": 1}}
+    model = export_model("model", data | {"train": write_rows("train.parquet", "position")})
+    path = write_rows("rows.parquet", key)
+    np.testing.assert_array_equal(model.predict(pd.read_parquet(path)), model.predict(path))
+
+
+SPARSE_KEY = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an export lists no unused columns"
+)
+
+
+@pytest.mark.parametrize("name", ["site", "page.site"])
+@pytest.mark.parametrize("null_count", [1, pytest.param(600, marks=SPARSE_KEY)])
+def test_renamed_key_is_refused_although_training_had_nulls(name, null_count):
+    rows = generate_rows(2000)
+    sites = [None] * null_count + rows.site[null_count:].tolist()
+    rows = rows.assign(site=sites, page=[{"site": site} for site in sites])
+    model = export_model("model", {"train": rows, "numeric": [], "categorical": ["ad", name]})
+    first = {"ad": 1} if name == "site" else {"ad": 1, "page": {}}
+    assert model.predict([first]) == model.predict({"ad": 1, name: [None]})
+    renamed = {"ad": 1, "site_name": "a.com", "page": {"site_name": "a.com"}}
+    with pytest.raises(InvalidInputError, match=f"'{name}'"):
+        model.predict([first, *[renamed] * 50])
+
+
+def test_all_rows_of_a_request_may_lack_a_sparse_key():
+    rows = generate_rows(2000)
+    model = export_model("model", {"train": rows.assign(site=rows.site[600:])})
+    records = rows[:100].drop(columns="site").to_dict("records")
+    expected = model.predict(rows[:100].assign(site=None))
     np.testing.assert_array_equal(model.predict(records), expected)
-    with pytest.raises(InvalidInputError, match="'site'"):
-        model.predict(rows.rename(columns={"site": "site_name"}).to_dict("records"))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="its nulls are not recorded")
+def test_sparse_input_of_a_cross_may_be_absent_after_training_on_parquet():
+    rows = generate_rows(2000)
+    rows.assign(coupon=rows.site[1000:]).to_parquet("train.parquet")
+    model = export_model("model", {"train": "train.parquet", "crosses": [["ad", "coupon"]]})
+    row = {"ad": 1, "price": 1, "site": "a.com"}
+    assert model.predict([row]) == model.predict([row | {"coupon": None}])
 
 
 def test_feature_is_not_the_parent_of_a_flat_column_with_its_prefix():

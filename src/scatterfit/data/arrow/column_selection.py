@@ -182,13 +182,14 @@ class ColumnSelector:
     ) -> pa.Array:
         """A field is null where a parent is null. The field of a list of structs is a list.
 
-        A struct type or a map that lacks the field has the serving value `default`, even if null.
+        A map that lacks the key has the serving value `default`, as do all rows of such a type.
         """
         if path and _has_key(array.type, path[0]):
             members = look_up_key(array, path[0])
             values = self._extract_field(members, path[1:], is_complete, default)
             if default:
-                return _fill_rows(values, find_lacking_maps(array, path[0]), default)
+                is_lacking = pc.and_(array.is_valid(), find_lacking_maps(array, path[0]))
+                return _fill_rows(values, is_lacking, default)
             return values
         if is_list_type(array.type) and (path or not is_complete):
             offsets, elements = flatten_lists(array)

@@ -66,6 +66,12 @@ def is_sparse_column(config: DataConfig, name: str) -> bool:
     return any(profile.name == name and profile.missing_share for profile in profiles)
 
 
+def is_rarely_missing(config: DataConfig, name: str) -> bool:
+    """Return whether an absent key `name` beside unread keys has more likely been renamed."""
+    profiles = () if name in config.derived else get_features(config).profiles
+    return any(profile.name == name and profile.missing_share < 0.001 for profile in profiles)
+
+
 def is_list_column(features: FeatureSpec, name: str) -> bool:
     """Return whether the input column `name` is known to have had lists in training."""
     if name in features.column_types:

@@ -52,11 +52,12 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
     listing = await _list_partitions(connection.client, list_input_patterns(job.data))
     if config.wait_for_partitions:
         earlier = await _read_earlier_runs(connection, template, job)
+        has_runs = bool(earlier)
         keys = SubmissionKeys(connection.buckets[0], job.name, date - config.interval)
         # Only runs show how late the logs usually are, so at most one date waits without them.
         if not (earlier or await connection.client.head(keys.error)):
             earlier = await _list_earlier_dates(connection.client, template, date, listing)
-        _check_partitions(template, job, listing, earlier)
+        _check_partitions(template, job, listing, earlier, has_runs)
     if config.wait_for:
         files = [file for pattern in listing for file, _ in _select_files(job, pattern, listing)]
         await _check_markers(connection.client, config.wait_for, files)
@@ -134,7 +135,7 @@ def _get_partitions(files: Iterable[tuple[InputFile, Partition | None]]) -> set[
 
 
 def _check_partitions(
-    template: Job, job: Job, listing: Listing, earlier: Sequence[RunPartitions]
+    template: Job, job: Job, listing: Listing, earlier: Sequence[RunPartitions], has_runs: bool
 ) -> None:
     assert job.schedule is not None
     time = get_date_time(job.run_date)
@@ -154,7 +155,7 @@ def _check_partitions(
     # An hour of a rare event may have no file. The join refuses an unlikely gap by its counts.
     rare_series = list_series(chain(*(events.input for events in job.data.events.values())))
     rare_series &= list_sparse_series(set(chain(*(run.partitions for run in earlier))))
-    is_due = _create_due_filter(template, job, list_series)
+    is_due = _create_due_filter(template, job, list_series, has_runs)
     earlier = [
         RunPartitions(run_time, {part for part in parts if is_due(part.shift_time(-run_time))})
         for run_time, parts in earlier
@@ -188,7 +189,7 @@ def _list_fixed_partitions(
 
 
 def _create_due_filter(
-    template: Job, job: Job, list_series: Callable[[Iterable[str]], set[str]]
+    template: Job, job: Job, list_series: Callable[[Iterable[str]], set[str]], has_runs: bool
 ) -> Callable[[Partition], bool]:
     """Return a test of whether a partition, whose time is relative to a date, is due with it.
 
@@ -198,7 +199,8 @@ def _create_due_filter(
     due_offset = 1e6 * job.schedule.get_due_time(job.run_date) - get_date_time(job.run_date)
     named_series = list_series(job.data.path_templates)
     row_series = named_series - list_series(chain(*(e.input for e in job.data.events.values())))
-    may_be_past = job.hour is None and due_offset >= EARLIEST_DAY_END
+    # A listing of earlier dates has their whole days in any zone.
+    may_be_past = has_runs and job.hour is None and due_offset >= EARLIEST_DAY_END
     growing_series = list_series(
         set(list_input_patterns(job.data)) & set(list_input_patterns(template.data))
     )

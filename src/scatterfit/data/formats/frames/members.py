@@ -28,6 +28,8 @@ class MemberSelector:
     ignores_case: bool = True
     ends_with_map_key: bool = False
     """Whether the rest of the name is one key at the first map."""
+    fills_null_parents: bool = False
+    """Whether a missing parent gives `default` too."""
     has_key: bool = False
     """Whether any object had the key, even with None."""
     has_value: bool = False
@@ -37,7 +39,7 @@ class MemberSelector:
     """A value that is neither missing nor an object. Unparsed JSON takes precedence."""
 
     def select_member(self, value: Any, path: str, is_list: bool = False) -> Any:
-        """Return the member `path` of `value`, or `default` if a parent is missing.
+        """Return the member `path` of `value`, which is None if a parent is missing.
 
         The member of an array of objects is a list. That of `[]` is a list only if `is_list`.
         """
@@ -49,7 +51,9 @@ class MemberSelector:
         if isinstance(value, dict | Mapping):
             return self._select_from_object(value, path, is_list)
         if is_missing(value):
-            return self.default
+            if not self.fills_null_parents:
+                return None
+            return [self.default] if is_list else self.default
         is_blank = isinstance(value, str | bytes) and not value
         if not is_blank and (self.scalar_parent is None or is_json_text(value)):
             self.scalar_parent = value

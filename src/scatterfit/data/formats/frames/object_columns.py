@@ -6,7 +6,12 @@ from typing import Any, Final, Literal
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
-from scatterfit.data.features.columns import ends_with_map_key, get_features, is_sparse_column
+from scatterfit.data.features.columns import (
+    ends_with_map_key,
+    get_features,
+    is_rarely_missing,
+    is_sparse_column,
+)
 from scatterfit.data.formats.frames.json_objects import find_replacing_keys, list_object_keys
 from scatterfit.data.formats.frames.members import MemberSelector, is_json_text
 from scatterfit.data.json_paths import check_renamed_key, split_sibling_keys
@@ -99,6 +104,11 @@ def select_members(
         members = [selector.select_member(value, path, is_list) for value in values]
     if has_label and default is not None and selector.has_key:
         return select_members(values, name, path, config, None, has_label)
+    # Like a table whose type lacks the field, such an input has no such column in any row.
+    is_whole_input = has_label or type(values).__module__.startswith("pandas")
+    if is_whole_input and default is not None and not selector.has_key:
+        selector.fills_null_parents = True
+        members = [selector.select_member(value, path, is_list) for value in values]
     may_lack_key = default is not None or is_optional(name, config)
     is_required = not may_lack_key and _is_required(config, name, is_json)
     _check_parents(selector, name, is_required, accepts_scalars=is_json or may_lack_key)
@@ -114,7 +124,8 @@ def select_members(
 def _is_required(config: DataConfig, name: str, is_json: bool) -> bool:
     """The known keys of JSON reveal the new name of a column that has no profile."""
     has_profile = any(profile.name == name for profile in get_features(config).profiles)
-    return (has_profile or not is_json) and not is_sparse_column(config, name)
+    is_usual = is_rarely_missing(config, name) or not is_sparse_column(config, name)
+    return (has_profile or not is_json) and is_usual
 
 
 def _check_parents(

@@ -1,23 +1,20 @@
 """The short forms of a request: lists of dicts, matrices, and one value for all rows."""
 
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Sized
-from itertools import accumulate, chain, filterfalse
+from itertools import accumulate, chain, filterfalse, islice
 from operator import itemgetter
 from typing import Any
 
 import numpy as np
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.features.columns import get_features, is_sparse_column
+from scatterfit.data.features.columns import is_rarely_missing, is_sparse_column
 from scatterfit.data.formats.frames.object_columns import TABLE_NAME, select_members
 from scatterfit.data.schema import ColumnFinder, fold_name, format_names, list_source_names
 from scatterfit.errors import InvalidInputError
 
 _LIST_TYPES = (list, tuple, set, np.ndarray)
-_MIN_MISSING_SHARE = 0.001
-_MIN_ABSENCE_PROBABILITY = 1e-12
-_UNKNOWN_MISSING_SHARE = 0.5
-"""Assumed for a sparse input of an expression or a cross, which has no profile."""
+_MAX_LISTED_KEY_COUNT = 1000
 
 
 def convert_rows(source: Any, config: DataConfig, has_label: bool = False) -> Any:
@@ -50,6 +47,7 @@ def _transpose_rows(
     for row in rows:
         if not isinstance(row, Mapping):
             raise InvalidInputError(f"a row is {row!r:.40}, expected a dict like the first one")
+    keys = list(islice(dict.fromkeys(chain.from_iterable(rows)), _MAX_LISTED_KEY_COUNT))
     names = list_source_names(config, has_label=True)
     defaults = {name: str(value) for name, value in config.serving_values.items()}
     rows = _select_keys(rows, dict.fromkeys(chain.from_iterable(map(_list_prefixes, names))))
@@ -103,17 +101,12 @@ def _add_sparse_columns(
     finder = ColumnFinder(list(map(str, columns)) if names else [], TABLE_NAME)
     for name in filterfalse(config.serving_values.__contains__, names):
         is_absent = finder.find_path(name) is None and is_sparse_column(config, name)
-        if is_absent and not _seems_renamed(name, columns, row_count, config):
+        if is_absent and not (is_rarely_missing(config, name) and _has_unread_key(columns, config)):
             columns[name] = [None] * row_count
     return columns
 
 
-def _seems_renamed(name: str, keys: Iterable[Any], row_count: int, config: DataConfig) -> bool:
-    """Return whether chance hardly explains that all rows lack `name`, and a key is unknown."""
-    shares = (p.missing_share for p in get_features(config).profiles if p.name == name)
-    share = next(filter(None, shares), _UNKNOWN_MISSING_SHARE)
-    if share >= _MIN_MISSING_SHARE and share**row_count >= _MIN_ABSENCE_PROBABILITY:
-        return False
+def _has_unread_key(keys: Iterable[Any], config: DataConfig) -> bool:
     names = list_source_names(config, has_label=True)
     known_keys = {"", *map(fold_name, chain.from_iterable(map(_list_prefixes, names)))}
     return any(fold_name(str(key)) not in known_keys for key in keys)

@@ -170,7 +170,7 @@ class JsonDecoder:
     ) -> dict[str, pa.Array]:
         """A key that contains dots takes precedence over the path that it spells.
 
-        A serving value replaces only a key that its parent lacks, and not a null member.
+        A serving value replaces only a key that an object lacks, and neither null nor its members.
         """
         columns: dict[str, pa.Array] = {}
         for key, child in tree.children.items():
@@ -208,8 +208,7 @@ class JsonDecoder:
         spans = np.empty((len(tree.keys), len(parents)), np.int64)
         json_kernels.scan_objects(text, parents, tree.table, spans)
         members = dict(zip(tree.keys, spans, strict=True))
-        # A null or NaN parent lacks every key, like an empty object.
-        is_object = (parents != 0) & np.isin(text[parents >> 32], (OPEN_BRACE, *b"nN"))
+        is_object = (parents != 0) & (text[parents >> 32] == OPEN_BRACE)
         columns = self._decode_members(text, members, tree, list_names, is_object)
         for name in list_names.intersection(columns):
             empty_lists = _create_lists(offsets, pa.nulls(len(elements), "large_string"), is_array)
