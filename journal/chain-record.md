@@ -77,7 +77,7 @@ because the parser had a token for a field without a buffer.
 
 ## Counts instead of guesses about files
 
-Testers of 785eb06d showed that rules about paths and filters overruled the counts: which pattern had selected a removed file,
+Models that tested 785eb06d showed that rules about paths and filters overruled the counts: which pattern had selected a removed file,
 whether a path had a template, and whether two filters had the same text. Now the files only choose what is read.
 
 | Question | Decided by |
