@@ -14,4 +14,4 @@ has entered an executor, so the garbage collector releases and joins nothing the
 [at exit](exit-handler-deadlocks-in-garbage-collection.md) fits only if that test was the process's last. The one
 [between two locks](concurrent-nested-loads-deadlock.md) needs a module that this test does not have.
 
-**Test:** none. `faulthandler_timeout` in `pyproject.toml` prints the stacks of a test that takes over 6 minutes.
+**Test:** none. `faulthandler_timeout` in `pyproject.toml` prints the stacks of a test that takes over 15 minutes.
