@@ -80,7 +80,7 @@ def test_replay_of_other_rows_is_not_compared(expect_violation):
 
 
 def test_resume_does_not_repair_the_last_version(expect_violation):
-    async def skip_repair(run, control):
+    async def skip_repair(run, control, checks_all_versions=False):
         return None
 
     scenario = add_faults(Fault("corrupt_object", "versions/0003/*", at_seconds=15))
@@ -88,7 +88,7 @@ def test_resume_does_not_repair_the_last_version(expect_violation):
 
 
 def test_replay_of_an_intact_version(expect_violation):
-    async def plan_needless_replay(_, control):
+    async def plan_needless_replay(_, control, checks_all_versions=False):
         return replay.Replay(first_round_index=3, last_round_index=3, generation=1)
 
     scenario = add_faults(Fault("corrupt_object", "versions/0001/*", at_seconds=15))
