@@ -12,3 +12,4 @@ cannot tell a second source from a copy with further rows. So if the first copy 
 original has only left the dated paths, it is trained whole, as in 785eb06d.
 
 **Test:** `test_larger_source_that_lags_by_a_day_is_new` in `tests/nightly/test_late_rows.py`.
+`test_first_copy_with_further_rows_is_not_trained_again` is expected to fail.

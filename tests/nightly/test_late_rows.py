@@ -339,6 +339,17 @@ def test_larger_source_that_lags_by_a_day_is_new(platform, policy):
         assert get_rows(run_night(day, late_rows=policy)) == DAYS[day - 1] | lagging_days[day - 2]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lagging source has such counts")
+def test_first_copy_with_further_rows_is_not_trained_again(platform):
+    train = ["logs/dt={date-1}", "archive/dt={date-2}"]
+    run_night = partial(idle_nights.run_night, platform, train=train, time="ts", **RANGE)
+    for day, times in enumerate(DAYS):
+        write_rows(get_path(day, "part"), times)
+        write_rows(f"archive/dt={get_date(day)}/part", times | draw_times(day, 300, seed=1))
+    run_night(2)
+    assert not get_rows(run_night(3, late_rows="skip")) & DAYS[1]
+
+
 def test_late_file_beside_a_deletion_in_another_path_is_trained(run_night):
     run_night = partial(run_night, train=["logs", "partner"])
     late_rows = draw_times(0, 300, seed=1)
