@@ -6,7 +6,9 @@
 
 **Cause:** A manifest's digest covers its revision, which had five new fields.
 
-**Fix:** The digest omits those fields if they have their defaults. A test computes the digests of the archived
+**Fix:** A manifest omits those fields if they have their defaults. A test computes the digests of the archived
 manifests again, so any further field fails it.
 
 **Test:** `test_replayed_manifests_would_get_their_released_digests` in `tests/released/test_stream_store.py`.
+
+The first fix omitted them only from the digest. The simulation's checker, which hashes the stored fields, refused that.

@@ -14,6 +14,7 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.order.revision import InputRevision
+from scatterfit.protocol.records import encode_body
 from scatterfit.protocol.sections import PayloadSizes
 
 _VERSION_7_FIELDS = {
@@ -97,9 +98,14 @@ def add_digest(manifest: Manifest) -> Manifest:
     The digest covers what the round computed, and neither when nor in which generation. A late
     writer and a replay thus produce the digest that the next round has built on.
     """
+    content = replace(manifest, commit_time=0.0, generation=0, digest=None)
+    return replace(manifest, digest=xxhash.xxh3_128_hexdigest(encode_body(content)))
+
+
+@encode_body.register
+def _encode_manifest(manifest: Manifest) -> bytes:
     revision = manifest.revision and _omit_new_defaults(manifest.revision)
-    content = replace(manifest, commit_time=0.0, generation=0, digest=None, revision=revision)
-    return replace(manifest, digest=xxhash.xxh3_128_hexdigest(msgspec.json.encode(content)))
+    return msgspec.json.encode(replace(manifest, revision=revision))
 
 
 def _omit_new_defaults(revision: InputRevision) -> Any:

@@ -1,6 +1,7 @@
 """Records: small JSON objects with a format version and a checksum."""
 
 from collections.abc import Awaitable, Callable
+from functools import singledispatch
 from typing import TypeVar
 
 import msgspec
@@ -25,8 +26,14 @@ class Envelope(msgspec.Struct):
     body: msgspec.Raw
 
 
+@singledispatch
+def encode_body(record: msgspec.Struct) -> bytes:
+    """Return the JSON of `record`. A type whose bytes must stay compatible registers its own."""
+    return msgspec.json.encode(record)
+
+
 def encode_record(record: msgspec.Struct) -> bytes:
-    body = msgspec.json.encode(record)
+    body = encode_body(record)
     checksum = xxhash.xxh3_128_hexdigest(body, FORMAT_VERSION)
     return msgspec.json.encode(Envelope(FORMAT_VERSION, checksum, msgspec.Raw(body)))
 
