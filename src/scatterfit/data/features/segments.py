@@ -66,7 +66,8 @@ def _iterate_segments(texts: Names, hashes: NDArray[np.uint32]) -> Iterator[_Seg
             spellings.sort(key=lambda spelled_hash: spelled_hash not in sampled_texts)
             # Only a string is known to be a value if it resembles a null marker.
             is_missing = canonical_hash == missing_hash and writers != {""}
-            text = None if is_missing else min(map(str, sampled_texts.values()), key=_rank_name)
+            names = [name for name in sampled_texts.values() if name is not None]
+            text = min(names, key=_rank_name) if names and not is_missing else None
             yield _Segment(spellings, text, sum(counts.get(key, 0) for key in spellings))
 
 
