@@ -6,9 +6,17 @@
 
 **Cause:** The export adds the fitted offset to a bias before the clamp, but the metrics add it to the clamped logits.
 
-**Status:** open. The offset is known only after the one pass over the holdout, whose histogram has lost the logits beyond the
-clamp. Fitting no intercept for such a module would make the metrics true, but the same logs then have a calibration of about
-1.47. Adding the offset after the module would break its floor.
+**Fix:** The evaluation measures how the trained module follows its intercept. A very large offset in each direction shows a floor
+or a ceiling. The logit of a clamped row is recovered by raising or lowering the intercept, and the shards sum those logits in a
+second histogram. The metrics add the offset to them, and then clamp. Each minibatch is also evaluated with an offset of 1 or -1. If
+the probabilities differ from that rule by over 0.1% of their sum, as after a soft floor, the module gets no offset, like any other
+whose parameter is not added to every output. A run of kernel version 6 keeps its evaluation.
 
-**Test:** `test_metrics_of_a_clamped_logit_are_those_of_the_export` in `tests/models/families/pytorch/test_fitted_intercept.py`,
-expected to fail.
+**Rejected:** Fitting no intercept for a clamped module gives these logs a calibration of about 1.47. Adding the offset after the
+module breaks its floor. A second pass over the holdout needs another round in the protocol. Dropping the offset for a single
+deviating row would cost far more than that row's error, so a segment of such rare rows can still be misreported.
+
+**Cost:** A user's module with an intercept evaluates each holdout row twice, and more often in a minibatch with a clamped row. The
+fit still assumes that clamped rows move, so it corrects a little too little.
+
+**Test:** `test_metrics_are_those_of_the_export` in `tests/models/families/pytorch/test_fitted_intercept.py`.

@@ -125,7 +125,7 @@ class HeadEvaluator:
         scored_rows = join_rounds([shard.scored_rows for shard in shards], self._training)
         rows = np.frombuffer(scored_rows, SCORED_ROW)
         fit = levels = None
-        if holdout:
+        if holdout and holdout.is_shiftable:
             fit, levels = self._fit_intercept(shards, rows, holdout, profile)
         levels = levels or self._base_levels
         if fit is None and self._plan and self._plan.heads:

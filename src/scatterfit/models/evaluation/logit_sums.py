@@ -4,6 +4,7 @@ A float32 weight is an integer times a power of two. Rows are summed in one grou
 weight is rounded, whatever its scale.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -25,8 +26,25 @@ POSITIONS_PER_BIN = 256
 MANTISSA_BIT_COUNT = 24
 EXPONENT_STEP = 8
 """The integer of a weight is below 2**31, so its product with a scaled loss fits 64 bits."""
+MAX_RESPONSE_ERROR = 1e-3
 
 Integers = NDArray[np.int64]
+
+
+class OffsetResponse(msgspec.Struct, array_like=True):
+    """A user's module may clamp its logits to these bounds, after it has added its intercept."""
+
+    floor: float
+    ceiling: float
+    unclamped_sums: bytes = b""
+    """The encoded sums of the same rows before the clamp, if `has_bounds`."""
+    probability_sum: float = 0.0
+    error_sum: float = 0.0
+    """The weighted probabilities that an offset should give, and the module's deviations."""
+
+    @property
+    def has_bounds(self) -> bool:
+        return math.isfinite(self.floor) or math.isfinite(self.ceiling)
 
 
 class _Group(msgspec.Struct, array_like=True):
@@ -55,6 +73,7 @@ class _Payload(msgspec.Struct, array_like=True):
     bin_step: int = 1
     further_heads: dict[int, bytes] = {}
     """The payloads of the other labels, by index."""
+    response: OffsetResponse | None = None
 
     def list_groups(self) -> list[_Group]:
         positions = self.positions or [0] * len(self.cells)
@@ -77,6 +96,10 @@ class LogitTotals(NamedTuple):
     scaled_probability_sum: int
     logits: NDArray[np.float64]
     """The mean logit of each bin that has rows."""
+    unclamped: "tuple[LogitTotals, float, float] | None" = None
+    """If a module clamps its logits: the totals before that, the floor and the ceiling."""
+    is_shiftable: bool = True
+    """Whether `shift_logits` gives the totals of the model with that offset in its intercept."""
 
     def list_bins(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return the mean logit of each bin that has rows, and its weights by label."""
@@ -87,7 +110,25 @@ class LogitTotals(NamedTuple):
 
         The exact sums change by as much as they would if each row had the mean logit of its bin.
         """
-        logits = self.logits + offset
+        if self.unclamped is None:
+            return self._replace_logits(self.logits + offset)
+        if not offset:
+            return self
+        totals, floor, ceiling = self.unclamped
+        totals = totals.shift_logits(offset)
+        clamped = totals._replace_logits(totals.logits.clip(floor, ceiling))._merge_equal_bins()
+        return clamped._replace(unclamped=(totals, floor, ceiling))
+
+    def _merge_equal_bins(self) -> "LogitTotals":
+        """Rows with equal logits are tied in the AUC, and share a reliability bin."""
+        bins = np.flatnonzero(self.counts.any(axis=0))
+        starts = np.flatnonzero(np.diff(self.logits, prepend=-np.inf))
+        counts, weights = np.zeros_like(self.counts), np.zeros_like(self.weights)
+        counts[:, bins[starts]] = np.add.reduceat(self.counts[:, bins], starts, axis=1)
+        weights[:, bins[starts]] = np.add.reduceat(self.weights[:, bins], starts, axis=1)
+        return self._replace(counts=counts, weights=weights, logits=self.logits[starts])
+
+    def _replace_logits(self, logits: NDArray[np.float64]) -> "LogitTotals":
         changes = (_score_logits(logits) - _score_logits(self.logits)).astype(object)
         weights = self.weights[:, self.counts.any(axis=0)]
         return self._replace(
@@ -116,7 +157,7 @@ class LogitSums:
             columns = view_read_only(logits[rows]), view_read_only(labels[rows])
             _add_rows(*columns, integers, BINS_PER_LOGIT // self._bin_step, *self._groups[exponent])
 
-    def encode_sums(self) -> bytes:
+    def encode_sums(self, response: OffsetResponse | None = None) -> bytes:
         """Return the input of `sum_totals`."""
         payload = _Payload(0, 0, [], [])
         groups = []
@@ -130,6 +171,7 @@ class LogitSums:
                 groups.append(_Group(exponent, sums.tolist(), cells, counts, weights, positions))
         payload.weighted_groups = groups
         payload.bin_step = self._bin_step
+        payload.response = response
         heads = sorted(self.further_heads.items())
         payload.further_heads = {index: sums.encode_sums() for index, sums in heads}
         return msgspec.msgpack.encode(payload)
@@ -148,8 +190,11 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
     counts = np.zeros(2 * BIN_COUNT, np.int64)
     groups: dict[int, tuple[Integers, NDArray[np.object_]]] = {}
     position_sums = np.zeros(2 * BIN_COUNT)
+    responses = []
     for data in payloads:
         payload = msgspec.msgpack.decode(data, type=_Payload)
+        if payload.response:
+            responses.append(payload.response)
         for group in payload.list_groups():
             if group.exponent not in groups:
                 groups[group.exponent] = np.zeros_like(counts), np.zeros(4, object)
@@ -171,7 +216,18 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
     bins = np.flatnonzero(bin_counts)
     positions = position_sums.reshape(2, -1).sum(axis=0)[bins] / bin_counts[bins]
     logits = (bins + positions / POSITIONS_PER_BIN) / BINS_PER_LOGIT - MAX_LOGIT
-    return LogitTotals(counts.reshape(2, -1), weights.reshape(2, -1), *_join_halves(totals), logits)
+    arrays = counts.reshape(2, -1), weights.reshape(2, -1)
+    return _add_responses(LogitTotals(*arrays, *_join_halves(totals), logits), responses)
+
+
+def _add_responses(totals: LogitTotals, responses: Sequence[OffsetResponse]) -> LogitTotals:
+    """All `responses` are of one model, and so have the same bounds."""
+    if responses and responses[0].has_bounds:
+        unclamped = sum_totals([response.unclamped_sums for response in responses])
+        totals = totals._replace(unclamped=(unclamped, responses[0].floor, responses[0].ceiling))
+    error_sum = math.fsum(response.error_sum for response in responses)
+    probability_sum = math.fsum(response.probability_sum for response in responses)
+    return totals._replace(is_shiftable=error_sum <= MAX_RESPONSE_ERROR * probability_sum)
 
 
 def _join_halves(sums: NDArray[np.object_]) -> tuple[int, int]:

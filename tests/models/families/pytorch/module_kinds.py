@@ -24,6 +24,9 @@ class Module(nn.Module):
             self.mean = torch.zeros(1)
         else:
             self.register_buffer("mean", torch.zeros(1), persistent=kind != "non_persistent")
+        if kind == "bfloat16":
+            self.pretrained = nn.Embedding.from_pretrained(torch.randn(ROW_COUNT, 1).bfloat16())
+            self.register_buffer("average", torch.zeros(1).bfloat16(), persistent=False)
 
     def forward(self, numeric, hashes):
         if self.training:
@@ -37,6 +40,10 @@ class Module(nn.Module):
                     layer.weight.data.clamp_(-0.3, 0.3)
             case "view":
                 numeric = numeric * self.head_view[0, 0]
+            case "bfloat16":
+                if self.training:
+                    self.average.lerp_(numeric.mean(0).bfloat16(), 0.1)
+                numeric = numeric + self.pretrained(hashes[:, 1] % ROW_COUNT) + self.average
             case "cache":
                 self.cache = torch.ones(len(numeric))
             case "replaced":

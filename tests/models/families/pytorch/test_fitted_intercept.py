@@ -1,6 +1,7 @@
 """A user's module gets the fitted intercept if it has one, and is trained with the log loss."""
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import scatterfit
@@ -42,14 +43,19 @@ class MaskedModel(Model):
         return super().forward(numeric, hashes) + 0.01 * outputs[:, 1, :1]
 
 
-class ClampedModel(Model):
+class TransformedModel(Model):
+    def __init__(self, output):
+        super().__init__(False)
+        self.output = output
+
     def forward(self, numeric, hashes):
-        return super().forward(numeric, hashes).clamp(min=-2.3)
+        logits = super().forward(numeric, hashes)
+        return eval(self.output, {"torch": torch, "logits": logits})
 
 
-def build_model(summary, is_scaled=False, positive_weight=1.0, mask_kind=None, is_clamped=False):
+def build_model(summary, is_scaled=False, positive_weight=1.0, mask_kind=None, output=None):
     model = MaskedModel(mask_kind) if mask_kind else Model(is_scaled)
-    model = ClampedModel(False) if is_clamped else model
+    model = TransformedModel(output) if output else model
     return model, nn.BCEWithLogitsLoss(pos_weight=torch.tensor(positive_weight))
 """
 
@@ -57,6 +63,7 @@ def build_model(summary, is_scaled=False, positive_weight=1.0, mask_kind=None, i
 def train_module(directory, **arguments):
     (directory / "shifted_model.py").write_text(SOURCE)
     job = create_job(generate_days(0, 14), generate_day(14))
+    job["data"]["segments"] = ["id_0"]
     job["model"] = {
         "type": "torch",
         "builder": "shifted_model:build_model",
@@ -82,9 +89,36 @@ def test_other_loss_or_scaled_bias_is_left_as_trained(tmp_path, arguments):
     assert train_module(tmp_path, **arguments)[0].intercept is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset precedes the clamp")
-def test_metrics_of_a_clamped_logit_are_those_of_the_export(tmp_path):
-    result, model = train_module(tmp_path, is_clamped=True)
-    holdout = generate_day(14)
-    calibration = model.predict(holdout).mean() / np.mean(holdout["label"])
-    assert result.metrics.calibration == pytest.approx(calibration, rel=1e-4)
+def check_metrics(metrics, predictions, labels, tolerance=1e-4):
+    """The AUC is the Mann-Whitney statistic, in which tied rows have their mean rank."""
+    positive_count = labels.sum()
+    rank_sum = (
+        pd.Series(predictions).rank()[labels].sum() - positive_count * (positive_count + 1) / 2
+    )
+    log_loss = -np.log(np.where(labels, predictions, 1 - predictions)).mean()
+    assert metrics.calibration == pytest.approx(predictions.mean() / labels.mean(), rel=tolerance)
+    assert metrics.log_loss == pytest.approx(log_loss, rel=tolerance)
+    assert metrics.auc == pytest.approx(
+        rank_sum / positive_count / (~labels).sum(), abs=5 * tolerance
+    )
+
+
+@pytest.mark.parametrize(
+    ("output", "has_intercept"),
+    [
+        ("logits.clamp(min=-2.3)", True),
+        ("logits.clamp(-2.6, 3)", True),
+        ("torch.logit(logits.sigmoid(), eps=0.08)", True),
+        ("logits.clamp(-30, 30)", True),
+        ("torch.maximum(logits, (logits - 2.3) / 2)", False),
+    ],
+)
+def test_metrics_are_those_of_the_export(tmp_path, output, has_intercept):
+    result, model = train_module(tmp_path, output=output)
+    holdout = generate_day(14).to_pandas()
+    predictions, labels = model.predict(holdout), holdout.label.to_numpy() > 0
+    assert (result.intercept is not None) == has_intercept
+    check_metrics(result.metrics, predictions, labels)
+    for segment in result.segment_metrics[:5]:
+        rows = holdout.id_0.to_numpy() == int(segment.value)
+        check_metrics(segment.metrics, predictions[rows], labels[rows], tolerance=3e-3)

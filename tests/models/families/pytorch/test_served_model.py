@@ -14,7 +14,7 @@ from tests.service.serving.logs import export_model, generate_rows
 
 pytest.importorskip("torch")
 KINDS = ("plain", "tied", "shared", "reordered", "constrained", "non_persistent", "plain_attribute")
-KINDS += ("view", "cache")
+KINDS += ("view", "cache", "bfloat16")
 
 
 @pytest.mark.parametrize("shard_count", [1, 4])

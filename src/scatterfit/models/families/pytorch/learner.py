@@ -26,8 +26,9 @@ from scatterfit.models.families.pytorch.global_state import (
     use_one_thread,
 )
 from scatterfit.models.families.pytorch.network import Network
+from scatterfit.models.families.pytorch.offset_response import OffsetProbe
 from scatterfit.models.families.pytorch.optimizers import DenseOptimizer
-from scatterfit.models.families.pytorch.probe import check_independent_rows
+from scatterfit.models.families.pytorch.probe import check_independent_rows, generate_probe_rows
 from scatterfit.models.families.pytorch.tasks import TASKS
 from scatterfit.models.families.pytorch.tensor_groups import TensorGroups, read_tensors
 from scatterfit.models.families.pytorch.type_settings import NetworkSettings
@@ -54,6 +55,8 @@ class TorchSpec:
     tables: Sequence[EmbeddingExchange]
     vectors: Sequence[DenseExchange]
     """Adam's second moments, then one per entry of `tensor_groups.list_dense_groups()`."""
+    probed_intercept_name: str | None = None
+    """The intercept of a user's module, whose effect is measured on all evaluated rows."""
 
 
 class TorchLearner:
@@ -100,6 +103,9 @@ class TorchLearner:
         network = self.load_served_network()
         with self._seed_task(0, 0), use_one_thread():
             outputs = self._iterate_checked_outputs(network, batches)
+            if name := self._spec.probed_intercept_name:
+                probe = OffsetProbe(network, name, generate_probe_rows(self._spec.summary))
+                return probe.evaluate_outputs(outputs)
             return TASKS[network.config.task].evaluate_outputs(outputs)
 
     def compute_logits(self, batch: RowBatch) -> Floats:

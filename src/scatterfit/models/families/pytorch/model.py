@@ -99,6 +99,7 @@ def _create_composite_model(
         LayerExchange(parameters, matrices, plans, grid),
         *(DenseExchange(name, values, OuterStep(), grid) for name, values in constant_groups),
     ]
+    intercept_name = source.intercept_name or find_intercept_name(build_network, model, summary)
     spec = TorchSpec(
         training,
         NetworkSettings.read(training),
@@ -109,11 +110,12 @@ def _create_composite_model(
         tensor_groups,
         tables,
         vectors,
+        intercept_name if source.is_user_code and summary.has_version_7_evaluation else None,
     )
     return CompositeModel(
         exchanges=[*tables, *vectors],
         create_learner=lambda: TorchLearner(spec, build_network),
         combine_evaluations=TASKS[model.task].combine_evaluations,
         combine_bins=compute_reliability if model.task == "binary" else lambda _: (),
-        intercept_name=source.intercept_name or find_intercept_name(build_network, model, summary),
+        intercept_name=intercept_name,
     )

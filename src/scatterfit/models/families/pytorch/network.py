@@ -26,7 +26,11 @@ from scatterfit.models.families.pytorch.global_state import (
     use_one_thread,
 )
 from scatterfit.models.families.pytorch.tasks import TASKS, convert_class_labels
-from scatterfit.models.families.pytorch.tensor_groups import has_shared_storage, separate_storages
+from scatterfit.models.families.pytorch.tensor_groups import (
+    convert_to_array,
+    has_shared_storage,
+    separate_storages,
+)
 from scatterfit.models.families.pytorch.user_code import (
     ModuleSource,
     compute_builder_digests,
@@ -141,7 +145,7 @@ class Network:
         """Return the module's `state_dict` as arrays."""
         with translate_errors("converting the module's state_dict to NumPy"):
             state = self.module.state_dict()
-            return {name: tensor.contiguous().numpy() for name, tensor in state.items()}
+            return {name: convert_to_array(tensor.contiguous()) for name, tensor in state.items()}
 
 
 def _convert_lists(batch: RowBatch) -> tuple[Tensor, ...]:

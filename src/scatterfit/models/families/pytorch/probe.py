@@ -48,7 +48,7 @@ def _replace_and_probe(
         with seed_random_state(0), translate_errors("probing the module"):
             for name, tensor in list_tensors(network.module, is_sorted=True):
                 tensor.data = create_tensor(name, tensor)
-            [(outputs, _)] = network.iterate_outputs([_generate_rows(summary)])
+            [(outputs, _)] = network.iterate_outputs([generate_probe_rows(summary)])
     except ModelError:
         return ()
     return tuple(outputs.T.ravel()[:MAX_PROBE_OUTPUT_COUNT].tolist())
@@ -112,7 +112,7 @@ def _find_added_parameter(
         if is_exported_once and tensor.requires_grad and tensor.numel() == 1:
             tensor.data += 1
             with suppress(ModelError), seed_random_state(0):
-                [(shifted, _)] = network.iterate_outputs([_generate_rows(summary)])
+                [(shifted, _)] = network.iterate_outputs([generate_probe_rows(summary)])
                 if np.abs(shifted - outputs - 1).max() < INDEPENDENCE_TOLERANCE:
                     return name
             tensor.data -= 1
@@ -149,7 +149,7 @@ def _perturb_tensor(name: str, tensor: Tensor) -> Tensor:
     return tensor.data * (1 + _generate_tensor(name, tensor).abs())
 
 
-def _generate_rows(summary: InputSummary) -> RowBatch:
+def generate_probe_rows(summary: InputSummary) -> RowBatch:
     random = np.random.RandomState(0)
     lengths = np.ones((PROBE_ROW_COUNT, summary.list_count), np.int32)
     return RowBatch(

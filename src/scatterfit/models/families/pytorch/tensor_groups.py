@@ -15,6 +15,7 @@ from scatterfit.errors import ModelError
 from scatterfit.models.network.layer_exchange import WeightMatrix
 
 EMBEDDING_TYPES = (nn.Embedding, nn.EmbeddingBag)
+NUMPY_FLOAT_DTYPES = (torch.float16, torch.float32, torch.float64)
 
 
 @dataclass(frozen=True)
@@ -111,9 +112,16 @@ def get_tensor(module: nn.Module, name: str) -> Tensor:
     return tensor
 
 
+def convert_to_array(tensor: Tensor) -> NDArray[Any]:
+    """A dtype that NumPy lacks, such as bfloat16, becomes float32, which has all its values."""
+    if tensor.is_floating_point() and tensor.dtype not in NUMPY_FLOAT_DTYPES:
+        tensor = tensor.float()
+    return tensor.detach().numpy()
+
+
 def read_tensors(module: nn.Module, names: list[str]) -> NDArray[Any]:
     """Return the concatenated values of the tensors `names`, which have one dtype."""
-    arrays = [get_tensor(module, name).detach().numpy().reshape(-1) for name in names]
+    arrays = [convert_to_array(get_tensor(module, name)).reshape(-1) for name in names]
     return np.concatenate(arrays) if arrays else np.empty(0, np.float32)
 
 

@@ -21,6 +21,7 @@ from scatterfit.errors import ModelError, WorkerImageError
 from scatterfit.models.families.pytorch.learner import TorchLearner
 from scatterfit.models.families.pytorch.network import Network
 from scatterfit.models.families.pytorch.probe import check_probe_outputs
+from scatterfit.models.families.pytorch.tensor_groups import convert_to_array
 from scatterfit.models.families.pytorch.user_code import list_edited_modules
 from scatterfit.models.interface.composite import CompositeModel, CompositeReplica, split_payloads
 from scatterfit.models.interface.family import Tensors
@@ -75,7 +76,7 @@ class UserReplica(CompositeReplica):
         module = cast(TorchLearner, self.learner).load_served_network().module
         persistent_names = module.state_dict().keys()
         buffers = {
-            name: buffer.detach().numpy().copy()
+            name: convert_to_array(buffer).copy()
             for name, buffer in module.named_buffers()
             if name not in persistent_names
         }
@@ -84,7 +85,7 @@ class UserReplica(CompositeReplica):
             name: values
             for name, values in buffers.items()
             if name in initial  # Any other is a cache that `forward` fills.
-            and not np.allclose(values, initial[name].detach().numpy(), 1e-6, 0, equal_nan=True)
+            and not np.allclose(values, convert_to_array(initial[name]), 1e-6, 0, equal_nan=True)
         }
 
     def _remove_header(self, data: Buffer) -> Buffer:
