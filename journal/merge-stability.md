@@ -64,6 +64,34 @@ learns slowly, so an input whose rows share 10 fields has a pilot round at any s
 A radius of 1.3 still diverged on 10,000 rows in two epochs. The cost is that such rows learn more slowly in a job of several epochs or
 without a pilot round.
 
+## Parallel slopes
+
+A later check with two other truths, a tanh network and a strong additive one, found oscillations at an overlap of only 0.03. The
+slopes are parallel whenever the network uses its embeddings linearly. The gain of a merge along the mean logit is then
+`1 / linear + rank / factor`, which was 3.1. The pair (2.5, 7) gives 1.4, just below the limit. These are shares of the possible gain
+with a logit deviation of 2, on a million rows and 64 shards (simulated, one run each):
+
+| Fields | One shard | 1.25, 3 | 1.25, 7 | 2.5, 3 | **2.5, 7** | 1.25, 12 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20, with an overlap of 0.16 | 0.94 | 0.91 | -0.11 | 0.92 | 0.94 | 0.94 |
+| 20, with 0.03 | 0.88 | 0.81 | 0.87 | 0.84 | 0.87 | 0.87 |
+| 5 | 0.98 | 0.79 | 0.98 | 0.97 | 0.98 | 0.98 |
+
+With the first pair, the mean logit was off by 2 or more in some round of each case, and with the chosen one by at most 0.2. These minima
+apply from 5 shards. Shards of a million rows or more keep their [measured rule](network-schedule.md), because each converges by itself.
+
+The cost on 8M rows and 32 shards, with two seeds (measured): `cubic` went from 9.13 and 9.11 to 9.12 and 9.20, `mlp` from 7.10 and 7.13
+to 7.14 and 7.22, and `trees` from 11.17 and 11.04 to 11.22 and 11.29. That is 1, 6 and 2 points of the retained gain over `fm`.
+
+More damping slows small jobs, which have only 6 rounds. The counting of list values had already cost 6,000 rows with lists of 20 ids
+0.011 of normalized entropy on 16 shards, and 0.005 on 4, against 785eb06d (measured). From 30,000 rows the differences were within
+0.003 in both directions. So from 5 shards, a small input also gets the pilot of 10,000 rows per shard, up to 40%. By itself, that was
+at least as good as no pilot on all 31 random workloads, and better by up to 0.15 of the possible gain where neither oscillated. The cost is
+that one worker trains up to 40% of a job of under 500,000 rows.
+
+With both changes, 38 further random workloads of up to 440,000 rows and 300 shards ended within 0.04 of one shard's share. None
+diverged with two epochs, or with 24 rounds and no pilot.
+
 ## Stored runs
 
 A version between checkpoints is read by repeating its merges. The rule therefore follows from `InputSummary.overlap` in the spec, and

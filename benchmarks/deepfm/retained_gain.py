@@ -34,6 +34,8 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid, get_max_one_level_shard_count
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import get_shard_interval
+from scatterfit.data.inspection.profiling import subsample_rows
+from scatterfit.data.inspection.row_overlap import measure_overlap
 from scatterfit.models.evaluation.intercept import solve_offset
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface.defaults import resolve_model
@@ -67,7 +69,11 @@ def measure_loss(directory: Path, settings: dict[str, Any]) -> float:
     keys = {key: value for key, value in settings.items() if key not in Experiment._fields}
     experiment = Experiment(**{key: settings[key] for key in settings.keys() - keys.keys()})
     stream = open_stream(experiment.truth, experiment.row_count, directory)
-    summary = InputSummary(stream.field_count, 0, stream.row_count, stream.positive_rate)
+    holdout, true_logits = stream.create_holdout()
+    overlap = measure_overlap(subsample_rows(holdout))
+    summary = InputSummary(
+        stream.field_count, 0, stream.row_count, stream.positive_rate, overlap=overlap
+    )
     config = ModelConfig(type=experiment.type, parameter_count=experiment.parameter_count)
     keys |= {"shard_count": experiment.shard_count, "seed": experiment.seed}
     _, defaults = resolve_model(config, TrainingConfig(**keys), summary)
@@ -85,7 +91,6 @@ def measure_loss(directory: Path, settings: dict[str, Any]) -> float:
     grid = create_grid(training.shard_count, get_max_one_level_shard_count(config.type))
     model = create_model(config, training, summary, grid)
     result = run_rounds(model, training, grid, read_round, None, 1, DataConfig(train="unused"))
-    holdout, true_logits = stream.create_holdout()
     return compute_excess_loss(result.replica.learner.compute_logits(holdout), true_logits)
 
 

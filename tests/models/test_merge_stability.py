@@ -62,6 +62,46 @@ def test_shards_retain_the_gain_of_one_shard(shape, model, row_count, shard_coun
     assert shares[1] > 0.95 * shares[0]
 
 
+def measure_share(rows, logits, labels, **training):
+    """The last `HOLDOUT_ROW_COUNT` rows are scored."""
+    train = rows.assign(label=labels)[:-HOLDOUT_ROW_COUNT]
+    job = {
+        "data": {"train": train, "categorical": list(rows), "shuffle": False},
+        "model": {"type": "deepfm", "parameter_count": 40_000},
+        "training": {"tune": False, "encoding": "float32", **training},
+    }
+    scatterfit.train_reference(job, "model")
+    predictions = scatterfit.load_model("model").predict(rows[-HOLDOUT_ROW_COUNT:])
+    return known_truth.measure_gain_share(predictions, logits[-HOLDOUT_ROW_COUNT:])
+
+
+def generate_strong_signal(row_count, value_counts, mean_logit):
+    random = np.random.default_rng(0)
+    rows = known_truth.generate_table(random, row_count + HOLDOUT_ROW_COUNT, value_counts, 1.0)
+    logits = 2 * known_truth.sum_effects(random, rows.to_numpy().T) + mean_logit
+    return rows, logits, known_truth.draw_labels(random, logits)
+
+
+@pytest.mark.parametrize("training", [{}, {"epoch_count": 2}], ids=str)
+def test_small_shards_of_deepfm_retain_the_gain_of_one_shard(training):
+    data = generate_strong_signal(100_000, [3, 8, 30, 200, 3000] * 4, -2.3)
+    expected = measure_share(*data, shard_count=1, **training)
+    assert measure_share(*data, shard_count=64, **training) > 0.95 * expected > 0.7
+
+
+def test_small_tasks_of_deepfm_keep_the_sampled_fraction_of_negative_rows():
+    data = generate_strong_signal(10_000, [3, 8, 30], -1)
+    expected = measure_share(*data, shard_count=1, negative_sampling_rate=0.01)
+    assert measure_share(*data, shard_count=64, negative_sampling_rate=0.01) > 0.9 * expected > 0.5
+
+
+@pytest.mark.parametrize("shard_count", [8, 32])
+def test_deepfm_learns_a_label_that_starts_late(shard_count):
+    rows, logits, labels = generate_strong_signal(200_000, [2000, 50, 5], -5)
+    labels[:100_000] = False
+    assert measure_share(rows, logits, labels, shard_count=shard_count) > 0.7
+
+
 def test_later_epochs_of_deepfm_are_stable_under_a_weekly_cycle():
     random = np.random.default_rng(0)
     rows, logits = pd.DataFrame(), np.zeros(200_000)

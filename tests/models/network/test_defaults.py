@@ -9,7 +9,7 @@ from scatterfit.models.interface.defaults import resolve_model
 @pytest.mark.parametrize(
     ("row_count", "shard_count", "round_count", "pilot_fraction"),
     [
-        (100, 8, 6, 0),
+        (100, 4, 6, 0),
         (8_000_000, 4, 32, 0.1),
         (8_000_000, 300, 26, 0.375),
         (5 * 10**9, 32, 91, 0.0002),

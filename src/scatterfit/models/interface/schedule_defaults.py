@@ -17,9 +17,12 @@ MIN_PILOTED_ROUND_COUNT = 4
 
 
 def resolve_pilot_fraction(
-    training: TrainingConfig, summary: InputSummary, shard_count: int
+    training: TrainingConfig, summary: InputSummary, shard_count: int, needs_pilot: bool = False
 ) -> float:
-    """Return `training.pilot_fraction` or its default, and 0 if the pilot round would be empty."""
+    """Return `training.pilot_fraction` or its default, and 0 if the pilot round would be empty.
+
+    With `needs_pilot`, a small input has one too.
+    """
     if (fraction := training.pilot_fraction) is not None:
         return fraction if fraction * summary.row_count >= 1 else 0.0
     if not allows_pilot(training, shard_count) or summary.has_partition_copies:
@@ -28,7 +31,7 @@ def resolve_pilot_fraction(
         return 0.0
     fraction = min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(summary.row_count, 1))
     is_shared = summary.overlap and summary.overlap.shared_field_count >= MIN_SHARED_FIELD_COUNT
-    min_row_count = 1 if is_shared else MIN_PILOT_ROW_COUNT
+    min_row_count = 1 if is_shared or needs_pilot else MIN_PILOT_ROW_COUNT
     return fraction if fraction * summary.row_count >= min_row_count else 0.0
 
 

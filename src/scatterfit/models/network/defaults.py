@@ -23,7 +23,7 @@ LOST_GAIN_RATE = 0.3
 
 
 def apply_schedule_defaults(
-    training: TrainingConfig, summary: InputSummary, shard_count: int
+    training: TrainingConfig, summary: InputSummary, shard_count: int, needs_pilot: bool = False
 ) -> TrainingConfig:
     """Fill the open keys of the pilot and the rounds, unless there is only one shard."""
     if shard_count == 1:
@@ -39,7 +39,7 @@ def apply_schedule_defaults(
         training,
         round_count=training.round_count or min(round_count, MAX_ROUND_COUNT),
         schedule=training.schedule or ("ramped" if is_large else "strided"),
-        pilot_fraction=_choose_pilot_fraction(training, summary, shard_count),
+        pilot_fraction=_choose_pilot_fraction(training, summary, shard_count, needs_pilot),
     )
 
 
@@ -48,10 +48,10 @@ def has_large_shards(summary: InputSummary, shard_count: int) -> bool:
 
 
 def _choose_pilot_fraction(
-    training: TrainingConfig, summary: InputSummary, shard_count: int
+    training: TrainingConfig, summary: InputSummary, shard_count: int, needs_pilot: bool
 ) -> float:
     """Each of very many shards takes too few steps to form the network, so the pilot is longer."""
-    fraction = resolve_pilot_fraction(training, summary, shard_count)
+    fraction = resolve_pilot_fraction(training, summary, shard_count, needs_pilot)
     if not fraction or training.pilot_fraction is not None:
         return fraction
     extended_fraction = shard_count * PILOT_ROWS_PER_SHARD / summary.row_count

@@ -40,6 +40,8 @@ class RoundPlan(NamedTuple):
     momentum: float
     orthogonalization_count: int
     """The Newton-Schulz iterations on the step of a weight matrix."""
+    negative_target: float = 0.0
+    """The probability toward which type `deepfm` moves the prediction of a negative row."""
 
 
 def list_round_plans(training: ResolvedTraining, summary: InputSummary) -> list[RoundPlan]:

@@ -26,6 +26,10 @@ NEGATIVES_PER_POSITIVE = 25
 """Sampling a head's negative rows down to this ratio adds 4% to the variance of its estimates."""
 MIN_SAMPLED_FRACTION = 1 / 16
 """Of all rows. Fewer would save little."""
+MIN_MISSING_POSITIVE_COUNT = 20
+"""If this many positive rows are expected before the first one, the label starts late."""
+LATE_LABEL_RATE_RATIO = 0.25
+"""Until then, predictions move toward this fraction of the head's positive rate instead of 0."""
 
 
 @dataclass(frozen=True)
@@ -37,6 +41,8 @@ class HeadSpec:
     """Those of a model that has only this head's rows. They end with the head's last epoch."""
     parameter_exchange: DenseExchange
     moment_exchange: DenseExchange
+    summary: InputSummary
+    """That of this head's rows."""
 
 
 class Head:
@@ -51,9 +57,14 @@ class Head:
 class HeadTask:
     """Trains a copy of a head's dense arrays in the round of `plan`, if there is one."""
 
-    def __init__(self, head: Head, plan: RoundPlan | None) -> None:
+    def __init__(
+        self, head: Head, history: Sequence[Statistics], step_settings: StepSettings
+    ) -> None:
+        """`history` has the totals of this head's rows."""
         self._head = head
-        self._plan = plan
+        self._plan = plan_head_round(head.spec, history)
+        self._earlier_totals = sum_statistics(history)
+        self._step_settings = step_settings
         batch_size = head.spec.plans[0].batch_size
         self._dense = create_dense_state(head.network, head.second_moments, batch_size)
         self.totals = Statistics()
@@ -61,11 +72,27 @@ class HeadTask:
     def train_rows(self, table: Floats, batch: RowBatch, log: UndoLog) -> Statistics:
         if self._plan is None:
             return Statistics()
-        steps, row_index = self._head.spec.step_settings, self.totals.row_count
+        steps, row_index = self._step_settings, self.totals.row_count
         width = self._head.spec.embedding_width
-        part = train_batch(self._dense, steps, self._plan, table, batch, row_index, log, width)
+        plan = self._plan._replace(negative_target=self._choose_negative_target(batch))
+        part = train_batch(self._dense, steps, plan, table, batch, row_index, log, width)
         self.totals = sum_statistics((self.totals, part))
         return part
+
+    def _choose_negative_target(self, batch: RowBatch) -> float:
+        """On one class, RMSProp drives the logits to where the merge finds no curvature.
+
+        It would overshoot at the first positive rows. See journal/bugs/late-label-diverges.md.
+        """
+        summary = self._head.spec.summary
+        totals = sum_statistics((self._earlier_totals, self.totals))
+        expected_count = (totals.row_count + batch.row_count) * compute_unweighted_rate(summary)
+        is_late = expected_count >= MIN_MISSING_POSITIVE_COUNT and not totals.positive_weight_sum
+        # A run of kernel version 6 has no overlap, and must keep its bits.
+        if not is_late or batch.labels.any() or summary.overlap is None:
+            return 0.0
+        rate = LATE_LABEL_RATE_RATIO * summary.positive_rate
+        return rate / (rate + (1 - rate) * self._step_settings.negative_rate)
 
     def encode_sections(self, row_count: int) -> list[list[Buffer]]:
         """`row_count` is the shard's weight in the merge."""

@@ -21,10 +21,11 @@ from scatterfit.models.embeddings.head_rows import (
 )
 from scatterfit.models.evaluation.divergence import check_progressive_loss
 from scatterfit.models.evaluation.metrics import evaluate_logits
-from scatterfit.models.families.deepfm.heads import Head, HeadSpec, HeadTask, plan_head_round
+from scatterfit.models.families.deepfm.heads import Head, HeadSpec, HeadTask
 from scatterfit.models.families.deepfm.layers import Network, export_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
+from scatterfit.models.families.fm.step_sizes import derive_shard_settings
 from scatterfit.models.families.fm.undo_log import UndoLog
 from scatterfit.models.families.fm.working_table import TableSpec, WorkingTable
 from scatterfit.models.minibatches import iterate_minibatches
@@ -47,6 +48,8 @@ class DeepFmSpec:
     heads: Sequence[HeadSpec]
     unit_weight: float
     """That of all rows, as opposed to those of one head."""
+    has_task_sampling_keys: bool
+    """False in a run of kernel version 6, whose tasks all keep the same positions of their rows."""
 
 
 class DeepFmLearner:
@@ -67,7 +70,7 @@ class DeepFmLearner:
     ) -> tuple[list[list[Buffer]], Statistics]:
         spec = self._spec
         plan = spec.plans[len(history)]
-        tasks = [self._start_task(index, history) for index in range(len(self._heads))]
+        tasks = [self._start_task(index, shard_index, history) for index in range(len(self._heads))]
         row_totals: list[Statistics] = []
 
         def train_head(table: Floats, rows: RowBatch, _: int, log: UndoLog) -> Statistics:
@@ -112,11 +115,17 @@ class DeepFmLearner:
             },
         }
 
-    def _start_task(self, label_index: int, history: Sequence[Statistics]) -> HeadTask:
+    def _start_task(
+        self, label_index: int, shard_index: int, history: Sequence[Statistics]
+    ) -> HeadTask:
         """Raises `ModelError` if the head has diverged."""
         spec, head = self._spec, self._heads[label_index]
-        history = select_head_history(history, label_index)
         steps = head.spec.step_settings
+        if spec.has_task_sampling_keys:
+            steps = derive_shard_settings(steps, shard_index)
+            key = steps.sampling_key + sum_statistics(history).row_count
+            steps = steps._replace(sampling_key=key)
+        history = select_head_history(history, label_index)
         subject = f" of data.label[{label_index}]" if len(self._heads) > 1 else ""
         training = msgspec.structs.replace(
             spec.training, negative_sampling_rate=steps.negative_rate
@@ -124,7 +133,7 @@ class DeepFmLearner:
         check_progressive_loss(
             history, training, float(steps.bias), float(steps.high_weight), subject
         )
-        return HeadTask(head, plan_head_round(head.spec, history))
+        return HeadTask(head, history, steps)
 
 
 def _count_blocks(

@@ -10,6 +10,7 @@ from scatterfit.exchange.columns import ColumnEncodings, ColumnGroup, Kind
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
 from scatterfit.kernels.vector import load_vector, store_vector
+from scatterfit.models.families.deepfm.settings import has_many_shards
 from scatterfit.models.families.fm.shape import FM_SHAPE, FM_WIDTH, RowShape
 from scatterfit.models.families.fm.step_sizes import StepSettings
 from scatterfit.models.families.fm.undo_log import LocalChanges
@@ -27,6 +28,10 @@ MIN_SHARED_FRACTION = 0.15
 LINEAR_SHARED_SLOPE = 2.0
 FACTOR_SHARED_SLOPE = 20.0
 """Both collinearities grow with the fraction of fields that two rows share, beyond that minimum."""
+STABLE_LINEAR_COLLINEARITY = 2.5
+STABLE_COLUMN_COLLINEARITY = 1.0
+"""The minima for many small shards, per value and column. Even if all rows have parallel slopes,
+the gain of a merge is then 1 / 2.5 + 1, below the 1.42 that the momentum allows."""
 LATE_COLLINEARITY_RATIO = 0.5
 EARLY_ROUND_FRACTION = 0.4
 """On large shards only the early rounds oscillate, and the collinearity falls during those."""
@@ -45,7 +50,8 @@ class DeepFmRule(ConvergenceRule):
         has_large_shards: bool,
     ) -> None:
         width = shape.parameter_count
-        collinearities = _derive_collinearities(summary, width - 1)
+        is_amplified = has_many_shards(plans[-1].shard_count) and not has_large_shards
+        collinearities = _derive_collinearities(summary, width - 1, is_amplified)
         linear = ParameterGroup(0, 1, *steps.linear[:2], collinearities[0])
         factors = ParameterGroup(1, width, *steps.factor[:2], collinearities[1])
         super().__init__((linear, factors), plans)
@@ -76,7 +82,9 @@ class DeepFmRule(ConvergenceRule):
         return local_update
 
 
-def _derive_collinearities(summary: InputSummary, rank: int) -> tuple[float, float]:
+def _derive_collinearities(
+    summary: InputSummary, rank: int, is_amplified: bool = False
+) -> tuple[float, float]:
     """Return those of the linear weights and of the factors. See journal/merge-stability.md.
 
     All hash buckets of a row correct its error together, also the elements of one list. Rows that
@@ -91,6 +99,9 @@ def _derive_collinearities(summary: InputSummary, rank: int) -> tuple[float, flo
     excess = max(overlap.shared_field_count / field_count - MIN_SHARED_FRACTION, 0)
     linear = LINEAR_COLLINEARITY + LINEAR_SHARED_SLOPE * excess
     factor = (FACTOR_COLLINEARITY + FACTOR_SHARED_SLOPE * excess) * max(rank / DEFAULT_RANK, 1)
+    if is_amplified:
+        linear = max(linear, STABLE_LINEAR_COLLINEARITY)
+        factor = max(factor, STABLE_COLUMN_COLLINEARITY * rank)
     return linear * value_count, factor * value_count
 
 

@@ -74,6 +74,7 @@ def create_deepfm_model(
                 rows.row_count == summary.row_count,
                 _list_plans(head_training, rows),
                 *dense_exchanges,
+                rows,
             )
         )
     spec = DeepFmSpec(
@@ -87,6 +88,7 @@ def create_deepfm_model(
         initial_network=network,
         heads=heads,
         unit_weight=summary.unit_weight,
+        has_task_sampling_keys=summary.overlap is not None,
     )
     return _HeadsModel(
         exchanges=[spec.table.exchange, *dense_exchanges * len(heads)],

@@ -18,6 +18,8 @@ MAX_DEFAULT_DENSE_RATE = 0.0007
 MIN_DEFAULT_DENSE_RATE = 0.0003
 MAX_DENSE_RATE_ROW_COUNT = 50_000_000
 """Beyond this, the default falls with the square root of the row count."""
+MIN_UNSTABLE_SHARD_COUNT = 5
+"""See journal/merge-stability.md."""
 
 Training = TypeVar("Training", bound=TrainingConfig)
 Width = Annotated[int, msgspec.Meta(ge=1, le=1024)]
@@ -68,6 +70,11 @@ def limit_head_sampling(training: Training, summary: InputSummary, label_index: 
     return training
 
 
+def has_many_shards(shard_count: int) -> bool:
+    """Such a job needs a pilot round at any size, and its merges can overshoot."""
+    return shard_count >= MIN_UNSTABLE_SHARD_COUNT
+
+
 def apply_network_defaults(
     training: TrainingConfig, summary: InputSummary, shard_count: int
 ) -> TrainingConfig:
@@ -81,4 +88,4 @@ def apply_network_defaults(
     }
     values = {key: value for key, value in defaults.items() if getattr(training, key) is None}
     training = msgspec.structs.replace(training, **values)
-    return apply_schedule_defaults(training, summary, shard_count)
+    return apply_schedule_defaults(training, summary, shard_count, has_many_shards(shard_count))

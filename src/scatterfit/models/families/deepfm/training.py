@@ -115,7 +115,11 @@ def train_batch(
 
 @inline_kernel_without_refcounts
 def _fill_errors(
-    settings: StepSettings, labels: Floats, weights: Floats, workspace: _Workspace
+    settings: StepSettings,
+    negative_target: float,
+    labels: Floats,
+    weights: Floats,
+    workspace: _Workspace,
 ) -> tuple[int, int]:
     """Return the scaled sums of the losses and the predictions, or -1 at a non-finite logit."""
     loss_sum = prediction_sum = 0
@@ -126,7 +130,7 @@ def _fill_errors(
         prediction = compute_probability(np.float64(settings.bias + logit))
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
         probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
-        workspace.errors[row] = weight * (probability - label)
+        workspace.errors[row] = weight * (probability - (label if label else negative_target))
         workspace.curvatures[row] = weight * compute_curvatures(probability, label, settings)[0]
         total_weight = weight / (1.0 if label else settings.negative_rate)
         loss_sum += int(total_weight * compute_loss(prediction, label) * LOSS_SCALE + 0.5)
@@ -195,7 +199,9 @@ def _train_rows(
             table, width, dense.network, rows, lists, start, minibatch
         )
         end = start + count
-        loss, prediction = _fill_errors(settings, labels[start:end], weights[start:end], workspace)
+        loss, prediction = _fill_errors(
+            settings, plan.negative_target, labels[start:end], weights[start:end], workspace
+        )
         if loss < 0:
             return -1, -1
         loss_sum += loss
