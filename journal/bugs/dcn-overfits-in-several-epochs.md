@@ -44,10 +44,27 @@ and 16 were compared on other seeds. With 3 / 8 epochs on one shard (measured on
 | An interaction of new, frequent values | 0.895 | 0.885 / 0.883 | 0.885 / 0.880 |
 | Aggregated rows | 0.862 | 0.853 / 0.850 | 0.854 / 0.852 |
 
-**Status:** open for a user's module. On the same rows of rare users, damping 8 epochs improved a module with a hidden
-layer from 1.500 to 0.947. But a linear module lost the whole gain of its epochs (0.985 for 0.961), so it was not
-adopted. Many epochs of `dcn` on a weak signal can still end above a constant, as the tables show. A run now
-[fails](late-label-is-worse-than-constant.md) if its holdout clearly shows that.
+**A user's module** with a hidden layer and a binary task is damped like a warm start, since shrinking would erase a pretrained
+table. A hidden layer is a trainable matrix with several rows and columns. With 3 / 8 epochs of a small network on one shard
+(measured once each, and none of these changed the rule):
+
+| Rows | One epoch | Before | Damped |
+| --- | --- | --- | --- |
+| 5,000 generated rows | 0.990 | 1.010 / 2.027 | 0.987 / 0.986 |
+| Criteo sample | 0.849 | 0.969 / 1.646 | 0.847 / 0.846 |
+| 60,000 rows of Frappe | 0.470 | 0.486 / 0.530 | 0.481 / 0.501 |
+| An interaction of frequent values | 1.000 | 1.003 / 0.949 | 1.002 / 0.949 |
+
+The [check of the holdout](late-label-is-worse-than-constant.md) had excused every module that was better than before its training,
+which an overfitted one usually is. It now excuses only one that does not beat a constant on its training rows either.
+
+**Status:** open for a module without a hidden layer, which lost the whole gain of its epochs when damped (0.985 for 0.961). It,
+and `dcn` on a weak signal, can still end above a constant. The run fails if its holdout clearly shows that.
+
+**Labels without a signal** stay open too. On 3,000 rows with 300 ids, default `fm` is 0.9% above a constant, and up to 1.1% (measured,
+8 seeds). Tuning such small inputs, with linear rates down to a sixteenth, left 0.7% and up to 1.1%, because so few rows seldom show a
+clear gain. Taking any gain left 0.9% and up to 3.8%. Neither was adopted.
 
 **Test:** `tests/models/families/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`, and
-`tests/models/families/pytorch/test_several_epochs.py`, whose last test is expected to fail.
+`tests/models/families/pytorch/test_several_epochs.py`. Its linear module and
+`tests/models/test_default_quality.py::test_model_of_random_labels_is_not_worse_than_a_constant` are expected to fail.

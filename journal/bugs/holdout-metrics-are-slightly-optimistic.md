@@ -30,4 +30,7 @@ logits, 12 seeds). Both lose far more on new rows than the bias above, and the f
 | It only confirms the level of the last rows | 0.021 | 0.014 | 0.067 | 0.096 |
 | It is ignored | 0.021 | 0.228 | 0.275 | 0.150 |
 
+No rule that uses the holdout can remove the bias. The metrics must be those of the export on all holdout rows, so they cannot leave
+out the rows that moved the offset, or use another offset for each fold.
+
 **Test:** `test_offset_does_not_fit_the_rows_of_the_metrics` in `tests/models/evaluation/test_intercept.py`, expected to fail.

@@ -10,7 +10,19 @@ rows is spread over all rounds.
 clicks for sorted labels.
 
 **Status:** open. A hidden sort key gives the same rows as drift, and a [real rise](../late-clicks.md) the same click
-rates as late clicks, so only `data.shuffle` can decide. No fix was tried for small groups.
+rates as late clicks, so only `data.shuffle` can decide.
+
+Small groups give the same rows as the sessions of users in time order. Shorter blocks were tried and undone. The table has the gain
+over a constant on 4 shards, with drifting effects in the sessions (measured, three seeds for those):
+
+| Distance of the compared rows | Groups of 60 rows | Sessions of 4 rows | Of 8 | Of 15 |
+| --- | --- | --- | --- | --- |
+| **64** | 0.205 | 0.065 to 0.076 | 0.065 to 0.076 | 0.065 to 0.073 |
+| 16 | 0.218, as with a shuffle | The same | 0.041 to 0.051 | 0.039 to 0.047 |
+| 8 | 0.218 | 0.044 to 0.065 | 0.051 to 0.072 | 0.039 to 0.047 |
+
+The sessions lose up to 43% of their gain for 6% on the groups. Sessions of 30 or 60 rows without `data.time` were shuffled
+even at a distance of 64.
 
 **Test:** `tests/data/inspection/test_order_choice.py::test_grouped_rows_give_the_gain_of_shuffled_ones` and
 `tests/data/inspection/test_order_choice.py::test_lasting_large_rise_of_the_click_rate_keeps_file_order` are expected to

@@ -172,7 +172,7 @@ def describe_settings(job: Job) -> dict[str, Any]:
     settings["data"].pop("table_schemas", None)
     settings["data"].pop("path_templates", None)
     settings["data"].pop("undelayed_labels", None)
-    # As a job, these settings must give the same model, or `load_job` must refuse them.
+    # As a job, these settings must give the same model.
     if tuned := job.training.tuned:
         settings["training"]["tune"] = False
     if not (tuned and tuned.has_different_heads):
@@ -183,6 +183,17 @@ def describe_settings(job: Job) -> dict[str, Any]:
                 del settings[name][key]
     settings["model"].pop("pinned", None)
     return settings
+
+
+def _repeats_tuned_heads(job: Job, tuned: TunedSettings) -> bool:
+    """Return whether `tuned` agrees with the other keys, as it does in `describe_settings`."""
+    values = tuned.get_training_values()
+    return (
+        not job.training.tune
+        and tuned.has_different_heads
+        and len(tuned.heads) == len(job.data.label_names)
+        and all(getattr(job.training, key) == value for key, value in values.items())
+    )
 
 
 def _check_nesting_depth(value: object, source: str, depth: int = 0) -> None:
@@ -334,10 +345,11 @@ def load_job_template(
         )
     if job.model.pinned is not msgspec.UNSET:
         raise InvalidJobError("model.pinned is set at submission: remove it from the job")
-    if job.training.tuned is not None:
+    if job.training.tuned is not None and not _repeats_tuned_heads(job, job.training.tuned):
         raise InvalidJobError(
-            "training.tuned is set by tuning: remove it from the job. Each value of [training] "
-            "then applies to every head. To repeat a run with tuned heads, use its original job"
+            "training.tuned is set by tuning, and is valid only with the labels and the tuned "
+            "values of the result's settings that had it: remove it from the job. Each value of "
+            "[training] then applies to every head"
         )
     if job.data.path_templates and not isinstance(source, Job):
         raise InvalidJobError("data.path_templates is set by load_job: remove it from the job")

@@ -64,9 +64,9 @@ class ModelConfig(ConfigSection, frozen=True, kw_only=True):
 class TunedHead(msgspec.Struct, frozen=True):
     """The settings that tuning has chosen for one of several labels."""
 
-    linear_learning_rate: float
-    factor_learning_rate: float
-    epoch_count: int
+    linear_learning_rate: LearningRate
+    factor_learning_rate: LearningRate
+    epoch_count: PositiveInt
 
 
 class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -97,7 +97,8 @@ class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
     def get_head_values(self, label_index: int) -> dict[str, Any]:
         """Like `get_training_values`, for the head of one label."""
         source = self.heads[label_index] if self.heads else self
-        return {key: getattr(source, key) for key in self.get_training_values()}
+        limits = self.get_training_values()
+        return {key: min(getattr(source, key), limit) for key, limit in limits.items()}
 
     def describe(self) -> str:
         """Return the choices in one line, with the keys of the job file."""
@@ -155,7 +156,8 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     """Whether trials on a sample of the training rows choose the learning rates, the epoch count
     and the crosses that the job leaves open. Types `dcn` and `torch` are not tuned."""
     tuned: TunedSettings | None = None
-    """Set by tuning, never by a job file. What it has chosen, here or in the warm start's base."""
+    """Set by tuning: what it has chosen, here or in the warm start's base. A job has it only as a
+    copy from a result's `settings`."""
 
 
 class ResolvedTraining(TrainingConfig, frozen=True, kw_only=True):

@@ -130,6 +130,30 @@ def test_warm_start_of_counts_inherits_the_limit_on_its_epochs():
     assert epoch_counts[1] == epoch_counts[0] <= 2
 
 
+@pytest.mark.parametrize("is_large", [False, True])
+def test_head_with_a_weak_signal_keeps_its_own_epochs_on_counts(monkeypatch, is_large):
+    if is_large:
+        monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
+    random = np.random.default_rng(0)
+    population = create_weak_signal(random).rename(columns={"logit": "weak"})
+    population["strong"] = random.normal(-2, 1, 500)[population.ad]
+    rows = population.sample(300_000, replace=True, random_state=random)
+    for name in ("strong", "weak"):
+        rows[name] = random.logistic(size=len(rows)) < rows[name]
+    counts = rows.value_counts().reset_index().sample(frac=1, random_state=0)
+    data = {"train": counts, "label": ["strong", "weak"], "categorical": ["ad", "site"]}
+    job = {"data": data | {"weight": "count", "weight_kind": "count"}, "model": {"type": "deepfm"}}
+    platform = ToyPlatform()
+    base = scatterfit.train(job, platform=platform)
+    job["data"]["train"] = counts[::-1]
+    for result in (
+        base,
+        scatterfit.train(job | {"warm_start_run": base.run_id}, platform=platform),
+    ):
+        strong, weak = (result.tuned.get_head_values(index)["epoch_count"] for index in range(2))
+        assert weak < strong == result.settings["training"]["epoch_count"]
+
+
 @pytest.mark.parametrize("weights", [[1], [1] * 90 + [10] * 9 + [100]])
 @pytest.mark.parametrize("logit_offset", [0, 2.5])
 def test_aggregated_rows_need_their_weight_kind(weights, logit_offset):

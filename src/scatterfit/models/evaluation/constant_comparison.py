@@ -52,15 +52,23 @@ def check_holdout_loss(holdout: LogitTotals, last_rows: Sequence[SampleLoss]) ->
         )
 
 
+def _is_undertrained(last_rows: Sequence[SampleLoss], log_loss: float) -> bool:
+    """Return whether a user's module has improved, but does not yet fit even its training rows."""
+    losses = [(part.weight_sum, part.custom) for part in last_rows if part.custom]
+    has_improved = log_loss < min((loss.initial for _, loss in losses), default=0)
+    return (
+        has_improved and sum(weight * (loss.final - loss.constant) for weight, loss in losses) > 0
+    )
+
+
 def _compare_with_constant(
     totals: LogitTotals, last_rows: Sequence[SampleLoss], row_description: str
 ) -> str | None:
-    """Return None unless the loss is clearly too high. A user's module may be undertrained."""
+    """Return None unless the loss is clearly too high."""
     metrics = derive_metrics(totals.shift_logits(solve_holdout_offset(totals)))
     if metrics.normalized_entropy is None or metrics.log_loss is None:
         return None
-    initial_losses = [part.custom.initial for part in last_rows if part.custom]
-    if metrics.log_loss < min(initial_losses, default=0):
+    if _is_undertrained(last_rows, metrics.log_loss):
         return None
     counts = totals.counts[:, totals.counts.any(axis=0)]
     _, weights = totals.list_bins()

@@ -32,7 +32,13 @@ def add_count_epochs(job: Job, summary: InputSummary) -> Job:
         count = min(count, training.tuned.max_count_epoch_count)
     if training.round_count:
         count = min(count, training.round_count // MIN_EPOCH_ROUND_COUNT)
-    return replace(job, training=replace(training, epoch_count=count)) if count > 1 else job
+    if count <= 1:
+        return job
+    if (tuned := training.tuned) and tuned.max_count_epoch_count and tuned.heads:
+        # Each head then stops after its own epochs.
+        count = min(count, max(head.epoch_count for head in tuned.heads))
+        training = replace(training, tuned=replace(tuned, epoch_count=count))
+    return replace(job, training=replace(training, epoch_count=count))
 
 
 def resolve_model(

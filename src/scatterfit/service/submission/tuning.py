@@ -83,11 +83,14 @@ def tune_inputs(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
 
 
 def _limit_count_epochs(inputs: Inputs, counts: TunedSettings | None) -> Inputs:
-    """Record the epochs of `counts`, if its trials have chosen fewer than the default."""
+    """Record the epochs of `counts`, if its trials have chosen fewer for any head."""
     if counts is None or counts.epoch_count is None:
         return inputs
     tuned = inputs.tuned or TunedSettings(row_count=counts.row_count)
-    return replace(inputs, tuned=replace(tuned, max_count_epoch_count=counts.epoch_count))
+    pairs = zip(tuned.heads or counts.heads, counts.heads, strict=True)
+    heads = tuple(replace(head, epoch_count=limit.epoch_count) for head, limit in pairs)
+    tuned = replace(tuned, max_count_epoch_count=counts.epoch_count, heads=heads)
+    return replace(inputs, tuned=tuned)
 
 
 def _tune_rows(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:

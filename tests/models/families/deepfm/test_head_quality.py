@@ -118,6 +118,26 @@ def test_settings_have_the_values_of_each_head_if_they_differ():
     assert [head["linear_learning_rate"] for head in heads] == [0.4, 0.2]
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="no job key applies to one head")
-def test_settings_with_different_heads_are_a_valid_job():
-    assert load_job(describe_tuned_job(0.4, 0.2))
+def test_settings_with_different_heads_repeat_their_run():
+    train, _ = generate_rows(120_000, has_interaction=True)
+    train.to_parquet("train.parquet")
+    data = {"train": "train.parquet", "label": LABELS, "categorical": ["field_0", "field_1"]}
+    result = scatterfit.train_reference({"data": data, "model": {"type": "deepfm"}})
+    assert result.tuned.has_different_heads
+    assert scatterfit.train_reference(result.settings).model_digest == result.model_digest
+
+
+@pytest.mark.parametrize(
+    ("table", "key", "value"),
+    [
+        ("training", "linear_learning_rate", 0.3),
+        ("training", "tune", True),
+        ("data", "label", [*LABELS, "liked"]),
+    ],
+)
+def test_settings_that_contradict_their_tuned_heads_are_refused(table, key, value):
+    settings = describe_tuned_job(0.4, 0.2)
+    assert load_job(settings).training.tuned.has_different_heads
+    settings[table][key] = value
+    with pytest.raises(InvalidJobError, match=r"training\.tuned is set by tuning"):
+        load_job(settings)

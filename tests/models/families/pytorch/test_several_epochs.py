@@ -19,10 +19,12 @@ class Model(nn.Sequential):
     def forward(self, numeric, hashes):
         return super().forward(hashes % 100_000)
 
-def build_model(summary):
+def build_model(summary, is_linear=False):
     table = nn.Embedding(100_000, 8)
     nn.init.normal_(table.weight, std=0.01)
     layers = nn.Flatten(), nn.Linear(8 * summary.field_count, 32), nn.ReLU(), nn.Linear(32, 1)
+    if is_linear:
+        layers = nn.Flatten(), nn.Linear(8 * summary.field_count, 1)
     return Model(table, *layers), nn.BCEWithLogitsLoss()
 """
 
@@ -72,13 +74,21 @@ def create_overfitted_job(directory, train, **data):
 
 def test_module_that_is_worse_than_a_constant_on_its_holdout_fails(tmp_path):
     _, train, holdout = write_days(tmp_path)
+    job = create_overfitted_job(tmp_path, train, holdout=holdout)
+    job["model"]["arguments"] = {"is_linear": True}
     with pytest.raises(scatterfit.errors.ModelError, match=r"worse than a constant.*epoch_count"):
-        scatterfit.train_reference(create_overfitted_job(tmp_path, train, holdout=holdout))
+        scatterfit.train_reference(job)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a linear module needs its epochs")
-def test_module_with_hidden_layers_is_not_worse_than_a_constant(tmp_path):
+LINEAR_MODULE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a linear module needs its epochs"
+)
+
+
+@pytest.mark.parametrize("is_linear", [False, pytest.param(True, marks=LINEAR_MODULE)])
+def test_module_is_not_worse_than_a_constant(tmp_path, is_linear):
     _, train, holdout = write_days(tmp_path)
     job = create_overfitted_job(tmp_path, train, holdout=holdout)
+    job["model"]["arguments"] = {"is_linear": is_linear}
     job["training"]["divergence_check_fraction"] = 0
     assert scatterfit.train_reference(job).metrics.normalized_entropy < 1.05

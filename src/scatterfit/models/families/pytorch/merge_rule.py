@@ -66,6 +66,7 @@ class ShrinkingRule(ModuleRule):
     collinearity_per_input = 1.0
     min_fraction = 0.0
     """For the log loss of type `dcn`, the squared gradient is an unbiased estimate."""
+    is_always_damped = False
 
     def __init__(
         self, shape: tuple[int, ...], training: ResolvedTraining, summary: InputSummary
@@ -78,15 +79,15 @@ class ShrinkingRule(ModuleRule):
             for count in range(1, training.epoch_count)
         }
         self._hash_buckets_per_row = shape[0] / summary.row_count
-        self._is_warm_start = summary.is_warm_start
+        self._is_damped = self.is_always_damped or summary.is_warm_start
 
     def merge_rows(
         self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
     ) -> None:
-        if self._is_warm_start:
+        if self._is_damped:
             totals = self._damp_updates(values, totals, len(history))
         super().merge_rows(values, state, totals, history)
-        if not self._is_warm_start and (prior := self._priors.get(len(history))):
+        if not self._is_damped and (prior := self._priors.get(len(history))):
             shares = self._compute_shares(values[:, -1:], prior)
             values[:, :-1] *= shares
             state *= shares
@@ -111,3 +112,11 @@ class ShrinkingRule(ModuleRule):
         prior *= min(values_per_row * values_per_row, 1.0)
         shares: Floats = growth / (growth + np.float32(prior or 1))
         return shares
+
+
+class DampedModuleRule(ShrinkingRule):
+    """The rule of a user's module with hidden layers. Shrinking would erase a pretrained table."""
+
+    collinearity_per_input = ModuleRule.collinearity_per_input
+    min_fraction = ModuleRule.min_fraction
+    is_always_damped = True

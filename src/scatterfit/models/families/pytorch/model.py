@@ -11,7 +11,11 @@ from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.models.evaluation.metrics import compute_reliability
 from scatterfit.models.families.pytorch.embedding_exchange import EmbeddingExchange
 from scatterfit.models.families.pytorch.learner import TorchLearner, TorchSpec
-from scatterfit.models.families.pytorch.merge_rule import ModuleRule, ShrinkingRule
+from scatterfit.models.families.pytorch.merge_rule import (
+    DampedModuleRule,
+    ModuleRule,
+    ShrinkingRule,
+)
 from scatterfit.models.families.pytorch.network import Network, create_network_factory, load_tensors
 from scatterfit.models.families.pytorch.probe import (
     check_probe_outputs,
@@ -20,6 +24,7 @@ from scatterfit.models.families.pytorch.probe import (
 )
 from scatterfit.models.families.pytorch.tasks import TASKS
 from scatterfit.models.families.pytorch.tensor_groups import (
+    TensorGroups,
     get_tensor,
     prepare_module,
     read_tensors,
@@ -84,7 +89,7 @@ def _create_composite_model(
             (name, read_tensors(module, names)) for name, names in tensor_groups.list_dense_groups()
         ]
     encoding = EncodingSettings(training.is_quantized)
-    rule_type = ModuleRule if source.is_user_code else ShrinkingRule
+    rule_type = _choose_rule_type(source, model, summary, tensor_groups)
     rules = (rule_type(values.shape, training, summary) for values in weights)
     tables = [
         EmbeddingExchange(values, rule, encoding, grid, source.has_portable_tables)
@@ -119,3 +124,16 @@ def _create_composite_model(
         combine_bins=compute_reliability if model.task == "binary" else lambda _: (),
         intercept_name=intercept_name,
     )
+
+
+def _choose_rule_type(
+    source: ModuleSource, model: ModelConfig, summary: InputSummary, tensor_groups: TensorGroups
+) -> type[ModuleRule]:
+    """Only hidden layers learn to read labels from embeddings. A linear module needs its epochs."""
+    if not source.is_user_code:
+        return ShrinkingRule
+    matrices = tensor_groups.list_matrices()
+    has_hidden_layer = any(min(item.row_count, item.column_count) > 1 for item in matrices)
+    # The damping assumes the gradients of a log loss. A run of kernel version 6 has no overlap.
+    is_damped = has_hidden_layer and model.task == "binary" and summary.overlap is not None
+    return DampedModuleRule if is_damped else ModuleRule
