@@ -76,7 +76,8 @@ whose memory the planner chose now replaces its own fleet. The excess of very la
 
 The window was first checked after each step of the decompressor. Workers of 384 MB were still killed by a file of
 repeated bytes, of which one step gives up to 128 MiB. The check now precedes the step and allows for the largest earlier
-one. A frame's first step can still exceed so small a worker. With one window of 1.8 GB among 1,001 files, the planned
+one. A frame's first step could still exceed so small a worker, which
+[checks within a step](bugs/first-zstd-step-precedes-its-check.md) have ended. With one window of 1.8 GB among 1,001 files, the planned
 1,769 MB became 2,560, and the run succeeded with all rows.
 
 ## A filter without sampled rows

@@ -8,8 +8,16 @@ had held out.
 **Cause:** The split hashes the bin of each numeric feature, and the bins come from a sample that depends on the
 division into files.
 
-**Status:** open, and no fix was built. Hashing the raw values needs them in every batch, which `fm` does not decode.
-Leaving numeric fields out makes different rows look like copies. Either changes the split of every such job. A chain
-inherits its bins, and `data.row_id` avoids the fault.
+**Fix:** A new `HoldoutKey` lists the numeric fields in `value_keys`, and their float32 values are hashed. The cursor decodes
+those values for the hash and then drops them. Crosses of numeric fields are left out of the key, since they hash bins too. A
+chain keeps its stored key, whose encoding is unchanged. With a new key, new bins no longer change the split digest.
 
-**Test:** `tests/data/holdout/test_compacted_split.py`, which is expected to fail.
+**Rejected, by reading:** Leaving numeric fields out makes different rows look like copies, and so do the fixed logarithmic
+bins for a narrow range such as a latitude. Hashing values only for sampled inputs would move rows when a compaction crosses
+64 MiB. Choosing by whether the categories identify the rows would again depend on the sample.
+
+**Cost:** Each new job with a numeric feature and without `data.row_id` holds out other rows than before. Its numeric columns
+of Parquet and JSON are decoded through Arrow. Two copies of a row whose numeric values differ slightly are now two rows for the
+split, whereas they often shared a bin.
+
+**Test:** `tests/data/holdout/test_compacted_split.py`

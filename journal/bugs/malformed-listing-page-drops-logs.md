@@ -14,8 +14,10 @@ continues if it has more. That costs one request per listed directory. `prune --
 spec or control record before it deletes its marker or its inputs.
 
 An empty listing of input is repeated with boto3, whose response shows whether the page is a listing. That costs the client
-one request per empty directory and the import of boto3. If boto3 cannot connect, as to a store with a private certificate, the
-listing of the parent directory must lack the directory.
+one request per empty directory and the import of boto3. If boto3 cannot connect, as to a store with a private certificate,
+`storage/listing_probe.py` signs the request with botocore and sends it with `urllib`, which trusts the system's certificates and reads
+no AWS configuration. If that fails too, the listing fails. The first fallback listed the parent directory, whose page could be
+malformed too. Walking up to the bucket's root would have refused an empty bucket.
 
 A registry confirms its last number with a GET of both copies of the next entry, and continues while one exists. That costs
 two requests per lookup. A read-only caller accepts a 403 for them, which S3 can return for an absent key.
@@ -27,7 +29,7 @@ each cold start on a loaded machine. boto3's client detects them too, but does n
 The listings of runs and schedules that a command reports are confirmed like those of input.
 
 **Status:** fixed. Workers and the watchdog do not confirm their listings, since they repeat them and must not import boto3.
-Without boto3, a malformed page of the parent directory too is taken for an empty one. Fetching a presigned listing with
+Fetching a presigned listing with
 obstore's HTTP store was not built, since that store needs a `Content-Length`, which a listing need not have.
 
 **Test:** `tests/storage/test_listing_pages.py`, and `test_prune_keeps_a_run_whose_records_are_unlisted` in `tests/service/submission/test_uploads.py`.

@@ -5,9 +5,12 @@
 **Symptom:** Half of the training rows had a null `coupon`, but a dict without that key is refused. After training on JSON
 lines, it is scored.
 
-**Cause:** The export's `object_paths` lack `MISSING` for a Parquet column that only a cross reads.
+**Cause:** The Parquet decoder gives a null an entry in its dictionary, which `null_count` ignores. So the export's
+`object_paths` lacked `MISSING` for a column that only a cross or an expression reads.
 
-**Status:** open, and no fix was tried. Passing the key as None avoids it.
+**Fix:** `observe_inputs` also counts the null entries that a row uses.
+
+**Cost:** One pass over the indices of such a column, if its dictionary has a null.
 
 **Test:** `test_sparse_input_of_a_cross_may_be_absent_after_training_on_parquet` in
-`tests/service/serving/test_request_invariance.py`, which is expected to fail.
+`tests/service/serving/test_request_invariance.py`.

@@ -181,10 +181,15 @@ def test_directories_are_listed_across_pages(foreign_keys):
         assert asyncio.run(store.list_directories(Location("bucket", "runs/"))) - {""} == names
 
 
-@pytest.mark.xfail(strict=True, reason="without boto3, only the parent's listing confirms one")
 def test_malformed_pages_of_a_directory_and_its_parent_are_detected_without_boto3(monkeypatch):
     monkeypatch.setenv("AWS_PROFILE", "absent")
     with connect_store(["logs/day/1"], [1000], lambda _, b: MALFORMED_PAGES["error"](b)) as store:
         client = StoreClient(store, Random(0), retry_timeout_seconds=0)
         with confirm_listings(), pytest.raises(StoreUnavailableError):
             asyncio.run(client.list_objects(Location("bucket", "logs/day/")))
+
+
+def test_empty_bucket_is_confirmed_without_boto3(monkeypatch):
+    monkeypatch.setenv("AWS_PROFILE", "absent")
+    with connect_store([], [1000]) as store, confirm_listings():
+        assert asyncio.run(store.list_objects(Location("bucket", "runs/"))) == []

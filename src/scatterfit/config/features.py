@@ -126,6 +126,9 @@ class HoldoutKey(msgspec.Struct, frozen=True):
     """Whether the preceding rows are hashed too, because independent rows have equal features."""
     copy_count: int = 1
     """If above 1, the input is read whole, and this many occurrences of a row share a hash."""
+    value_keys: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
+    """The `hash_key` of each numeric field whose value is hashed, since its bins depend on a
+    sample. An unset field is not encoded, so the keys of earlier releases keep their digests."""
 
 
 ROW_ID_KEY = HoldoutKey((), has_context=False)

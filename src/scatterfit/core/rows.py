@@ -148,6 +148,8 @@ class Columns(NamedTuple):
     has_positions: bool = False
     has_row_keys: bool = False
     """Whether batches have `positions` and `row_keys`."""
+    has_time_ranks: bool = False
+    """Whether the batches of a file whose times are plain numbers have `time_ranks`."""
     requires_times: bool = False
     """Whether a row is malformed if its time is invalid."""
     allows_time_gaps: bool = False
@@ -244,6 +246,8 @@ class RowBatch:
     """Shape (row_count,), if requested: the stored index in a file, or the offset in its text."""
     row_keys: "NDArray[np.uint64] | None" = None
     """Shape (row_count, 2), if requested: the hash of `data.row_id`, or 0 if that is missing."""
+    time_ranks: "NDArray[np.int64] | None" = None
+    """Shape (row_count,), if requested: integers in the order of `times` before their rounding."""
     segment_names: dict[SegmentSpelling, str | None] | None = None
     """The text of frequent `segment_hashes`, if it was requested."""
     value_samples: tuple[ValueSample, ...] = ()

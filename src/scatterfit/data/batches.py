@@ -27,6 +27,7 @@ _ROW_ARRAY_NAMES = (
     "split_hashes",
     "positions",
     "row_keys",
+    "time_ranks",
 )
 """The arrays of a batch whose first axis is the row."""
 

@@ -6,7 +6,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from scatterfit.config.features import FeatureSpec
+from scatterfit.config.features import FeatureSpec, HoldoutKey
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import compute_field_hashes
 from scatterfit.kernels.arithmetic import mix_bits
@@ -20,14 +20,34 @@ def compute_fingerprints(
     batch: RowBatch, features: FeatureSpec, hash_keys: Collection[int] | None = None
 ) -> Fingerprints:
     """Hash each row's fields with `hash_keys`, by default all. The label is not hashed."""
+    hashes = np.require(compute_field_hashes(batch), requirements=("C", "W"))
+    return _hash_rows(hashes, _compute_multipliers(features, hash_keys))
+
+
+def compute_key_fingerprints(
+    batch: RowBatch, features: FeatureSpec, key: HoldoutKey
+) -> Fingerprints:
+    """Hash the fields of `key`. With `key.value_keys`, `batch` must have `numeric_values`."""
+    fingerprints = compute_fingerprints(batch, features, set(key.hash_keys))
+    if not key.value_keys:
+        return fingerprints
+    assert batch.numeric_values is not None
+    values = batch.numeric_values + np.float32(0)  # Zero and NaN each get one bit pattern.
+    values[np.isnan(values)] = np.nan
+    multipliers = _compute_multipliers(features, set(key.value_keys))
+    return fingerprints + _hash_rows(values.view(np.uint32), multipliers)
+
+
+def _compute_multipliers(
+    features: FeatureSpec, hash_keys: Collection[int] | None
+) -> NDArray[np.uint32]:
     multipliers = [
         xxhash.xxh32_intdigest(b"", field.hash_key) | 1
         if hash_keys is None or field.hash_key in hash_keys
         else 0
         for field in features.fields
     ]
-    hashes = np.require(compute_field_hashes(batch), requirements=("C", "W"))
-    return _hash_rows(hashes, np.array(multipliers, np.uint32))
+    return np.array(multipliers, np.uint32)
 
 
 def identify_rows(batch: RowBatch, features: FeatureSpec) -> Fingerprints:

@@ -18,6 +18,7 @@ from scatterfit.data.holdout.split import (
     limit_held_out,
     select_held_out,
 )
+from scatterfit.data.holdout.split_cursor import drop_split_values, request_split_values
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
@@ -143,10 +144,13 @@ class _Sampler:
 
     def _iterate_rows(self, set_index: int, ranges: list[FileRange]) -> Iterator[RowBatch]:
         hasher = self._hashers[set_index]
-        for part, batches in self._iterate_ranges(self._requests[set_index], ranges):
+        request = self._requests[set_index]
+        read_request = request_split_values(request) if hasher else request
+        for part, batches in self._iterate_ranges(read_request, ranges):
             if hasher:
                 fraction = self._dataset.files[part.file_index].max_holdout_fraction
-                yield from (limit_held_out(hasher.add_hashes(batch), fraction) for batch in batches)
+                for batch in map(hasher.add_hashes, batches):
+                    yield limit_held_out(drop_split_values(request, batch), fraction)
             elif self._dataset.is_exact:
                 yield from batches
             else:

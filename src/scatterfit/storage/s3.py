@@ -6,7 +6,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
-from functools import cache
+from functools import cache, partial
 from itertools import chain
 from typing import TYPE_CHECKING
 
@@ -17,7 +17,7 @@ from obstore import exceptions
 from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.concurrency import map_concurrently, run_in_daemon_thread
 from scatterfit.storage.bodies import allocate_body
 from scatterfit.storage.boto_requests import (
     TRANSIENT_CODES,
@@ -304,18 +304,15 @@ class S3Store:
         return [_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key)]
 
     async def _is_empty(self, prefix: Location) -> bool:
-        """Confirm an empty listing with boto3, or else by the listing of the parent directory."""
+        """Confirm an empty listing with a client that shows whether the page is well-formed."""
         is_empty = await self._boto_requests.is_listing_empty(prefix)
         if is_empty is not None:
             return is_empty
-        parent, separator, name = prefix.key.removesuffix("/").rpartition("/")
-        try:
-            names = await self.list_directories(Location(prefix.bucket, parent + separator))
-        except errors.StoreUnavailableError:
-            raise
-        except errors.StoreError:  # The credentials may cover only `prefix`.
-            return True
-        return name not in names
+        from scatterfit.storage.listing_probe import probe_empty_listing
+
+        return await run_in_daemon_thread(
+            partial(probe_empty_listing, self._config, self._credentials, prefix)
+        )
 
     async def _write_object(self, location: Location, data: Body, is_exclusive: bool) -> None:
         parts = list_body_parts(data)

@@ -75,9 +75,6 @@ def test_window_needs_only_the_memory_that_its_content_fills(monkeypatch):
     assert count_rows(encode_late_window(31), 1100, monkeypatch) == ROW_COUNT
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no check precedes a step by its own size"
-)
 def test_first_step_of_a_large_window_is_checked(monkeypatch):
     parameters = zstandard.ZstdCompressionParameters(window_log=27)
     stream = zstandard.ZstdCompressor(compression_params=parameters).compressobj()
@@ -86,6 +83,14 @@ def test_first_step_of_a_large_window_is_checked(monkeypatch):
     monkeypatch.setattr(memory, "read_resident_size", lambda: 1000 << 20)
     with pytest.raises(MemoryLimitError):
         next(decompress_blocks([content], "day_0"))
+
+
+def test_checks_within_a_step_change_no_piece(monkeypatch):
+    """The pieces' offsets decide which task reads a row."""
+    content = encode_late_window() * 2
+    pieces = list(decompress_blocks([content], "day_0"))
+    monkeypatch.setattr("scatterfit.data.sources.compression.MAX_USUAL_WINDOW_SIZE", 1 << 31)
+    assert pieces == list(decompress_blocks([content], "day_0"))
 
 
 def test_inspection_does_not_open_every_file(monkeypatch):

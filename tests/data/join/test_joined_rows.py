@@ -3,15 +3,19 @@
 import zlib
 from fractions import Fraction
 from itertools import pairwise
+from pathlib import Path
 from random import Random
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from scatterfit.core.labels import OPEN, POSITIVE
 from scatterfit.core.rows import RowOptions
+from scatterfit.data.arrow.columns import ColumnTypeError
+from scatterfit.data.arrow.row_times import rank_times
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.join.exchange import JoinTasks
@@ -160,7 +164,6 @@ def test_the_answers_of_a_join_without_details_have_their_released_bytes():
     assert zlib.crc32(summary) == 2468234976
 
 
-@pytest.mark.xfail(strict=True, reason="times are doubles, which round integers above 2^53")
 def test_integer_times_beyond_a_double_select_the_earliest_record():
     serials = np.arange(100)
     rows = {"id": serials // 2, "time": serials, "serial": serials, "site": serials % 7}
@@ -168,3 +171,33 @@ def test_integer_times_beyond_a_double_select_the_earliest_record():
     write_streams(StreamSettings(0, 100), {"rows": pa.table(rows)})
     kept_serials, _ = read_rows(*join_streams(["viewed"], time="rank"), Random(0))
     assert np.array_equal(kept_serials, serials[1::2])
+
+
+@pytest.mark.parametrize("first_time", [2**53 - 50, 20260301120000000, 4 * 10**18 - 100, -(2**60)])
+def test_integer_times_have_one_order_in_all_formats(first_time):
+    """Each record is in its own file, whose bounds therefore are one double."""
+    Path("rows").mkdir()
+    times = first_time + np.random.default_rng(0).permutation(90)
+    rows = pd.DataFrame({"id": np.arange(90) // 3, "time": times, "serial": range(90), "site": 1})
+    rows["viewed"] = rows.serial % 2
+    for serial in rows.serial:
+        record = rows[serial : serial + 1]
+        path = f"rows/{serial:02d}"
+        if serial % 3 == 0:
+            record.to_parquet(f"{path}.parquet", index=False)
+        elif serial % 3 == 1:
+            record.to_csv(f"{path}.csv", index=False)
+        else:
+            record.to_json(f"{path}.jsonl", orient="records", lines=True)
+    kept_serials, _ = read_rows(*join_streams(["viewed"]), Random(0))
+    assert sorted(kept_serials) == rows.groupby("id").time.idxmin().tolist()
+
+
+def test_ranks_have_the_order_of_the_exact_numbers():
+    numbers = [0, 0.5, 1, 2**52 - 0.5, 2**52, 2**53 + 1, 4 * 10**18 - 1, 4 * 10**18, 2**63, 1e30]
+    numbers = sorted({*numbers, *(-number for number in numbers)})
+    texts = pa.array(list(map(str, numbers)))
+    ranks = rank_times(texts, np.array(numbers, np.float64))
+    assert (ranks[1:] > ranks[:-1]).all()
+    with pytest.raises(ColumnTypeError, match=r"data\.time"):
+        rank_times(pa.array([2**63 - 1]), np.array([2.0**63]))

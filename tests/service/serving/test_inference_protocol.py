@@ -166,14 +166,31 @@ def test_exact_text_and_floats_fit_a_decimal_with_a_large_scale(scale):
         model.predict({"price": [f"15e-{scale + 1}"]})
 
 
-@pytest.mark.xfail(strict=True, reason="a float16 column is hashed as its float32 text")
 def test_float16_category_in_a_table_is_refused_or_has_its_shortest_text(model):
-    table = pa.Table.from_pylist([ROW | {"bid": 0.1}])
-    narrow = table.set_column(1, "bid", pa.array(np.array([0.1], np.float16)))
-    try:
-        assert model.predict(narrow) == model.predict(table)
-    except scatterfit.InvalidInputError as error:
-        assert "'bid'" in str(error)
+    def replace_bids(values, dtype):
+        return table.set_column(1, "bid", pa.array(np.array(values, dtype), from_pandas=True))
+
+    bids = [0.1, 0.2, 0, np.nan]
+    table = pa.Table.from_pylist([ROW] * len(bids))
+    expected = model.predict(replace_bids(bids, np.float64))
+    assert len(set(expected)) == len(bids)
+    pq.write_table(replace_bids(bids, np.float16), "rows.parquet")
+    records = [ROW | {"bid": np.float16(bid)} for bid in bids]
+    for rows in (replace_bids(bids, np.float16), "rows.parquet", records):
+        np.testing.assert_array_equal(model.predict(rows), expected)
+    with pytest.raises(scatterfit.InvalidInputError, match=r"'bid' has type float16 .* 123\.44"):
+        model.predict(replace_bids([0.1, 123.45, 0, 0], np.float16))
+
+
+def test_model_of_float16_categories_scores_their_decimals():
+    rows = generate_rows(2000)
+    bids = rows.ad.to_numpy() % 3 / 10
+    rows = rows.assign(bid=bids.astype(np.float16), other=bids.astype(np.float16))
+    data = {"numeric": [], "categorical": ["bid"], "crosses": [["other", "site"]]}
+    model = export_model("model", data | {"train": rows, "segments": ["bid"]})
+    expected = model.predict(rows)
+    assert len(set(expected)) == 9
+    np.testing.assert_array_equal(model.predict(rows.assign(bid=bids, other=bids)), expected)
 
 
 @pytest.mark.parametrize("value", ["[red shoes]", "{keyword} sale"])

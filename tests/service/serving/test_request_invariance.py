@@ -254,13 +254,19 @@ def test_all_rows_of_a_request_may_lack_a_sparse_key():
     np.testing.assert_array_equal(model.predict(records), expected)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="its nulls are not recorded")
-def test_sparse_input_of_a_cross_may_be_absent_after_training_on_parquet():
+@pytest.mark.parametrize(
+    "keys",
+    [{"crosses": [["ad", "coupon"]]}, {"derived": {"site": "coalesce(coupon, 'a.com')"}}],
+)
+def test_sparse_input_of_a_cross_may_be_absent_after_training_on_parquet(keys):
     rows = generate_rows(2000)
     rows.assign(coupon=rows.site[1000:]).to_parquet("train.parquet")
-    model = export_model("model", {"train": "train.parquet", "crosses": [["ad", "coupon"]]})
+    model = export_model("model", {"train": "train.parquet"} | keys)
     row = {"ad": 1, "price": 1, "site": "a.com"}
     assert model.predict([row]) == model.predict([row | {"coupon": None}])
+    model = export_model("complete", {"train": rows.assign(coupon=rows.site)} | keys)
+    with pytest.raises(InvalidInputError, match="'coupon'"):
+        model.predict([row])
 
 
 def test_feature_is_not_the_parent_of_a_flat_column_with_its_prefix():

@@ -52,9 +52,15 @@ def observe_inputs(arrays: Arrays, features: FeatureSpec) -> Iterator[ObservedVa
     """Yield the `object_paths` of the selected columns that no field's profile describes."""
     for name in filter(arrays.__contains__, {*features.column_types, *features.cross_only_names}):
         array = arrays[name]
-        paths = [MISSING_PATH] * bool(array.null_count) + [LIST_PATH] * is_list_type(array.type)
+        paths = [MISSING_PATH] * _has_nulls(array) + [LIST_PATH] * is_list_type(array.type)
         if paths:
             yield ObservedValues("object_paths", fold_name(name), paths)
+
+
+def _has_nulls(array: pa.Array) -> bool:
+    """`null_count` ignores a dictionary's null entry, to which Parquet's nulls are decoded."""
+    has_null_entry = pa.types.is_dictionary(array.type) and array.dictionary.null_count
+    return bool(array.null_count or (has_null_entry and get_plain_values(array).null_count))
 
 
 def list_null_words(strings: pa.Array) -> list[str]:

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from scatterfit.core.input_files import TimeInterval, TimeKind
@@ -22,6 +23,13 @@ Times = NDArray[np.float64]
 Indices = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
+MAX_EXACT_TIME = 4 * 10**18
+"""Up to this magnitude, each integer has its own rank. Epoch nanoseconds reach it in 2096."""
+
+_MIN_INTEGRAL_TIME = 2**52
+"""From here on, every double is an integer."""
+_MAX_RANK = 2**63 - 2
+_INTEGER_PATTERN = r"^ *\+?(?P<digits>-?[0-9]+)(?:\.0*)? *$"
 _UNIT_MICROSECONDS = {"s": 1e6, "ms": 1e3}
 
 
@@ -51,6 +59,45 @@ def convert_times(array: pa.Array, kind: TimeKind) -> tuple[Times, Mask]:
         times = np.full(len(array), np.nan)
     has_time = np.isfinite(times)
     return np.where(has_time, times, np.nan), has_time | is_missing
+
+
+def rank_times(array: pa.Array, times: Times) -> Indices:
+    """Return integers in the order of the plain numbers `array`, which `times` has as doubles.
+
+    Equal numbers have one rank in every type, and that of NaN is arbitrary. Raises
+    `ColumnTypeError` for an integer beyond `MAX_EXACT_TIME` that no double holds.
+    """
+    magnitudes = np.abs(times)
+    ranks = magnitudes.view(np.int64).copy()
+    first_rank = np.float64(_MIN_INTEGRAL_TIME).view(np.int64) - _MIN_INTEGRAL_TIME
+    rows = np.flatnonzero((magnitudes >= _MIN_INTEGRAL_TIME) & (magnitudes <= MAX_EXACT_TIME))
+    if len(rows):
+        integers = _select_integers(array, rows).cast(pa.int64())
+        exact_times = pc.coalesce(integers, times[rows].astype(np.int64))
+        ranks[rows] = first_rank + np.abs(view_numbers(exact_times))
+    if len(rows := np.flatnonzero(magnitudes > MAX_EXACT_TIME)):
+        for value in _select_integers(array, rows).drop_null().unique().to_pylist():
+            if int(value) != float(value):
+                raise ColumnTypeError(
+                    f"has the integer {value}, but data.time orders the records of a data.row_id "
+                    f"exactly only up to {MAX_EXACT_TIME:.0e}; derive a timestamp or a smaller "
+                    "number from it"
+                )
+        last_rank = first_rank + MAX_EXACT_TIME
+        distances = ranks[rows] - np.float64(MAX_EXACT_TIME).view(np.int64)
+        ranks[rows] = last_rank + distances.clip(max=_MAX_RANK - last_rank)
+    return np.where(times < 0, -ranks, ranks)
+
+
+def _select_integers(array: pa.Array, rows: Indices) -> pa.Array:
+    """Return the `rows` of `array` as integers or as their digits, and any other value as null."""
+    values = replace_views(array).take(rows)
+    values = values.dictionary_decode() if pa.types.is_dictionary(values.type) else values
+    if pa.types.is_integer(values.type):
+        return values
+    if pa.types.is_floating(values.type):
+        return pa.nulls(len(rows), pa.int64())
+    return pc.extract_regex(values.cast(pa.large_string()), _INTEGER_PATTERN).flatten()[0]
 
 
 def _parse_text(array: pa.Array) -> Times:

@@ -140,7 +140,9 @@ def _open_timed_cursor(
     config = request.config
     columns = request.columns
     lower, upper = file.time_range or (math.nan, math.nan)
-    has_one_time = lower == upper and not file.may_lack_times
+    has_ranks = columns.has_time_ranks and file.time_kind == "number"
+    columns = columns._replace(has_time_ranks=has_ranks)
+    has_one_time = lower == upper and not (file.may_lack_times or has_ranks)
     needs_column = file.excluded_intervals or (columns.has_times and not has_one_time)
     if file.time_kind and not request.is_prediction:
         request = request._replace(unit_time=config.time)

@@ -1,7 +1,8 @@
 """Converts Arrow tables and data frames to rows. Only imported for such input."""
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from itertools import starmap
 from typing import Any, NamedTuple
 
@@ -14,6 +15,7 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import ColumnTypeError, replace_views
 from scatterfit.data.arrow.entry_hashes import EntryCache
+from scatterfit.data.arrow.half_floats import has_half_floats, widen_half_floats
 from scatterfit.data.arrow.observations import (
     observe_categories,
     observe_columns,
@@ -24,12 +26,13 @@ from scatterfit.data.arrow.parquet_projection import list_added_names
 from scatterfit.data.arrow.row_hashing import (
     Arrays,
     HashingContext,
+    Result,
     RowFailure,
     RowHasher,
     check_list_columns,
     split_rows,
 )
-from scatterfit.data.arrow.row_times import convert_times, drop_excluded_rows
+from scatterfit.data.arrow.row_times import convert_times, drop_excluded_rows, rank_times
 from scatterfit.data.arrow.segment_names import spell_segments
 from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
@@ -221,12 +224,17 @@ class TableConverter:
     ) -> tuple[RowBatch, list[RowFailure]]:
         """Return the valid rows, and the malformed ones."""
         row_count = len(indices)
+        arrays = self._widen_categories(arrays)
         hasher = RowHasher(arrays, row_count, self._context)
         batch = hasher.hash_rows(hashes)
         if self._context.columns.has_positions:
             batch = replace(batch, positions=indices)
         if self._context.columns.has_row_keys:
             batch = replace(batch, row_keys=self._hash_keys(arrays, str(self._config.row_id)))
+        if self._context.columns.has_time_ranks and batch.times is not None:
+            rank_column = partial(rank_times, times=batch.times)
+            ranks = self._convert_column(rank_column, arrays, str(self._config.time))
+            batch = replace(batch, time_ranks=ranks)
         batch = spell_segments(batch, arrays, self._context, self._format)
         if self._context.features.is_provisional:
             samples = sample_values(arrays, self.selector.sources, self._context, self._format)
@@ -239,8 +247,26 @@ class TableConverter:
     def _hash_keys(self, arrays: Arrays, name: str) -> NDArray[np.uint64]:
         from scatterfit.data.arrow.row_keys import hash_keys
 
+        return self._convert_column(hash_keys, arrays, name)
+
+    def _widen_categories(self, arrays: Arrays) -> Arrays:
+        """Before feature version 6, a float16 has the text of its cast to float32."""
+        names = {name for name, array in arrays.items() if has_half_floats(array.type)}
+        features = self._context.features
+        if not names or features.version < 6:
+            return arrays
+        categories = {field.name for field in features.fields if field.kind == "categorical"}
+        categories.update(features.cross_only_names)
+        return dict(arrays) | {
+            name: self._convert_column(widen_half_floats, arrays, name)
+            for name in sorted(names & categories)
+        }
+
+    def _convert_column(
+        self, convert: Callable[[pa.Array], Result], arrays: Arrays, name: str
+    ) -> Result:
         try:
-            return hash_keys(arrays[name])
+            return convert(arrays[name])
         except ColumnTypeError as error:
             column = self.selector.describe_column(name)
             raise InvalidInputError(f"{self._name}: {column} {error}") from None

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
+from msgspec import UNSET, structs
 from numpy.typing import NDArray
 
 from scatterfit.config.features import ROW_ID_KEY, FeatureSpec, HoldoutKey
@@ -17,7 +18,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.fingerprints import (
     Fingerprints,
-    compute_fingerprints,
+    compute_key_fingerprints,
     identify_rows,
     select_lowest,
 )
@@ -53,18 +54,35 @@ def choose_holdout_key(
     `row_count` is that of the whole input, if it is larger than that sample.
     """
     sample = concatenate_batches(batches)
-    hash_keys = tuple(field.hash_key for field in features.fields)
     key = base.holdout_key if base else None
-    if key and key != ROW_ID_KEY and set(key.hash_keys) <= set(hash_keys):
+    if key and key != ROW_ID_KEY and _has_key_fields(features, key):
         if key.copy_count == 1:
             return key
-        fingerprints = compute_fingerprints(sample, features, key.hash_keys)
+        fingerprints = compute_key_fingerprints(sample, features, key)
     else:
-        fingerprints = compute_fingerprints(sample, features)
-        key = HoldoutKey(hash_keys, has_independent_repeats(fingerprints, sample.labels, row_count))
-    if row_count > sample.row_count:
-        return HoldoutKey(key.hash_keys, key.has_context)
-    return HoldoutKey(key.hash_keys, key.has_context, _choose_copy_count(sample, fingerprints))
+        key = _create_key(features)
+        fingerprints = compute_key_fingerprints(sample, features, key)
+        has_context = has_independent_repeats(fingerprints, sample.labels, row_count)
+        key = structs.replace(key, has_context=has_context)
+    copy_count = 1 if row_count > sample.row_count else _choose_copy_count(sample, fingerprints)
+    return structs.replace(key, copy_count=copy_count)
+
+
+def _create_key(features: FeatureSpec) -> HoldoutKey:
+    """Return a key that no bin affects, so it omits the crosses of numeric fields."""
+    value_keys = {f.name: f.hash_key for f in features.fields if f.kind == "numeric"}
+    hash_keys = tuple(
+        field.hash_key
+        for field in features.fields
+        if field.kind != "numeric" and value_keys.keys().isdisjoint(field.members)
+    )
+    return HoldoutKey(hash_keys, has_context=False, value_keys=tuple(value_keys.values()) or UNSET)
+
+
+def _has_key_fields(features: FeatureSpec, key: HoldoutKey) -> bool:
+    hash_keys = {field.hash_key for field in features.fields}
+    value_keys = {field.hash_key for field in features.fields if field.kind == "numeric"}
+    return hash_keys.issuperset(key.hash_keys) and value_keys.issuperset(key.value_keys or ())
 
 
 def _choose_copy_count(rows: RowBatch, fingerprints: Fingerprints) -> int:
@@ -122,7 +140,7 @@ class SplitHasher:
         """Return `batch` with `split_hashes`, which do not depend on the division into batches."""
         if self._key == ROW_ID_KEY:
             return add_row_id_hashes(batch, self._features)
-        hashes = compute_fingerprints(batch, self._features, set(self._key.hash_keys))
+        hashes = compute_key_fingerprints(batch, self._features, self._key)
         if self._key.copy_count > 1:  # As for a frequent row, the sequence's start matters.
             hashes = self._copy_hasher.hash_rows(batch, hashes) | np.uint64(1)
             return replace(batch, split_hashes=hashes)

@@ -8,6 +8,8 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 
+from msgspec import structs
+
 from scatterfit.config.features import ROW_ID_KEY
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
@@ -29,21 +31,41 @@ def open_split_cursor(
         columns = request.columns._replace(has_row_keys=True)
         cursor = open_cursor(content, request._replace(columns=columns), start, end)
         return MappedCursor(cursor, partial(_hash_row_ids, file, request))
-    return _SplitCursor(open_cursor(content, request, _get_block_start(start), end), request, file)
+    cursor = open_cursor(content, request_split_values(request), _get_block_start(start), end)
+    return MappedCursor(_SplitCursor(cursor, request, file), partial(drop_split_values, request))
+
+
+def request_split_values(request: RowRequest) -> RowRequest:
+    """Return `request` with the `numeric_values` that `SplitHasher` needs, if it needs any."""
+    key = request.columns.features.holdout_key
+    if not (key and key.value_keys):
+        return request
+    options = structs.replace(request.columns.options, has_numeric_values=True)
+    return request._replace(columns=request.columns._replace(options=options))
+
+
+def drop_split_values(request: RowRequest, batch: RowBatch) -> RowBatch:
+    """Return a batch of `request_split_values(request)` with the columns of `request`."""
+    has_values = request.columns.options.has_numeric_values
+    return batch if has_values else replace(batch, numeric_values=None)
 
 
 def hash_as_one_sequence(
     rows: RowBatch, request: RowRequest, files: Sequence[InputFile], row_counts: Sequence[int]
 ) -> RowBatch:
-    """Return all `rows` of a small input with hashes that depend on neither format nor files."""
+    """Return all `rows` of a small input with hashes that depend on neither format nor files.
+
+    `rows` have the columns of `request_split_values(request)`, and the result those of `request`.
+    """
     if not _is_split(request):
-        return rows
+        return drop_split_values(request, rows)
     import numpy as np
 
     from scatterfit.data.holdout.split import SplitHasher, limit_held_out
 
     max_fractions = np.repeat([file.max_holdout_fraction for file in files], row_counts)
-    return limit_held_out(SplitHasher(request.columns.features).add_hashes(rows), max_fractions)
+    rows = SplitHasher(request.columns.features).add_hashes(rows)
+    return limit_held_out(drop_split_values(request, rows), max_fractions)
 
 
 def _hash_row_ids(file: InputFile, request: RowRequest, batch: RowBatch) -> RowBatch:

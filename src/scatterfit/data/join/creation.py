@@ -117,7 +117,9 @@ def _create_input(
         config = sample_types(files, config, source)
 
     def estimate_sizes(typed: DataConfig) -> KeyInput:
-        stream = KeyInput(files=tuple(files), config=typed, requires_times=requires_times)
+        stream = KeyInput(
+            files=tuple(files), config=typed, requires_times=requires_times, has_time_ranks=True
+        )
         if not stream.size:
             return stream
         offsets = (np.arange(SAMPLE_COUNT) + 0.5) * stream.size / SAMPLE_COUNT

@@ -24,7 +24,11 @@ def create_key_reader(
     stream: KeyInput, source: FileSource, reads_heads: bool = False
 ) -> RangeReader:
     columns = get_columns(stream.config)._replace(
-        has_times=True, requires_times=stream.requires_times, has_row_keys=True, has_positions=True
+        has_times=True,
+        has_time_ranks=stream.has_time_ranks,
+        requires_times=stream.requires_times,
+        has_row_keys=True,
+        has_positions=True,
     )
     request = RowRequest(stream.config, columns, reads_heads=reads_heads)
     return RangeReader(stream.files, request, source, stream.layout)

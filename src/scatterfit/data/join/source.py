@@ -62,7 +62,9 @@ class RecordWriter:
 def convert_times(batch: RowBatch, file: InputFile) -> Integers:
     """Return integers in the order of the times. A missing time is the last one."""
     assert batch.times is not None
-    if file.time_kind == "number":
+    if batch.time_ranks is not None:
+        times = batch.time_ranks.copy()
+    elif file.time_kind == "number":
         times = np.abs(batch.times).view(np.int64) * np.where(batch.times < 0, -1, 1)
     else:
         with np.errstate(invalid="ignore"):

@@ -35,6 +35,8 @@ class KeyInput(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """The bytes of all its records."""
     excluded_row_count: int = 0
     """The estimated rows that a filter or a range drops. The sample may have missed kept ones."""
+    has_time_ranks: bool = False
+    """See `Columns`. The repair of an earlier release's join must round the times as that did."""
 
     @cached_property
     def size(self) -> int:

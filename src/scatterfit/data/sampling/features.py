@@ -34,9 +34,11 @@ def inspect_features(
     sampler: Sampler, config: DataConfig, options: RowOptions, base: DataConfig | None
 ) -> tuple[DataConfig, list[RowSample]]:
     """Return `config` with `features`, and the samples as those hash them."""
+    numeric_options = replace(options, has_numeric_values=True)
+    if config.holdout_fraction:  # Its hash reads the values.
+        options = numeric_options
     if config.features is not None:
         return config, _read_samples(sampler, config, options)
-    numeric_options = replace(options, has_numeric_values=True)
     config, samples = _sample_with_lists(sampler, config, numeric_options, base)
     batches = [sample.rows for sample in samples]
     config = apply_profile(config, profile_sample(batches))

@@ -19,6 +19,8 @@ _INPUT_SIZES = {"gzip": 128 << 10, "zstd": 4 << 10}
 """The bytes for one call of a decompressor. They expand to at most about 128 MiB."""
 _MAX_FRAME_HEADER_SIZE = 18
 _WINDOW_STEP_SIZE = 4 << 20
+_WINDOW_INPUT_SIZE = 512
+"""The bytes between two checks of a large window's memory. They expand to at most 16 MiB."""
 _WINDOW_MARGIN_SIZE = 64 << 20
 """Covers a step of each other stream too."""
 _PADDING = b"\0\r\n"
@@ -113,21 +115,33 @@ class _WindowCheck:
         self._header = b""
         self._window_size = self._filled_size = self._checked_size = self._max_step_size = 0
 
-    def check_step(self, stored: Buffer) -> None:
-        """Raise `MemoryLimitError` unless the frame's next bytes can be decompressed."""
+    def decompress_step(self, decompressor: Any, stored: Buffer) -> tuple[bytes, bytes]:
+        """Return the content of the frame's next bytes, and those of them that follow the frame.
+
+        Raises `MemoryLimitError` before the content exhausts the memory.
+        """
         if missing_size := _MAX_FRAME_HEADER_SIZE - len(self._header):
             self._header += stored[:missing_size]
             self._window_size = get_large_window_size(self._header)
+        input_size = _WINDOW_INPUT_SIZE if self._filled_size < self._window_size else len(stored)
+        first_size = self._filled_size
+        parts: list[bytes] = []
+        offset = 0
+        while offset < len(stored) and not decompressor.eof:
+            self._check_memory()
+            parts.append(decompressor.decompress(stored[offset : offset + input_size]))
+            offset += input_size
+            self._filled_size += len(parts[-1])
+            self._max_step_size = max(self._max_step_size, self._filled_size - first_size)
+        return b"".join(parts), decompressor.unused_data + stored[offset:]
+
+    def _check_memory(self) -> None:
         if self._checked_size <= self._filled_size < self._window_size:
             unfilled_size = self._window_size - self._filled_size
             # A step's content is in the window, in its piece, in a block and in the parser's text.
             size = min(_WINDOW_MARGIN_SIZE + 4 * self._max_step_size, unfilled_size)
             check_free_memory(size, self._subject, unfilled_size - size)
             self._checked_size = self._filled_size + _WINDOW_STEP_SIZE
-
-    def add_content(self, size: int) -> None:
-        self._filled_size += size
-        self._max_step_size = max(self._max_step_size, size)
 
 
 def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -> Iterator[Piece]:
@@ -146,13 +160,10 @@ def _decompress_members(blocks: Iterable[Buffer], name: str, compression: str) -
                     break
                 decompressor = create_decompressor()
                 window_check = _WindowCheck(name)
-            window_check.check_step(data)
             try:
-                content = decompressor.decompress(data)
+                content, data = window_check.decompress_step(decompressor, data)
             except error_type as error:
                 raise InvalidInputError(f"{name}: {_describe_error(error, compression)}") from error
-            window_check.add_content(len(content))
-            data = decompressor.unused_data
             yield Piece(content, end - len(data))
     if header or not decompressor.eof:
         raise InvalidInputError(f"{name}: truncated {compression} data: the file ends too early")
