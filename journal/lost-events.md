@@ -19,8 +19,8 @@ start, days without rare events and gaps after the last row. It refused a campai
 Only the rows that a chain has not trained on can miss events. If the rows' times are cut to a unit, that unit's total must be low too.
 
 If a filter or a range keeps few rows, 30 matches take long. So an interval with under a tenth of the events of any row is also
-refused, by both its neighbors and the cycles of up to eight days around the rows. If it holds almost all selected rows and a third of their
-matches, the limit is a hundredth, because nothing shows how many rows the neighbors had. The rows that have an id are tested by the same function.
+refused, by both its neighbors and the cycles of up to eight days around the rows. That [includes](bugs/late-events-hide-the-only-lost-day.md) an interval
+with almost all selected rows, although nothing shows how many rows the neighbors had. The rows that have an id are tested by the same function.
 
 A bin is a minute for up to three weeks of events, and at most 20 minutes. The owners count, because only they know the matches
 and the duplicates. The counts make an answer larger, so `LabelJoin.has_details` keeps the bytes of earlier runs for their repair.

@@ -8,7 +8,8 @@
 
 **Fix:** `+tmp/` is skipped. So is `NAME.part` if `NAME` has an extension or exists, and the AWS CLI's suffix of 8
 hexadecimal digits if `NAME` exists. Skipping every `.part` was rejected, because Dask names its complete CSV files `0.part`.
-A first download of the AWS CLI, whose target does not exist yet, cannot be told from a name that ends in a hash, and is
-still read.
+A first download of the AWS CLI, whose target does not exist yet, is skipped if its suffix follows a known extension and
+[mixes letter cases](complete-file-is-skipped-as-download.md), unless another file has a suffix of 8 characters that is an id. With
+one letter case, it cannot be told from a name that ends in a hash, and is still read.
 
 **Test:** `test_unfinished_downloads_are_skipped` in `tests/data/sources/test_listing.py`.

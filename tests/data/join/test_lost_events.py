@@ -72,7 +72,7 @@ def generate_streams(seed):
 
 
 def join_streams(streams, shard_count=1, row_ids=None, **join_fields):
-    """Run the join's tasks on arrays. A negative id of an event is missing."""
+    """Run the join's tasks on arrays. The id -1 is missing."""
     events = EventsConfig(input=(), key="id", time="time", window_seconds=(-300, streams.window))
     config = DataConfig(train=(), time="time", row_id="id", label="y", events={"y": events})
     cutoff = np.datetime64(START_TIME + 10**6 * int(streams.end_time), "us")
@@ -89,7 +89,7 @@ def join_streams(streams, shard_count=1, row_ids=None, **join_fields):
             labels=np.zeros(len(ids), np.float32),
             hashes=np.zeros((len(ids), 0), np.uint32),
             times=np.floor(START_TIME + 1e6 * seconds),
-            row_keys=hash_integer_keys(ids, True) * (ids >= 0)[:, None].astype(np.uint64),
+            row_keys=hash_integer_keys(ids, True) * (ids != -1)[:, None].astype(np.uint64),
             positions=np.arange(len(ids)),
             excluded_row_count=excluded_count,
             observations=(KeyOrigin(stream_index, 0, file),),
@@ -226,7 +226,7 @@ def test_a_campaign_that_continues_alone_is_accepted():
 
 
 @pytest.mark.parametrize("start_time", [0, DAY])
-@pytest.mark.parametrize("late_step", [10**9, 500])
+@pytest.mark.parametrize("late_step", [10**9, 500, 50, 33])
 def test_the_only_selected_day_is_compared_with_the_other_days(start_time, late_step):
     streams = generate_steady_streams(mean_delay=120)
     streams = streams._replace(is_selected=streams.row_times // DAY == 1)
@@ -276,6 +276,13 @@ def test_an_empty_part_beside_other_files_declares_nothing():
     assert list_empty_hours(files, {1, 4}) == [first_hour + 1, first_hour + 2]
 
 
+@pytest.mark.parametrize("directory", ["2026/03/01/", "2026-03-01/", "20260301", "dt=2026-03-01/"])
+def test_only_a_file_named_empty_declares_an_hour_that_is_a_bare_number(directory):
+    names = ["00/part-0", "01/part-0", "02/empty"]
+    files = [InputFile(f"clicks/{directory}{name}.csv", 1) for name in names]
+    assert list_empty_hours(files, {0}) == [START_TIME // (3600 * 10**6) + 2]
+
+
 @pytest.mark.parametrize("step", [1, 4])
 def test_row_ids_in_the_shortest_notation_of_a_double_are_refused(step):
     streams = select_rows(generate_steady_streams(), step)
@@ -285,6 +292,29 @@ def test_row_ids_in_the_shortest_notation_of_a_double_are_refused(step):
     rounded_ids = np.array([int(Decimal(repr(float(key)))) for key in ids.tolist()])
     with pytest.raises(InvalidInputError, match="row_id 'id' has lost digits"):
         join_streams(streams, row_ids=rounded_ids)
+
+
+@pytest.mark.parametrize("step", [1, 4])
+@pytest.mark.parametrize("convert_ids", [np.abs, lambda ids: ids & 2**63 - 1])
+def test_ids_that_have_lost_their_sign_in_one_stream_are_refused(convert_ids, step):
+    streams = select_rows(generate_steady_streams(), step)
+    ids = np.random.default_rng(1).integers(-(2**63), 2**63, len(streams.row_times))
+
+    def join_ids(row_ids, event_ids):
+        join_streams(streams._replace(event_ids=event_ids[streams.event_ids]), row_ids=row_ids)
+
+    join_ids(ids, ids)
+    join_ids(convert_ids(ids), convert_ids(ids))
+    with pytest.raises(InvalidInputError, match="key 'id' has lost its sign"):
+        join_ids(ids, convert_ids(ids))
+    with pytest.raises(InvalidInputError, match="row_id 'id' has lost its sign"):
+        join_ids(convert_ids(ids), ids)
+    # The rows of a second source have negative ids, and are unselected or have no events.
+    join_streams(
+        streams._replace(event_ids=ids[streams.event_ids], is_selected=ids > 0), row_ids=ids
+    )
+    streams = select_events(streams, ids[streams.event_ids] > 0)
+    join_ids(ids, ids)
 
 
 def test_snowflake_ids_are_refused_only_if_they_are_rounded():

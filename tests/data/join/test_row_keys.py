@@ -137,6 +137,13 @@ def test_text_that_resembles_a_float_among_other_text_is_text():
     assert tuple(keys[6].tolist()) == hash_value(1500)
 
 
+def test_text_that_resembles_a_float_has_its_key_in_a_batch_of_one_row():
+    texts = ["3.012345678901e234", "3.0a", "3.0b"]
+    assert hash_value(texts[0]) == tuple(hash_keys(pa.array(texts))[0].tolist())
+    with pytest.raises(ColumnTypeError, match="no exact integer"):
+        hash_value("1.0130562344596651e+17")
+
+
 def test_the_last_bytes_of_a_uuid_are_no_padding():
     for ending in (b" ", b"\0", bytes(7)):
         key = uuid.UUID(bytes=b"abcdefgh\x80ijklmno"[: -len(ending)] + ending)

@@ -98,7 +98,8 @@ def test_unrelated_private_directory_is_ignored(tmp_path, monkeypatch):
     [
         (["day.csv"], ["day.csv.part", "next.csv.gz.part", "next.Ab3xY.csv.part"]),
         (["day_0"], ["day_0.part"]),
-        (["day.csv"], ["day.csv.1a2B3c4D"]),
+        (["day.csv"], ["day.csv.1a2B3c4D", "next.csv.gz.0f9E8d7C"]),
+        (["day.csv.x7Kq2mZp", "next.csv.1a2B3c4D"], []),
         (["clicks/0.json"], ["+tmp/clicks/1_tmp.json"]),
         (["0.part", "1.part", "day.csv", "day.csv.20260301", "next.json.9f86d081"], []),
         (["clicks.log", "clicks.log.69a3f1c0", "clicks.log.69A3F1C1", "clicks.eu.part"], []),

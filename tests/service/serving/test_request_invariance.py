@@ -275,3 +275,26 @@ def test_feature_is_not_the_parent_of_a_flat_column_with_its_prefix():
     expected = model.predict({"ad": [1, 2], "ad.size": ["a.com", None]})
     records = [{"ad": 1, "ad.size": "a.com"}, {"ad": 2}]
     np.testing.assert_array_equal(model.predict(records), expected)
+
+
+def nest_value(rng, keys, value):
+    """Return objects with `value` at the path `keys`, of which random ones are joined by dots."""
+    count = rng.randint(1, len(keys))
+    return {".".join(keys[:count]): nest_value(rng, keys[count:], value) if keys[count:] else value}
+
+
+@pytest.mark.parametrize("keys", [{}, {"serving_values": {"a.b.c.d": 1}}])
+def test_json_keys_may_have_dots_at_any_depth(keys):
+    rng = random.Random(0)
+    values = rng.choices([0, 1, 2, 3, None], k=3000)
+    labels = [int(rng.random() < 0.1 + 0.2 * (value or 0)) for value in values]
+    pd.DataFrame({"label": labels, "a.b.c.d": values}).to_parquet("flat.parquet")
+    pairs = zip(labels, values, strict=True)
+    records = [{"label": label} | nest_value(rng, "abcd", value) for label, value in pairs]
+    data = {"numeric": [], "categorical": ["a.b.c.d"], "filter": "a.b.c.d IS DISTINCT FROM 3"}
+    expected_model = export_model("flat", data | keys | {"train": "flat.parquet"})
+    model = export_model("model", data | keys | {"train": write_records("rows.jsonl", records)})
+    expected = expected_model.predict("flat.parquet")
+    assert len(set(expected)) == 5
+    for source in ("rows.jsonl", records):
+        np.testing.assert_array_equal(model.predict(source), expected)

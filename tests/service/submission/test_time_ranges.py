@@ -155,6 +155,18 @@ def test_ranges_have_the_rows_of_duckdb_in_time_order(layout, time_name, monkeyp
     assert (np.diff(trained_days) >= 0).all()
 
 
+@pytest.mark.parametrize("default", ["NULL", "TIMESTAMP '2000-01-01'"])
+def test_holdout_range_alone_trains_a_row_without_a_time_only_with_a_default(default):
+    """Such a row may be from the holdout's period."""
+    days = [create_day(day, null_share=0.1) for day in range(DAY_COUNT)]
+    cuts = [datetime.datetime.min, *(START + datetime.timedelta(day) for day in (5, 99))]
+    sql = f"coalesce(event_time, {default})"
+    path = write_layout(random.Random(0), "parquet", days)
+    train = inspect_job(path, **FEATURES, **declare_time(sql), holdout_range=cuts[1:]).train
+    expected = [row_id for row_id, _ in query_times(pa.concat_tables(days), sql, cuts[:2])]
+    assert sorted(read_rows(train).numeric_values[:, 0].tolist()) == expected
+
+
 class CountingStorage(LocalStorage):
     def __init__(self):
         self.sizes = []

@@ -71,10 +71,13 @@ def _hash_text(entries: pa.Array, indices: NDArray[np.int64], is_binary: bool) -
 
 
 def _has_mostly_numbers(entries: pa.Array, indices: NDArray[np.int64], keys: Keys) -> bool:
-    """Among other text, such as hexadecimal digits, a value resembles a float only by chance."""
+    """Among other text, such as hexadecimal digits, a value resembles a float only by chance.
+
+    A single value is no majority, unless it has a plus, which hexadecimal digits lack.
+    """
     texts = replace_views(entries).take(indices[keys.any(axis=1)]).cast(pa.large_binary())
     number_count: int = pc.sum(pc.match_substring_regex(texts, _NUMBER_PATTERN)).as_py()
-    return 2 * number_count > len(texts)
+    return 2 * number_count > len(texts) and (number_count > 1 or b"+" in texts[0].as_py())
 
 
 def _is_exact(values: NDArray[np.floating]) -> NDArray[np.bool_]:

@@ -96,16 +96,15 @@ def find_stream_gap(
             )
             if capped_count < MIN_PREDICTED_COUNT:
                 continue
-            has_matches = matches[bins].sum() > MAX_REMAINING_MATCH_SHARE * total
             # Otherwise the prediction comes from the remaining matches, and shows nothing.
             if total < MAX_PREDICTED_SHARE * predicted.sum():
-                if has_matches:
+                if matches[bins].sum() > MAX_REMAINING_MATCH_SHARE * total:
                     continue
                 expected_count = min(expected_count, cycles.estimate_counts(bins)[0])
-            factor = MIN_DEFICIT_FACTOR**2 if has_matches else MIN_DEFICIT_FACTOR
             expected_count = min(expected_count, _estimate_by_time(typical, bins, hour_size))
             expected_count -= _count_displaced_events(events, bins)
-            if expected_count - factor * (count := events[bins].sum()) >= MIN_PREDICTED_COUNT:
+            count = events[bins].sum()
+            if expected_count - MIN_DEFICIT_FACTOR * count >= MIN_PREDICTED_COUNT:
                 return Gap(bins, round(count), expected_count)
     return None
 

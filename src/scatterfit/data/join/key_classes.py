@@ -50,8 +50,22 @@ def _has_matches_of_exact_ids(
     """Rounded ids would match only the events whose key a double holds, and exact ones all of
     their own. The limit is the geometric mean of the two."""
     unchanged_share = 1 - events.precise_count / sum(part.event_count for part in parts)
-    matched_count = sum(max(part.matched_row_count, part.labelling_event_count) for part in parts)
-    return matched_count > own_event_count * math.sqrt(max(MAX_REMAINING_SHARE, unchanged_share))
+    min_share = math.sqrt(max(MAX_REMAINING_SHARE, unchanged_share))
+    return _count_matches(parts) > own_event_count * min_share
+
+
+def _count_matches(parts: Sequence[LabelSummary]) -> int:
+    return sum(max(part.matched_row_count, part.labelling_event_count) for part in parts)
+
+
+def _has_lost_top_bit(counts: KeyClasses, other_counts: KeyClasses) -> bool:
+    """Half of all random 64-bit ids are negative or from 2^63, unless `abs` or a mask applies."""
+    share, other_share = (
+        (classes.signed_count + classes.unsigned_count) / max(1, classes.large_count)
+        for classes in (counts, other_counts)
+    )
+    is_judged = min(counts.large_count, other_counts.large_count) >= 2 * MIN_KEY_COUNT
+    return is_judged and share < MAX_REMAINING_SHARE and abs(other_share - 1 / 2) < 1 / 8
 
 
 def check_key_classes(
@@ -76,6 +90,17 @@ def check_key_classes(
             f"negative and {unsigned_count:,} are at least 2^63, so those cannot match. Store or "
             "derive both with one type"
         )
+    if _count_matches(parts) <= own_event_count * math.sqrt(1 / 2):
+        for column, other_column, counts, other_counts in (
+            (key, row_id, events, rows),
+            (row_id, key, rows, events),
+        ):
+            if _has_lost_top_bit(counts, other_counts):
+                raise InvalidInputError(
+                    f"{column} has lost its sign or its highest bit, as by abs(): its "
+                    f"{counts.large_count:,} values above 2^53 have 63 bits, but those of "
+                    f"{other_column} have 64, so half cannot match. Derive both in the same way"
+                )
     comparisons = [(key, row_id, events.odd_count, rows.odd_count, events, rows)]
     # The ids of the selected rows may differ from the others', as those of one server do.
     if not _has_matches_of_exact_ids(events, parts, own_event_count):

@@ -13,7 +13,7 @@ from scatterfit.data.join.event_gaps import Gap, Series, find_gap, find_stream_g
 from scatterfit.data.join.messages import LabelSummary
 from scatterfit.data.join.owner_kernels import HOUR
 from scatterfit.data.join.time_counts import BinCounts, sum_bin_counts
-from scatterfit.data.order.path_times import assign_path_times
+from scatterfit.data.order.path_times import assign_partitions, assign_path_times
 from scatterfit.errors import InvalidInputError
 
 MAX_BIN_DISTANCE = 1 << 18
@@ -26,7 +26,8 @@ MIN_COMPLETE_SHARE = 2 / 3
 def list_empty_hours(files: Sequence[InputFile], filled_indices: set[int]) -> list[int]:
     """Return the hours that the paths of the files without any record state.
 
-    Writers leave empty parts beside their others, so there only a file named `empty` counts.
+    Writers leave empty parts beside their others, so there only a file named `empty` counts. The
+    same holds for a bare number after the date, as in `2026/03/02/06/`, which may be no hour.
     """
     if len(filled_indices) == len(files):
         return []
@@ -36,12 +37,13 @@ def list_empty_hours(files: Sequence[InputFile], filled_indices: set[int]) -> li
         if file.time_range and file.time_range[1] - file.time_range[0] < HOUR
     }
     filled_hours = {hour for index, hour in hours.items() if index in filled_indices}
-    return [
-        hour
-        for index, hour in hours.items()
-        if index not in filled_indices
-        and (hour not in filled_hours or PurePosixPath(files[index].name).stem == "empty")
-    ]
+    declared_hours = {
+        partition.start_time // HOUR
+        for index, partition in enumerate(assign_partitions(files))
+        if partition and partition.duration == HOUR and index not in filled_indices
+        if PurePosixPath(files[index].name).stem == "empty"
+    }
+    return sorted(declared_hours.union(set(hours.values()) - filled_hours))
 
 
 def check_lost_events(

@@ -1,7 +1,7 @@
 """Leaves out the files of writes that are in progress, have failed or were replaced."""
 
 import re
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 
 import msgspec
 
@@ -15,8 +15,9 @@ _TEMPORARY_SUFFIXES = ("._COPYING_", ".tmp", ".partial", "_.gstmp", ".filepart",
 _DOWNLOAD = re.compile(r"(?P<target>.*)\.(part|(?=\w*[A-F])(?=\w*[a-f])[\dA-Fa-f]{8})")
 """Of Firefox, Transmission and the AWS CLI, whose digits mix letter cases, unlike those of an id.
 Complete files, such as Dask's `0.part`, match too."""
-_PARTIAL_FILE = re.compile(
-    r".*\.(csv|tsv|txt|log|json|jsonl|ndjson|parquet|pq|gz|zst|bz2|xz)\.part", re.IGNORECASE
+_SUFFIXED_FILE = re.compile(
+    r".*\.(csv|tsv|txt|log|json|jsonl|ndjson|parquet|pq|gz|zst|bz2|xz)\.(part|(?P<id>\w{8}))",
+    re.IGNORECASE,
 )
 _STAGING_DIRECTORY = "+tmp"
 """Of Kafka's HDFS sink."""
@@ -40,8 +41,8 @@ def remove_unfinished_files(
     if _STAGING_DIRECTORY not in pattern:
         files = [file for file in files if f"/{_STAGING_DIRECTORY}/" not in file.name]
     if not pattern.endswith(".part"):
-        all_names = {file.name for file in files}
-        files = [file for file in files if not _is_download(file.name, all_names)]
+        downloads = _find_downloads({file.name for file in files})
+        files = [file for file in files if file.name not in downloads]
     names = (file.name for file in files if "tid-" in file.name)
     matches = list(filter(None, map(_TRANSACTION_FILE.fullmatch, names)))
     directories = sorted({match["directory"] for match in matches})
@@ -51,10 +52,20 @@ def remove_unfinished_files(
     return [file for file in files if file.name not in excluded_names]
 
 
-def _is_download(name: str, all_names: Container[str]) -> bool:
-    """Return whether `name` is a temporary name for a file that exists or has a known format."""
-    match = _DOWNLOAD.fullmatch(name)
-    return bool(match and (match["target"] in all_names or _PARTIAL_FILE.fullmatch(name)))
+def _find_downloads(names: set[str]) -> set[str]:
+    """Return the temporary `names`, whose target exists or has a known format.
+
+    Beside other suffixes of 8 characters, that of the AWS CLI may be a complete file's random id.
+    """
+    matches = list(filter(None, map(_DOWNLOAD.fullmatch, names)))
+    others = names.difference(match.string for match in matches) if matches else ()
+    has_ids = any(match and match["id"] for match in map(_SUFFIXED_FILE.fullmatch, others))
+
+    def has_known_format(name: str) -> bool:
+        match = _SUFFIXED_FILE.fullmatch(name)
+        return match is not None and not (has_ids and match["id"])
+
+    return {m.string for m in matches if m["target"] in names or has_known_format(m.string)}
 
 
 def _is_committed(file: re.Match[str], commits: dict[str, _Commit]) -> bool:

@@ -35,17 +35,31 @@ class _KeyTree:
 
     def __init__(self, paths: Mapping[str, str], first_keys: Sequence[str] = ()) -> None:
         self.paths = paths
-        groups: dict[str, dict[str, str]] = {}
+        self._groups: dict[str, dict[str, str]] = {}
         for name, path in paths.items():
-            key, dot, rest = path.partition(".")
-            if dot:
-                groups.setdefault(key, {})[name] = rest
-        self.children = {key: _KeyTree(group) for key, group in groups.items()}
-        self.keys = list(dict.fromkeys([*first_keys, *paths.values(), *groups]))
+            for key in _list_parent_keys(path):
+                self._groups.setdefault(key, {})[name] = path[len(key) + 1 :]
+        self._children: dict[str, _KeyTree] = {}
+        self.keys = list(dict.fromkeys([*first_keys, *paths.values(), *self._groups]))
         encoded_keys = [key.encode(errors="surrogatepass") for key in self.keys]
         self._key_text = view_bytes(b"".join([*encoded_keys, PADDING]))
         offsets = np.cumsum([0, *map(len, encoded_keys)])
         self.table = json_kernels.create_key_table(self._key_text, offsets)
+
+    def list_children(self, members: Mapping[str, Integers]) -> dict[str, "_KeyTree"]:
+        """Return the tree below each parent key, which follows the keys that are its prefixes.
+
+        A key with dots has one only if `members` has it, since a name has many such divisions.
+        """
+        keys = [key for key in self._groups if "." not in key or members[key].any()]
+        for key in set(keys).difference(self._children):
+            self._children[key] = _KeyTree(self._groups[key])
+        return {key: self._children[key] for key in keys}
+
+
+def _list_parent_keys(path: str) -> list[str]:
+    """Return each key with which the dotted `path` may start, the shortest first."""
+    return [path[:index] for index, character in enumerate(path) if character == "."]
 
 
 class JsonDecoder:
@@ -125,7 +139,7 @@ class JsonDecoder:
             raise InvalidValueError(0, "a member is not a valid scalar")
         members = dict(zip(keys, spans[:, :count], strict=True))
         columns = self._decode_columns(window, members)
-        parents = self._tree.children if self._lists_keys else ()
+        parents = self._tree.list_children(members) if self._lists_keys else ()
         observed = tuple(observe_keys(key, window, members[key]) for key in parents)
         rows = DecodedRows(offsets[:count], hashes, codes, skipped_count, size, error, observed)
         return rows, columns
@@ -173,20 +187,23 @@ class JsonDecoder:
         A serving value replaces only a key that an object lacks, and neither null nor its members.
         """
         columns: dict[str, pa.Array] = {}
-        for key, child in tree.children.items():
-            columns |= self._decode_parents(text, members[key], child, list_names)
+
+        def add_values(name: str, values: pa.Array, spans: Integers) -> None:
+            if (nested := columns.get(name)) is not None and name in self._serving_names:
+                nested = pc.if_else(spans == 0, nested, None)
+            columns[name] = values if nested is None else _coalesce_arrays(values, nested)
+
+        for key, child in tree.list_children(members).items():
+            for name, values in self._decode_parents(text, members[key], child, list_names).items():
+                add_values(name, values, members[key])
         for name, path in tree.paths.items():
             spans = members[path]
-            if name not in columns:
-                columns[name] = self._decode_values(text, spans, name)
-            elif spans.any():
-                nested = columns[name]
-                nested = (
-                    pc.if_else(spans == 0, nested, None) if name in self._serving_names else nested
-                )
-                columns[name] = _coalesce_arrays(self._decode_values(text, spans, name), nested)
+            if name not in columns or spans.any():
+                add_values(name, self._decode_values(text, spans, name), spans)
             if name in self._serving_names:
-                is_absent = is_object & (spans == 0) & (members[path.partition(".")[0]] == 0)
+                is_absent = is_object & (spans == 0)
+                for key in _list_parent_keys(path):
+                    is_absent &= members[key] == 0
                 columns[name] = self._fill_default(columns[name], name, is_absent)
         return columns
 
@@ -238,9 +255,9 @@ def _find_absences(
     """Return which objects lack the column `name`, unless it is inside an array."""
     path = tree.paths[name]
     is_absent: NDArray[np.bool_] = members[path] == 0
-    key, dot, _ = path.partition(".")
-    if dot:
-        child = tree.children[key]
+    for key, child in tree.list_children(members).items():
+        if name not in child.paths:
+            continue
         spans = np.empty((len(child.keys), len(is_absent)), np.int64)
         json_kernels.scan_objects(text, members[key], child.table, spans)
         is_absent &= _find_absences(text, dict(zip(child.keys, spans, strict=True)), child, name)
