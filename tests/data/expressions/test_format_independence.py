@@ -4,12 +4,14 @@ import asyncio
 import csv
 import json
 import random
+import tomllib
 from fractions import Fraction
 from functools import partial
 from itertools import groupby
 from pathlib import Path
 
 import duckdb
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -182,7 +184,21 @@ def test_training_and_prediction_read_the_values_of_duckdb(seed, name):
     assert read_hashed_rows(job) == compute_expected_rows(table, derived, condition)
     scatterfit.train_reference(job, "model")
     model = scatterfit.load_model("model")
-    assert sorted(model.predict("logs").tolist()) == sorted(model.predict(table).tolist())
+    expected = model.predict(table).tolist()
+    assert sorted(model.predict("logs").tolist()) == sorted(expected)
+    for frame in (table.to_pandas(), pl.from_arrow(table)) if name == "parquet" else ():
+        assert model.predict(frame).tolist() == expected
+
+
+@pytest.mark.parametrize("name", WRITERS)
+def test_job_of_init_trains(name):
+    WRITERS[name](generate_table(0, ["checks", "items"] * (name == "iceberg")))
+    job = tomllib.loads(scatterfit.init("logs", "label")) | {"training": {"tune": False}}
+    if name == "iceberg":  # Its stored `version` is 2.1 in one file, and 2.10 in another.
+        with pytest.raises(scatterfit.InvalidInputError, match=r'Set data\.spellings\."version"'):
+            scatterfit.train_reference(job)
+        job["data"]["spellings"] = {"version": "distinct"}
+    assert scatterfit.train_reference(job).row_count == pytest.approx(0.9 * ROW_COUNT, rel=0.03)
 
 
 def test_views_are_read_at_every_depth():

@@ -11,6 +11,7 @@ import pytest
 
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.features import HoldoutKey
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidJobError
 from tests.jobs import INSTANT_EMULATOR
@@ -122,16 +123,25 @@ def train_night(platform, name, day, **data):
     return scatterfit.train(job, platform=platform)
 
 
-def test_night_whose_added_bins_leave_no_holdout_starts_from_scratch(platform, caplog):
+@pytest.mark.parametrize("hashes_bins", [False, True])
+def test_added_bins_leave_no_holdout_only_if_the_chain_hashes_bins(
+    platform, caplog, monkeypatch, hashes_bins
+):
+    def create_released_key(features):
+        return HoldoutKey(tuple(field.hash_key for field in features.fields), has_context=False)
+
+    if hashes_bins:
+        monkeypatch.setattr("scatterfit.data.holdout.split._create_key", create_released_key)
+    name = f"appended-{int(hashes_bins)}"
     data = {"train": "log", "numeric": ["spend"], "holdout_fraction": 0.3}
     write_day(1)[:2000].eval("spend = 1000 + user % 100").to_csv("log", index=False)
-    assert train_night(platform, "appended", 1, **data).promotion.is_promoted
+    assert train_night(platform, name, 1, **data).promotion.is_promoted
     write_day(2).eval("spend = 1100 + user % 100").to_csv(
         "log", mode="a", header=False, index=False
     )
-    result = train_night(platform, "appended", 2, **data)
-    assert result.warm_start_run is None and result.metrics.auc == CHANCE
-    assert "has trained on rows that data.holdout_fraction selects" in caplog.text
+    result = train_night(platform, name, 2, **data)
+    assert (result.warm_start_run is None) == hashes_bins and result.metrics.auc == CHANCE
+    assert ("has trained on rows that data.holdout_fraction selects" in caplog.text) == hashes_bins
 
 
 def test_night_whose_chain_has_trained_on_its_holdout_starts_from_scratch(platform):

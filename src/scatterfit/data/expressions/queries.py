@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple
 
+import duckdb
 import pyarrow as pa
 from duckdb.sqltypes import DuckDBPyType
 
@@ -75,6 +76,8 @@ class _Query:
         self._input.batches = [batch]
         try:
             return self._relation.to_arrow_table()[0].combine_chunks()
+        except UnicodeDecodeError as error:  # The engine's message has a part of a character.
+            raise duckdb.Error(error.object.decode(errors="replace")) from None
         finally:
             self._input.batches = []
 
