@@ -34,6 +34,7 @@ from scatterfit.worker.row_source import StoreRowSource
 from scatterfit.worker.runtime import Result
 from simulation.jobs import RandomJob
 from simulation.logs import create_log_files
+from simulation.readers import record_merged_parameters
 
 if TYPE_CHECKING:
     from simulation.world import World
@@ -58,7 +59,10 @@ class RealJob:
         self.job = resolve_computation(job, self.inputs.train)
         # The order of the sums follows the grid, which has two levels for few shards only here.
         limit = world.scenario.max_one_level_shard_count
-        with patch.object(reference, "create_grid", lambda count, _: create_grid(count, limit)):
+        with (
+            patch.object(reference, "create_grid", lambda count, _: create_grid(count, limit)),
+            record_merged_parameters(world.history.reference_checksums),
+        ):
             self.reference_digest = asyncio.run(self._compute_reference_digest(client))
             """None if the job diverges, in which case the run must fail."""
 

@@ -19,7 +19,6 @@ from simulation.inputs import InputFiles
 from simulation.limits import LimitMonitor
 from simulation.loop import VirtualLoop
 from simulation.models import compute_reference_digest
-from simulation.readers import record_merged_parameters
 from simulation.real_job import RealJob
 from simulation.runtime import identify_environments, track_row_tasks
 from simulation.scenario import Scenario
@@ -79,8 +78,7 @@ class World:
         self.clients = Clients(self)
         self.real_job: RealJob | None = None
         if scenario.real_job is not None:
-            with record_merged_parameters(self.history.reference_checksums):
-                self.real_job = RealJob(self, scenario.real_job)
+            self.real_job = RealJob(self, scenario.real_job)
             self.history.reference_digest = self.real_job.reference_digest
             if self.real_job.reference_digest is None:
                 self.history.expected_states = ("failed",)

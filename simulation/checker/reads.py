@@ -59,19 +59,20 @@ def check_version_reads(ledger: Ledger) -> None:
         elif ledger.require(
             ledger.get_commit_time(read.version) <= read.end_time, 2, f"{name}, before its commit"
         ):
-            expected = _list_checksums(ledger, read.version)
-            is_whole = expected is None or read.parameter_checksums == expected
+            is_whole = read.parameter_checksums == _list_checksums(ledger, read.version)
             ledger.require(is_whole, 3, f"{name} with other slices than were committed")
 
 
-def _list_checksums(ledger: Ledger, version: int) -> list[str] | None:
+def _list_checksums(ledger: Ledger, version: int) -> list[str]:
     """Between checkpoints, only the single-machine run knows the parameters of a real model."""
     if parameters := ledger.commits[version].parameters:
         return list(map(xxhash.xxh3_128_hexdigest, parameters))
-    if ledger.history.reference_digest is None:
-        return None
-    merge_index = -sum(map(ledger.has_version, range(version, ledger.round_count + 1)))
-    return [checksums[merge_index] for checksums in ledger.history.reference_checksums]
+    merge_index = sum(map(ledger.has_version, range(version)))
+    return [
+        checksums[merge_index]
+        for checksums in ledger.history.reference_checksums
+        if merge_index < len(checksums)  # A run that fails has only the merges before its failure.
+    ]
 
 
 def check_verification(ledger: Ledger) -> None:

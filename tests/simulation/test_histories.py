@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from scatterfit.errors import ModelError
 from simulation.chaos import create_chaos_scenario
 from simulation.checker import check_history
 from simulation.history import read_history, write_history
@@ -68,6 +69,12 @@ def test_random_faults_violate_no_promise(seed, basic_draws):
     check_seed(seed)
 
 
+@pytest.mark.parametrize("seed", range(300, 380))
+def test_all_draws_together_violate_no_promise(seed, monkeypatch):
+    monkeypatch.undo()
+    check_seed(seed)
+
+
 @pytest.mark.parametrize("seed", range(200, 220))
 @pytest.mark.parametrize("draw", ["BLOCKED_WRITE", "ORPHANED_OUTPUT", "RECORD_PARTITION"])
 def test_the_rarer_draws_violate_no_promise(draw, seed, monkeypatch):
@@ -89,6 +96,24 @@ def test_further_job_keys_violate_no_promise(draw, seed, monkeypatch, basic_draw
     monkeypatch.setattr(f"simulation.jobs.{draw}_PROBABILITY", 1)
     monkeypatch.setattr("simulation.chaos.REAL_JOB_PROBABILITY", 1)
     check_seed(seed)
+
+
+def test_checker_compares_the_versions_of_a_job_that_fails(monkeypatch, basic_draws):
+    def raise_divergence(*_):
+        raise ModelError("the training has diverged")
+
+    guard = "scatterfit.models.evaluation.head_evaluation.check_final_model"
+    monkeypatch.setattr(guard, raise_divergence)
+    monkeypatch.setattr("simulation.chaos.REAL_JOB_PROBABILITY", 1)
+    monkeypatch.setattr("simulation.chaos.CHECKPOINT_PROBABILITY", 1)
+    violations = []
+    for seed in filterfalse(needs_torch, range(400, 408)):
+        history = simulate(create_chaos_scenario(seed)).history
+        assert history.reference_digest is None
+        assert check_history(history) == []
+        history.reference_checksums.reverse()
+        violations += check_history(history)
+    assert any("other slices than were committed" in str(violation) for violation in violations)
 
 
 @pytest.mark.parametrize(

@@ -23,6 +23,7 @@ from tests.streams import DAY, START, create_data, generate_rows, split_streams
 UNNEEDED_KEY = re.compile(
     r"""runs/[^/]+/(
         (liveness|leases|attempts|reports|usage|failures|restarted)/.*  # Only for live workers.
+        | clock | queued | silent-worker  # Only a slow run has them, and only while it is live.
         | read/[0-9]+  # Only tells a lost manifest from an uncommitted one.
         | promotion/(verdict-[0-9]+\.json|attempts/.*)  # The outcome has replaced them.
     )""",
