@@ -10,6 +10,7 @@ from unittest.mock import patch
 
 import xxhash
 
+from scatterfit import reference
 from scatterfit.models.interface.composite import CompositeModel
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.reader import VersionReader
@@ -23,7 +24,7 @@ Result = TypeVar("Result")
 
 @contextmanager
 def record_merged_parameters(checksums: list[list[str]]) -> Iterator[None]:
-    """Fill `History.reference_checksums` from the merges of this process."""
+    """Fill `History.reference_checksums` from `run_reference`, without the merges of tuning."""
     merge_slice = CompositeModel.merge_slice
     lock = Lock()
 
@@ -34,7 +35,8 @@ def record_merged_parameters(checksums: list[list[str]]) -> Iterator[None]:
         checksums[slice_index].append(xxhash.xxh3_128_hexdigest(state.parameters))
         return state, delta
 
-    with patch.object(CompositeModel, "merge_slice", merge_and_record):
+    recording = patch.object(CompositeModel, "merge_slice", merge_and_record)
+    with patch.object(reference, "run_reference", recording(reference.run_reference)):
         yield
 
 
