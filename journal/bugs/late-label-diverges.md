@@ -23,6 +23,12 @@ target. Other runs keep their bits. The share of the possible gain, with the bes
 
 Taking no steps is better here, but would silently ignore a first period whose ids really have no clicks.
 
-The fitted intercept still treats a very late start as a [temporary step](intercept-undoes-real-step.md).
+The runs that then succeeded had a calibration of 0.09 to 0.6, as those of one shard always had, because the intercept was fitted to
+all rows. If the first half of the rows or more has no positive one, it is now fitted to the others, for every model type. That gave
+0.93 to 1.13 (measured on 200,000 rows, four seeds).
 
-**Test:** `test_deepfm_learns_a_label_that_starts_late` in `tests/models/test_merge_stability.py`.
+**Status:** open for a start at 70% or later on many small shards. Such a run still fails as diverged: 12 of 12 on 32 shards, and 3 of 12
+on 8. The few remaining rounds overshoot a step of the rate by a factor of 13 or more.
+
+**Test:** `test_deepfm_learns_a_label_that_starts_late` in `tests/models/test_merge_stability.py`. The test after it is
+expected to fail.

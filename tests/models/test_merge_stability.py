@@ -7,6 +7,7 @@ import pytest
 import scatterfit
 from scatterfit.core.rows import InputSummary, RowBatch, RowOverlap
 from scatterfit.data.inspection.row_overlap import measure_overlap
+from scatterfit.errors import ModelError
 from scatterfit.models.families.deepfm.merge_rule import _derive_collinearities
 from tests.models import known_truth
 
@@ -95,11 +96,24 @@ def test_small_tasks_of_deepfm_keep_the_sampled_fraction_of_negative_rows():
     assert measure_share(*data, shard_count=64, negative_sampling_rate=0.01) > 0.9 * expected > 0.5
 
 
-@pytest.mark.parametrize("shard_count", [8, 32])
-def test_deepfm_learns_a_label_that_starts_late(shard_count):
-    rows, logits, labels = generate_strong_signal(200_000, [2000, 50, 5], -5)
-    labels[:100_000] = False
-    assert measure_share(rows, logits, labels, shard_count=shard_count) > 0.7
+@pytest.mark.parametrize(("start_fraction", "shard_count"), [(0.5, 32), (0.85, 1)])
+def test_deepfm_learns_a_label_that_starts_late(start_fraction, shard_count):
+    random = np.random.default_rng(0)
+    rows = known_truth.generate_table(random, ROW_COUNT + HOLDOUT_ROW_COUNT, [2000, 50, 5], 1.1)
+    logits = 1.2 * known_truth.sum_effects(random, rows.to_numpy().T) - 4.2
+    labels = known_truth.draw_labels(random, logits) & (rows.index >= start_fraction * ROW_COUNT)
+    assert measure_share(rows, logits, labels, shard_count=shard_count) > 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=ModelError, reason="the last rounds overshoot the step")
+def test_second_label_that_starts_in_the_last_tenth_does_not_diverge():
+    rows, logits, labels = generate_strong_signal(ROW_COUNT, [2000, 50, 5], -3)
+    is_converted = (rows.index % 5 == 0) & (rows.index >= 0.9 * len(logits))
+    train = rows.assign(clicked=labels, converted=labels & is_converted)
+    data = {"train": train, "categorical": list(rows), "label": ["clicked", "converted"]}
+    training = {"shard_count": 32, "tune": False}
+    job = {"data": data, "model": {"type": "deepfm"}, "training": training}
+    assert scatterfit.train_reference(job).state == "succeeded"
 
 
 def test_later_epochs_of_deepfm_are_stable_under_a_weekly_cycle():

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
@@ -37,8 +38,10 @@ from scatterfit.models.evaluation.sample_loss import (
 )
 from scatterfit.models.evaluation.scored_rows import (
     SCORED_ROW,
+    count_unlabeled_rows,
     join_rounds,
     score_samples,
+    select_cell_times,
     sort_by_time,
 )
 from scatterfit.models.interface.composite import get_intercept_learner
@@ -172,25 +175,29 @@ class HeadEvaluator:
             labels = PERIOD_LABELS[self._index].get_value(profile)
             rows, times = sort_by_time(rows, np.frombuffer(encoded_times), labels)
             if probes := [shard.probes for shard in shards if shard.probes]:
-                row_times = np.sort(np.nan_to_num(np.frombuffer(encoded_times)))
                 base = self._base_levels or LevelHistory()
-                levels = DailyLevels(base, probes, rows, row_times, self._totals.positive_count)
+                levels = DailyLevels(base, probes, rows, times, self._totals.positive_count)
                 delay = get_label_delay_seconds(data, data.label_names[self._index])
                 ratio = levels.forecast_ratio(delay) or ratio
                 history = levels.create_history()
+        start = 0
+        if plan.has_version_7_evaluation and ratio is None and len(rows):
+            start = count_unlabeled_rows(rows, self._totals.positive_count)
         facts = LogFacts(
             has_window(data, data.label_names[self._index]),
-            times,
+            None if times is None else select_cell_times(times[start:]),
             ratio,
             any(field.cycle_hour_count > 24 for field in get_features(data).fields),
             plan.has_version_7_evaluation,
         )
         fit = fit_intercept(
-            rows,
+            rows[start:],
             self._totals.positive_count,
             holdout,
             not data.holdout_fraction,
             (plan.heads[self._index] if plan.heads else plan).class_weight_ratio,
             facts,
         )
+        if start and fit and fit.basis == "all rows":
+            fit = replace(fit, basis="mature rows")
         return fit, history

@@ -12,7 +12,7 @@ from scatterfit.core.schedule import get_shard_interval
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.profile.period_labels import PeriodLabels, compute_periods
-from scatterfit.models.evaluation.cells import CELL_COUNT
+from scatterfit.models.evaluation.cells import CELL_COUNT, sum_values
 from scatterfit.models.evaluation.logit_sums import LogitSums, LogitTotals, sum_totals
 from scatterfit.models.evaluation.metrics import SEGMENT_BIN_STEP
 from scatterfit.models.interface.composite import get_intercept_learner
@@ -22,6 +22,10 @@ SCORED_ROW = np.dtype(
     + [("is_positive", "?")]
 )
 """A sampled training row. Its stratum is all training rows since the previous sampled one."""
+MIN_UNLABELED_FRACTION = 1 / 2
+MIN_LATE_POSITIVE_COUNT = 30
+"""By chance, so many positive rows are all in the second half once in a billion inputs."""
+MAX_LATER_RATE = 0.9
 
 
 def score_samples(replica: WorkingSet, round_samples: dict[int, HeadSample]) -> dict[int, bytes]:
@@ -67,7 +71,7 @@ def join_rounds(shards: Sequence[dict[int, bytes]], training: ResolvedTraining) 
 def sort_by_time(
     rows: NDArray[Any], times: NDArray[np.float64], labels: PeriodLabels | None
 ) -> tuple[NDArray[Any], NDArray[np.float64]]:
-    """Return `rows` in the order of their `times`, and the time in the middle of each cell.
+    """Return `rows` in the order of their `times`, and the sorted times.
 
     In a mixed order, a stratum has rows of other times. So the strata of each period are scaled to
     its exact `labels`, which only a sample of all rows does not need.
@@ -83,4 +87,22 @@ def sort_by_time(
         ):
             values = rows[name] + np.float64(1)  # Spreads the total evenly if all values are 0.
             rows[name] = values * (total / np.bincount(indices, values))[indices]
-    return rows, times[(2 * np.arange(CELL_COUNT) + 1) * len(rows) // (2 * CELL_COUNT)]
+    return rows, times
+
+
+def select_cell_times(times: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the time in the middle of each cell of rows with these sorted `times`."""
+    return times[(2 * np.arange(CELL_COUNT) + 1) * len(times) // (2 * CELL_COUNT)]
+
+
+def count_unlabeled_rows(rows: NDArray[Any], positive_count: int) -> int:
+    """Return the rows before the first positive one if the label starts late, and otherwise 0.
+
+    Rows that are sorted by their label do not count, since all later ones are positive.
+    """
+    start = int(np.argmax(rows["stratum_positive_weight"] > 0))
+    later_rate = sum_values(rows["stratum_positive_weight"][start:]) / (
+        sum_values(rows["stratum_weight"][start:]) or 1
+    )
+    is_late = start >= MIN_UNLABELED_FRACTION * len(rows) and later_rate < MAX_LATER_RATE
+    return start if is_late and positive_count >= MIN_LATE_POSITIVE_COUNT else 0
