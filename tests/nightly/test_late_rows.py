@@ -339,7 +339,6 @@ def test_larger_source_that_lags_by_a_day_is_new(platform, policy):
         assert get_rows(run_night(day, late_rows=policy)) == DAYS[day - 1] | lagging_days[day - 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lagging source has such counts")
 def test_first_copy_with_further_rows_is_not_trained_again(platform):
     train = ["logs/dt={date-1}", "archive/dt={date-2}"]
     run_night = partial(idle_nights.run_night, platform, train=train, time="ts", **RANGE)
@@ -347,7 +346,9 @@ def test_first_copy_with_further_rows_is_not_trained_again(platform):
         write_rows(get_path(day, "part"), times)
         write_rows(f"archive/dt={get_date(day)}/part", times | draw_times(day, 300, seed=1))
     run_night(2)
-    assert not get_rows(run_night(3, late_rows="skip")) & DAYS[1]
+    with pytest.raises(InvalidJobError, match=r"archive.*\+300 in number.* registry\.late_rows"):
+        run_night(3)
+    assert get_rows(run_night(3, late_rows="skip")) == DAYS[2]
 
 
 def test_late_file_beside_a_deletion_in_another_path_is_trained(run_night):
@@ -360,12 +361,29 @@ def test_late_file_beside_a_deletion_in_another_path_is_trained(run_night):
     assert get_rows(run_night(3)) == DAYS[2]
 
 
-@pytest.mark.xfail(strict=True, reason="the file may as well be the deleted one, moved and changed")
-def test_late_file_beside_a_deleted_day_of_another_path_is_trained(run_night):
+@pytest.mark.parametrize("policy", [None, "skip"])
+def test_late_file_beside_a_deleted_day_of_another_path_is_trained(run_night, policy):
     write_rows(f"partner/dt={get_date(0)}/part", LATE_ROWS)
     get_path(0, "part").unlink()
-    night = run_night(2, train=["logs", "partner"], late_rows="skip")
+    night = run_night(2, train=["logs", "partner"], late_rows=policy)
     assert get_rows(night) == DAYS[1] | LATE_ROWS
+
+
+def test_moved_rows_beside_late_rows_of_their_old_path_are_not_trained_again(run_night):
+    run_night = partial(run_night, train=["logs", "archive"], late_rows="skip")
+    moved_rows = set(sorted(DAYS[0])[::4])
+    write_rows(f"archive/dt={get_date(0)}/part", moved_rows)
+    replace_day(DAYS[0] - moved_rows | draw_times(0, 400, seed=1))
+    assert not get_rows(run_night(2)) & DAYS[0]
+
+
+def test_file_that_a_filter_postpones_in_a_repeated_hour_is_trained(run_night):
+    times = sorted(DAYS[0])
+    late_rows = {times[9] + 1}
+    replace_day(times[:9] + times[10:])
+    write_rows(get_path(0, "late"), late_rows)
+    run_night(2, filter=f"user != {times[9] + 1}", late_rows="train")
+    assert get_rows(run_night(3)) == DAYS[2] | late_rows
 
 
 def test_filter_may_read_a_column_that_a_trained_file_lacks(run_night):

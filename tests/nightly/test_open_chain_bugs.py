@@ -37,12 +37,12 @@ def test_converted_copy_of_the_first_run_of_a_manual_chain_is_no_holdout():
         submit_night(platform, 2, tables, train="second", holdout="holdout")
 
 
-@expect_failure("the record has counts only of whole files and hours")
-def test_copy_of_a_part_of_a_file_and_of_each_hour_is_not_trained():
+@expect_failure("the record has counts of whole files and hours, and only a sample of the rows")
+def test_copy_of_a_few_rows_is_not_trained():
     platform = IdlePlatform()
     write_rows("logs/part", DAYS[0] | DAYS[1])
     first = run_night(platform, 1, **RANGE)
-    write_rows("logs/copy", sorted(DAYS[0])[::2])
+    write_rows("logs/copy", sorted(DAYS[0])[::80])
     assert not run_night(platform, 2, **RANGE).trained & first.trained
 
 

@@ -82,7 +82,7 @@ class Model(NamedTuple):
     day: int = 0
     trained: frozenset = frozenset()
     exempt: frozenset = frozenset()
-    """Held out by a fraction."""
+    """Held out by a fraction, or left out by `late_rows = "skip"`."""
 
 
 def draw_holdout(random, data):
@@ -92,11 +92,15 @@ def draw_holdout(random, data):
 
 
 @pytest.mark.parametrize(
-    ("name", "seed", "keep_count"),
-    [(name, seed, None) for name in JOBS for seed in range(3 if "range" in name else 1)]
-    + [(name, 3, 2) for name in JOBS if name != "filter"],
+    ("name", "seed", "keep_count", "policy"),
+    [(name, seed, None, "train") for name in JOBS for seed in range(3 if "range" in name else 1)]
+    + [(name, 3, 2, "train") for name in JOBS if name != "filter"]
+    + [(name, seed, None, "skip") for name in JOBS if "range" in name for seed in range(2)],
 )
-def test_rows_are_trained_once_and_evaluated_before_that(name, seed, keep_count, monkeypatch):
+def test_rows_are_trained_once_and_evaluated_before_that(
+    name, seed, keep_count, policy, monkeypatch
+):
+    """With `"skip"`, no refusal excuses a repeated row. With `"train"`, none excuses a lost one."""
     monkeypatch.setattr("scatterfit.nightly.chain_expiry.EXACT_DAY_COUNT", 1)
     random = Random(f"{name}{seed}")
     data = JOBS[name] | {"keep_count": keep_count}
@@ -126,13 +130,18 @@ def test_rows_are_trained_once_and_evaluated_before_that(name, seed, keep_count,
             changed_rows = (logs.late_rows - base.trained - base.exempt) | logs.erased_rows
             late_periods = {time // period for time in changed_rows}
             assert late_periods
-            night = run_night(platform, day, **data, **holdout, late_rows="train")
+            night = run_night(platform, day, **data, **holdout, late_rows=policy)
         assert night.base_run_id == base.run_id
         trained = base.trained | night.trained
-        assert {time // period for time in night.trained & base.trained} <= late_periods
+        repeated_periods = {time // period for time in night.trained & base.trained}
+        assert repeated_periods <= (late_periods if policy == "train" else set())
         assert night.evaluated and not night.evaluated & trained
         exempt = base.exempt | (night.evaluated if "holdout_fraction" in holdout else set())
         selected = logs.select_rows(range(day - (6 if "train_range" in data else 2), day - 1))
         assert night.trained <= selected
+        if policy == "skip":
+            exempt |= {
+                t for t in selected & logs.late_rows - trained if t // period in late_periods
+            }
         assert not selected - trained - exempt
         lineage.append(Model(night.run_id, day, trained, exempt))

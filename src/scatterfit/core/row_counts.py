@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from itertools import chain, islice
 from typing import NamedTuple
 
 import msgspec
@@ -9,6 +10,8 @@ import msgspec
 CHECKSUM_MODULUS = 2**52
 MAX_KEY_COUNT = 4096
 """Of more hours or files, only the last ones are kept."""
+SAMPLE_SIZE = 256
+MAX_SAMPLED_DAY_COUNT = 32
 PROFILE_KEY = "row_counts"
 
 
@@ -27,6 +30,19 @@ class RowCount(NamedTuple):
         return bool(self.time_checksum or self.value_checksum)
 
 
+class HashSample(NamedTuple):
+    """The `SAMPLE_SIZE` lowest terms of a `RowCount.value_checksum`, each at most twice."""
+
+    row_count: int = 0
+    """The rows from which it was drawn."""
+    hashes: tuple[int, ...] = ()
+
+    @property
+    def limit(self) -> int:
+        """The sample has every row whose hash is at most this."""
+        return self.hashes[-1] if len(self.hashes) == SAMPLE_SIZE else CHECKSUM_MODULUS
+
+
 class RowCounts(msgspec.Struct, frozen=True):
     """The rows that a run has read, including those that a fraction holds out."""
 
@@ -34,6 +50,8 @@ class RowCounts(msgspec.Struct, frozen=True):
     """By hours since 1970. Empty if the files have no instants."""
     files: dict[int, RowCount] = {}
     """By file index."""
+    samples: dict[int, HashSample] = {}
+    """By days since 1970. Day 0 has the rows of files without instants."""
 
 
 def sum_counts(counts: Iterable[RowCount]) -> RowCount:
@@ -47,6 +65,23 @@ def merge_counts(parts: Iterable[Mapping[int, RowCount]]) -> dict[int, RowCount]
         for key, count in part.items():
             groups[key].append(count)
     return {key: sum_counts(groups[key]) for key in sorted(groups)[-MAX_KEY_COUNT:]}
+
+
+def merge_samples(parts: Iterable[Mapping[int, HashSample]]) -> dict[int, HashSample]:
+    """Return the sample of all rows for each of the last `MAX_SAMPLED_DAY_COUNT` days."""
+    groups = defaultdict(list)
+    for part in parts:
+        for day, sample in part.items():
+            groups[day].append(sample)
+    return {day: _merge_day(groups[day]) for day in sorted(groups)[-MAX_SAMPLED_DAY_COUNT:]}
+
+
+def _merge_day(samples: list[HashSample]) -> HashSample:
+    if len(samples) == 1:
+        return samples[0]
+    hashes = sorted(chain.from_iterable(sample.hashes for sample in samples))
+    kept = (value for i, value in enumerate(hashes) if i < 2 or value != hashes[i - 2])
+    return HashSample(sum(s.row_count for s in samples), tuple(islice(kept, SAMPLE_SIZE)))
 
 
 def subtract_count(total: RowCount, part: RowCount) -> RowCount:

@@ -6,7 +6,14 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.times import MICROSECONDS_PER_HOUR
-from scatterfit.core.row_counts import MAX_KEY_COUNT, RowCount, RowCounts, merge_counts
+from scatterfit.core.row_counts import (
+    MAX_KEY_COUNT,
+    HashSample,
+    RowCount,
+    RowCounts,
+    merge_counts,
+    merge_samples,
+)
 from scatterfit.data.order.intervals import ALL_TIMES, Intervals, subtract_intervals
 from scatterfit.data.order.times import MAX_TIME, merge_intervals
 
@@ -27,6 +34,8 @@ class ChainCounts(msgspec.Struct, frozen=True):
     """Of how the last run has hashed its features."""
     rehashed_times: Intervals = ()
     """The times whose value checksums come from other features or bins, and cannot be compared."""
+    samples: dict[int, HashSample] = {}
+    """By day, of the rows that were hashed as `value_digest` describes."""
 
     def adopt_value_digest(self, digest: str) -> "ChainCounts":
         """Prepare for the counts of a run that hashes its features as `digest` describes."""
@@ -34,7 +43,8 @@ class ChainCounts(msgspec.Struct, frozen=True):
         times = merge_intervals(
             self.rehashed_times, convert_hours(self.hours if is_changed else ())
         )
-        return replace(self, value_digest=digest, rehashed_times=times)
+        samples = {} if is_changed else self.samples
+        return replace(self, value_digest=digest, rehashed_times=times, samples=samples)
 
     def add_counts(self, counts: RowCounts | None, times: Intervals) -> "ChainCounts":
         """Add a run that has trained on `times`. `counts` is None if it has not counted."""
@@ -46,7 +56,10 @@ class ChainCounts(msgspec.Struct, frozen=True):
             dropped_times = [(-MAX_TIME, min(hours) * MICROSECONDS_PER_HOUR)]
             uncounted_times = merge_intervals(uncounted_times, dropped_times)
         files = (*self.files, *counts.files.values())[-MAX_KEY_COUNT:]
-        return replace(self, hours=hours, files=files, uncounted_times=uncounted_times)
+        samples = merge_samples([self.samples, counts.samples])
+        return replace(
+            self, hours=hours, files=files, uncounted_times=uncounted_times, samples=samples
+        )
 
     def remove_old_counts(self, end_time: float, file_count: int) -> "ChainCounts":
         """Keep only the hours that end after `end_time`, and the last `file_count` files."""
@@ -62,7 +75,15 @@ class ChainCounts(msgspec.Struct, frozen=True):
             files=self.files[-file_count:],
             uncounted_times=uncounted_times,
             rehashed_times=subtract_intervals(self.rehashed_times, tuple(dropped_times)),
+            samples={day: part for day, part in self.samples.items() if 24 * day >= first_hour},
         )
+
+    def get_complete_sample(self, day: int) -> HashSample | None:
+        """Return the sample of `day` if it was drawn from all counted rows of that day."""
+        hours = range(24 * day, 24 * (day + 1))
+        row_count = sum(self.hours.get(hour, RowCount()).row_count for hour in hours)
+        sample = self.samples.get(day)
+        return sample if sample and sample.row_count >= row_count else None
 
 
 def convert_hours(hours: Iterable[int]) -> Intervals:

@@ -1,6 +1,7 @@
 """A schedule waits exactly while a usual partition or its marker is missing, in any layout."""
 
 import asyncio
+import os
 import random
 import shutil
 from pathlib import Path
@@ -13,10 +14,12 @@ from scatterfit.config.times import count_microseconds
 from scatterfit.errors import InvalidInputError
 from scatterfit.service.scheduling.completeness import check_input_complete
 from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
 from scatterfit.storage.s3 import S3Store
 from tests.minio import create_s3_client, start_minio
 from tests.nightly.idle_nights import get_date, write_rows
 from tests.service.scheduling.test_complete_input import (
+    HIVE,
     RANGES,
     ScheduledJob,
     get_hour,
@@ -197,18 +200,41 @@ def test_hours_of_a_day_that_has_ended_in_an_eastern_zone_are_awaited():
     assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(2)}/hour=23/part"))
 
 
-BACKFILL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a backfill resembles logs of an eastern zone"
-)
+def write_hours_as_they_end(scheduled, hours, zone_offset, is_in_store, delayed_hours=()):
+    """Each file has the modification time at which its hour ends in UTC+`zone_offset`."""
+    write_hours(hours)
+    for hour in hours:
+        path = Path(get_hour(hour).strftime(HIVE))
+        time = get_hour(hour + 1 - zone_offset + 12 * (hour in delayed_hours)).timestamp()
+        os.utime(path, (time, time))
+        if is_in_store:
+            scheduled.platform.store_time = time
+            location = Location("toy", str(path))
+            asyncio.run(scheduled.connection.client.put(location, path.read_bytes()))
 
 
-@pytest.mark.parametrize("has_backfill", [False, pytest.param(True, marks=BACKFILL)])
-def test_future_hours_of_utc_logs_are_not_awaited_at_noon(has_backfill):
-    scheduled = ScheduledJob({"time": "12:00"}, train="logs/dt={date}")
-    write_hours(range(48 + 12))
+@pytest.mark.parametrize("root", ["", "s3://toy/"])
+@pytest.mark.parametrize("has_backfill", [False, True])
+def test_future_hours_of_utc_logs_are_not_awaited_at_noon(has_backfill, root, monkeypatch):
+    monkeypatch.setattr("tests.nightly.idle_nights.count_rows", lambda _: {})  # It reads no URL.
+    scheduled = ScheduledJob({"time": "12:00"}, train=root + "logs/dt={date}")
+    write_hours_as_they_end(scheduled, range(48 + 11), 0, bool(root))
     if has_backfill:
         scheduled.train_date(get_date(1))
+    assert is_waiting(scheduled, get_date(2))
+    write_hours_as_they_end(scheduled, [48 + 11], 0, bool(root))
     assert not is_waiting(scheduled, get_date(2))
+
+
+@pytest.mark.parametrize(
+    ("time", "zone_offset", "delayed_hours"),
+    [("16:00", 9, ()), ("16:00", 9, range(40, 48)), ("23:30", 1, ())],
+)
+def test_modification_times_of_an_eastern_zone_keep_its_hours_due(time, zone_offset, delayed_hours):
+    scheduled = ScheduledJob({"time": time}, train="logs/dt={date}")
+    write_hours_as_they_end(scheduled, range(72), zone_offset, False, delayed_hours)
+    scheduled.train_date(get_date(1))
+    assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(2)}/hour=23/part"))
 
 
 @pytest.mark.parametrize("publisher", ["a", "e"])

@@ -4,15 +4,20 @@ import dataclasses
 from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from scatterfit.config.features import FeatureSpec
 from scatterfit.config.times import MICROSECONDS_PER_HOUR
 from scatterfit.core.row_counts import (
     CHECKSUM_MODULUS,
+    MAX_SAMPLED_DAY_COUNT,
     PROFILE_KEY,
+    SAMPLE_SIZE,
+    HashSample,
     RowCount,
     RowCounts,
     merge_counts,
+    merge_samples,
     sum_counts,
 )
 from scatterfit.core.rows import RowBatch
@@ -26,28 +31,43 @@ from scatterfit.data.profile.interface import ProfiledTask, ProfileMember
 from scatterfit.data.profile.period_labels import index_periods
 
 
-def count_hours(batch: RowBatch, features: FeatureSpec) -> dict[int, RowCount]:
-    """Return the count of each hour in which `batch` has rows."""
+def count_rows(batch: RowBatch, features: FeatureSpec) -> RowCounts:
+    """Return the count of each hour and the sample of each day in which `batch` has rows."""
     if batch.times is None or not (has_time := ~np.isnan(batch.times)).any():
-        return {}
+        return RowCounts()
     rows = slice(None) if has_time.all() else has_time
     times = batch.times[rows].astype(np.int64)
     row_hours = times // MICROSECONDS_PER_HOUR
     time_hashes = _mix_bits((times - row_hours * MICROSECONDS_PER_HOUR).view(np.uint64))
     values = compute_fingerprints(batch, features) + (batch.labels > 0)
+    value_hashes = _mix_bits(values[rows] + time_hashes) & np.uint64(CHECKSUM_MODULUS - 1)
     hours, indices = index_periods(row_hours)
     sums = np.zeros((3, len(hours)), np.uint64)
     sums[0] = np.bincount(indices, minlength=len(hours))
     np.add.at(sums[1], indices, time_hashes)
-    np.add.at(sums[2], indices, _mix_bits(values[rows] + time_hashes))
+    np.add.at(sums[2], indices, value_hashes)
     counts = map(RowCount._make, (sums.T % np.uint64(CHECKSUM_MODULUS)).tolist())
-    return {hour: c for hour, c in zip(hours.tolist(), counts, strict=True) if c.row_count}
+    by_hour = {hour: c for hour, c in zip(hours.tolist(), counts, strict=True) if c.row_count}
+    days = sorted({hour // 24 for hour in by_hour})[-MAX_SAMPLED_DAY_COUNT:]
+    if hours[0] // 24 == hours[-1] // 24:
+        return RowCounts(by_hour, samples={days[0]: _sample_hashes(value_hashes)})
+    row_days = row_hours // 24
+    return RowCounts(
+        by_hour, samples={d: _sample_hashes(value_hashes[row_days == d]) for d in days}
+    )
 
 
-def count_untimed_rows(batch: RowBatch, features: FeatureSpec) -> RowCount:
-    """Return the count that the rows of `batch` would have in a file with a dated path."""
+def count_untimed_rows(batch: RowBatch, features: FeatureSpec) -> RowCounts:
+    """Count the rows of `batch` as those of a file whose path has the date of day 0."""
     times = np.zeros(batch.row_count, np.float64)
-    return sum_counts(count_hours(dataclasses.replace(batch, times=times), features).values())
+    return count_rows(dataclasses.replace(batch, times=times), features)
+
+
+def _sample_hashes(hashes: Fingerprints) -> HashSample:
+    ordered = np.sort(hashes)
+    is_kept = np.ones(len(ordered), np.bool_)
+    is_kept[2:] = ordered[2:] != ordered[:-2]
+    return HashSample(len(hashes), tuple(ordered[is_kept][:SAMPLE_SIZE].tolist()))
 
 
 def create_row_observer(
@@ -63,7 +83,8 @@ def create_row_observer(
     def observe_file(batch: RowBatch) -> RowBatch:
         if not batch.row_count:
             return batch
-        counts = RowCounts(files={file_index: count_untimed_rows(batch, features)})
+        untimed = count_untimed_rows(batch, features)
+        counts = RowCounts({}, {file_index: untimed.hours[0]}, untimed.samples)
         return dataclasses.replace(batch, observations=(*batch.observations, counts))
 
     if file.time_kind != "instant":
@@ -75,9 +96,9 @@ def create_row_observer(
 
     def observe_rows(batch: RowBatch) -> RowBatch:
         counted = batch if times == ALL_TIMES else select_rows(batch, select_times(batch, times))
-        if not (hours := count_hours(counted, features)):
+        if not (counts := count_rows(counted, features)).hours:
             return batch
-        counts = RowCounts(hours, {file_index: sum_counts(hours.values())})
+        counts = replace(counts, files={file_index: sum_counts(counts.hours.values())})
         return dataclasses.replace(batch, observations=(*batch.observations, counts))
 
     return observe_rows
@@ -113,6 +134,7 @@ class _RowCountsMember(ProfileMember[RowCounts]):
         return RowCounts(
             merge_counts(value.hours for value in values),
             merge_counts(value.files for value in values),
+            merge_samples(value.samples for value in values),
         )
 
 

@@ -32,6 +32,7 @@ from scatterfit.nightly.stored_partitions import (
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.service.connection import Connection
 from scatterfit.service.operations import list_run_ids
+from scatterfit.service.scheduling.write_times import find_future_hours
 from scatterfit.service.submission.listing import URL_PREFIX, list_pattern_files
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -57,7 +58,13 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
         # Only runs show how late the logs usually are, so at most one date waits without them.
         if not (earlier or await connection.client.head(keys.error)):
             earlier = await _list_earlier_dates(connection.client, template, date, listing)
-        _check_partitions(template, job, listing, earlier, has_runs)
+        missing = _list_awaited_partitions(template, job, listing, earlier, has_runs)
+        if missing := await _remove_future_hours(connection.client, template, date, missing):
+            raise InvalidInputError(
+                f"waiting for {len(missing)} missing partitions that the last runs had for their "
+                f"dates: {_join_names([part.describe() for part in missing])}. If they will not "
+                "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
+            )
     if config.wait_for:
         files = [file for pattern in listing for file, _ in _select_files(job, pattern, listing)]
         await _check_markers(connection.client, config.wait_for, files)
@@ -134,9 +141,32 @@ def _get_partitions(files: Iterable[tuple[InputFile, Partition | None]]) -> set[
     return {part for _, part in files if part}
 
 
-def _check_partitions(
+async def _remove_future_hours(
+    client: StoreClient, template: Job, date: RunDate, missing: list[Partition]
+) -> list[Partition]:
+    """Remove the hours after the due time that the previous date got only after its own."""
+    config = template.schedule
+    assert config is not None
+    hours = [part for part in missing if part.duration == MICROSECONDS_PER_HOUR]
+    if all(part.end_time <= 1e6 * config.get_due_time(date) for part in hours):
+        return missing
+    last_date = date - config.interval
+    data = load_job(template, last_date).data
+    patterns = [*list_patterns(data.train), *list_patterns(data.holdout)]
+    try:
+        listing = await _list_partitions(client, [p for p in patterns if p in data.path_templates])
+    except InvalidInputError:
+        return missing
+    time = get_date_time(last_date)
+    files = (item for item in chain(*listing.values()) if item[1] and item[1].start_time >= time)
+    start_times = await find_future_hours(client, files, 1e6 * config.get_due_time(last_date))
+    future = {part for part in hours if part.start_time - MICROSECONDS_PER_DAY in start_times}
+    return [part for part in missing if part not in future]
+
+
+def _list_awaited_partitions(
     template: Job, job: Job, listing: Listing, earlier: Sequence[RunPartitions], has_runs: bool
-) -> None:
+) -> list[Partition]:
     assert job.schedule is not None
     time = get_date_time(job.run_date)
     present = _get_partitions(chain(*listing.values()))
@@ -161,12 +191,7 @@ def _check_partitions(
         for run_time, parts in earlier
     ]
     missing = list_missing_partitions(RunPartitions(time, generalize_series(present)), earlier)
-    if missing := [part for part in missing if part.series not in rare_series]:
-        raise InvalidInputError(
-            f"waiting for {len(missing)} missing partitions that the last runs had for their "
-            f"dates: {_join_names([part.describe() for part in missing])}. If they will not "
-            "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
-        )
+    return [part for part in missing if part.series not in rare_series]
 
 
 def _list_fixed_partitions(

@@ -1,7 +1,7 @@
 """Reads all rows that listed files have at some times, also under the filters of a chain."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeInterval
-from scatterfit.core.row_counts import RowCount, merge_counts, sum_counts
+from scatterfit.core.row_counts import RowCount, RowCounts
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns, get_features, remove_fields
 from scatterfit.data.formats.interface import RowRequest
@@ -86,23 +86,23 @@ class FileScanner:
     ) -> dict[int, dict[int, RowCount]]:
         """Return the counts by file index and hour. The value checksums need `has_values`."""
         config = config if has_values else _remove_unneeded_fields(config)
+        return {index: counts.hours for index, counts in self.count_rows(times, config).items()}
 
-        def count_batches(batches: Iterator[RowBatch]) -> dict[int, RowCount]:
-            from scatterfit.data.profile.row_counts import count_hours
+    def count_rows(
+        self, times: FileTimes, config: DataConfig, has_times: bool = True
+    ) -> dict[int, RowCounts]:
+        """Return the counts and samples by file index. Without `has_times`, all are of hour 0."""
 
-            return merge_counts(count_hours(batch, get_features(config)) for batch in batches)
+        def count_batches(batches: Iterator[RowBatch]) -> RowCounts:
+            from scatterfit.data.profile.row_counts import (
+                ROW_COUNTS,
+                count_rows,
+                count_untimed_rows,
+            )
 
-        return self.reduce_files(times, config, count_batches, has_values=True)
+            count_batch = count_rows if has_times else count_untimed_rows
+            return ROW_COUNTS.merge_values([count_batch(b, get_features(config)) for b in batches])
 
-    def count_untimed_rows(self, indices: Iterable[int], config: DataConfig) -> dict[int, RowCount]:
-        """Return the count of each whole file, with the checksum of its values alone."""
-
-        def count_batches(batches: Iterator[RowBatch]) -> RowCount:
-            from scatterfit.data.profile.row_counts import count_untimed_rows
-
-            return sum_counts(count_untimed_rows(batch, get_features(config)) for batch in batches)
-
-        times = dict.fromkeys(indices, ALL_TIMES)
         return self.reduce_files(times, config, count_batches, has_values=True)
 
     def reduce_files(

@@ -12,7 +12,14 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.input_files import FileSource, InputFile
-from scatterfit.core.row_counts import RowCount, merge_counts, subtract_count, sum_counts
+from scatterfit.core.row_counts import (
+    HashSample,
+    RowCount,
+    merge_counts,
+    merge_samples,
+    subtract_count,
+    sum_counts,
+)
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
     Intervals,
@@ -25,6 +32,13 @@ from scatterfit.nightly.chain_counts import convert_hours, widen_to_hours
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.service.submission.file_scans import FileScanner, FileTimes, replace_filter
+from scatterfit.service.submission.sampled_rows import (
+    FileSamples,
+    Overlap,
+    find_sampled_copies,
+    measure_overlap,
+    select_copies,
+)
 
 if TYPE_CHECKING:
     from scatterfit.nightly.chain_subsets import SubsetIndex
@@ -88,6 +102,7 @@ class Recounter:
         source: FileSource,
     ) -> None:
         self._job_config = config
+        self._files = files
         self._base = msgspec.json.decode(base.inputs, type=Inputs).train
         self._counts = counts = get_comparable_counts(chain, config)
         self._counted_times = subtract_intervals(ALL_TIMES, widen_to_hours(counts.uncounted_times))
@@ -111,8 +126,16 @@ class Recounter:
         }
         value_counts = self._count_files({i: times[i] for i in sorted(indices)}, has_values=True)
         copied_hours = self._find_copied_hours(value_counts, has_values=True)
-        copies = Copies({}, {}, frozenset(moved - copied_hours.keys()))
-        for index in sorted(moved | copied_hours.keys()):
+        # The join drops the copy of a row that is still listed, by its id.
+        searched = (moved if self._job_config.row_id else counts.keys()) - copied_hours.keys()
+        sampled = find_sampled_copies(
+            self._get_identifying_samples(),
+            self._files,
+            {index: counts[index] for index in sorted(searched)},
+            lambda indices: self._sample_files({index: times[index] for index in indices}),
+        )
+        copies = Copies({}, {}, frozenset(moved - copied_hours.keys() - sampled))
+        for index in sorted(moved | copied_hours.keys() | sampled):
             exact = {h for h in copied_hours.get(index, ()) if value_counts[index][h].has_checksum}
             others = {
                 h for h in counts[index].keys() - exact if self._get_trained_count(h, False)[0]
@@ -123,20 +146,24 @@ class Recounter:
         return copies
 
     def find_untimed_copies(self, indices: Collection[int]) -> list[int]:
-        """Return the files that have exactly the rows of trained files, alone or together."""
+        """Return the files that have the rows of trained files, or mostly sampled trained rows."""
         if not (indices and self._counts.files):
             return []
         try:
-            counts = self._scanner.count_untimed_rows(indices, self._config)
+            times = dict.fromkeys(indices, ALL_TIMES)
+            results = self._scanner.count_rows(times, self._config, has_times=False)
         except InvalidInputError:  # A file that lacks the base's columns is no copy.
             return []
+        counts = {i: sum_counts(result.hours.values()) for i, result in results.items()}
+        samples = {i: result.samples for i, result in results.items()}
+        sampled = (select_copies({0: s}, samples) for s in self._get_identifying_samples().values())
         index = _index_subsets(dict(enumerate(self._counts.files)))
         groups = [*([i] for i in counts), list(counts)]
         totals = (sum_counts(counts[i] for i in group) for group in groups)
         copies = (
             g for g, total in zip(groups, totals, strict=True) if any(index.find_subsets(total))
         )
-        return sorted(set().union(*copies))
+        return sorted(set().union(*copies, *sampled))
 
     def find_late_rows(
         self, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool, foreign: set[int]
@@ -146,15 +173,16 @@ class Recounter:
         With `is_skipping`, the rows of mixed files count as trained from now on. `foreign` has
         the indices of the files under a path that has lost no file of their times.
         """
+        foreign_times = {index: times for index, times in rewritten.items() if index in foreign}
         if self._job_config.time is None:
             by_day = self._compare_days(rewritten, unchanged)
-            return self._describe_late_rows(by_day, is_skipping, foreign)
+            return self._describe_late_rows(by_day, is_skipping, foreign_times)
         differences: dict[int, _Difference] = {}
         for has_values in (False, True):  # Dates identify no row, so the values must agree too.
             differences |= self._compare_hours(rewritten, unchanged, has_values)
             hours = [hour for hour, difference in differences.items() if difference.is_coarse]
             rewritten = _select_hours(rewritten, hours)
-        return self._describe_late_rows(differences, is_skipping, foreign)
+        return self._describe_late_rows(differences, is_skipping, foreign_times)
 
     def select_uncounted_times(self, times: FileTimes) -> FileTimes:
         """Return the parts of `times` that have no comparable counts, but rows of the job."""
@@ -218,13 +246,13 @@ class Recounter:
         return copied_hours
 
     def _describe_late_rows(
-        self, differences: Mapping[int, _Difference], is_skipping: bool, foreign: set[int]
+        self, differences: Mapping[int, _Difference], is_skipping: bool, foreign: FileTimes
     ) -> LateRows:
         new_indices = {}
         mixed_indices = {}
         trained_counts = {}
         row_count_change = 0
-        independent = _find_independent_files(differences, foreign)
+        independent = self._find_independent_files(differences, foreign)
         for hour, (counts, expected, subsets) in differences.items():
             if subsets:
                 new_indices[hour] = counts.keys() - set().union(*subsets)
@@ -241,6 +269,41 @@ class Recounter:
         return LateRows(
             new_indices, mixed_indices, row_count_change, trained_counts, confirmed_times
         )
+
+    def _find_independent_files(
+        self, differences: Mapping[int, _Difference], foreign: FileTimes
+    ) -> dict[int, set[int]]:
+        """Return by day the `foreign` files of mixed hours that replace no trained rows."""
+        days: dict[int, dict[int, _Difference]] = defaultdict(dict)
+        for hour, difference in differences.items():
+            days[hour // 24][hour] = difference
+        independent = {}
+        for day, parts in days.items():
+            indices = set(foreign).difference(*(s for part in parts.values() for s in part.subsets))
+            mixed = [part for part in parts.values() if not part.subsets]
+            counts = [(i, count.row_count) for part in mixed for i, count in part.counts.items()]
+            indices &= {index for index, _ in counts}
+            row_counts = (
+                sum(part.expected.row_count for part in mixed),
+                sum(count for index, count in counts if index not in indices),
+                sum(count for index, count in counts if index in indices),
+            )
+            overlap = None
+            if indices and (trained := self._counts.get_complete_sample(day)):
+                samples = self._sample_files(_select_hours({i: foreign[i] for i in indices}, parts))
+                overlap = measure_overlap(trained, merge_samples(samples.values())[day])
+            if _is_independent(overlap, *row_counts):
+                independent[day] = indices
+        return independent
+
+    def _get_identifying_samples(self) -> Mapping[int, HashSample]:
+        """Aggregated logs have no duplicates, and yet the same rows as independent ones."""
+        return {} if self._job_config.weight else self._counts.samples
+
+    def _sample_files(self, times: FileTimes) -> FileSamples:
+        if not (times := _select_times(times, self._counted_times)):
+            return {}
+        return {i: c.samples for i, c in self._scanner.count_rows(times, self._config).items()}
 
     def _compare_hours(
         self, rewritten: FileTimes, unchanged: FileTimes, has_values: bool
@@ -316,27 +379,20 @@ class Recounter:
         }
 
 
-def _find_independent_files(
-    differences: Mapping[int, _Difference], foreign: set[int]
-) -> dict[int, set[int]]:
-    """Return by day the `foreign` files, if the others have replaced the trained rows without them.
+def _is_independent(
+    overlap: Overlap | None, expected_count: int, own_count: int, foreign_count: int
+) -> bool:
+    """Return whether files are new, although other paths have lost trained rows of their day.
 
-    The others must lack at most `MAX_DELETED_SHARE` of those rows, and be closer to their count.
+    Those paths have replaced `expected_count` rows by `own_count`. The files have `foreign_count`
+    rows, which `overlap` compares with the day's sample. Where that is silent, the counts decide.
     """
-    days = defaultdict(list)
-    for hour, difference in differences.items():
-        days[hour // 24].append(difference)
-    independent = {}
-    for day, parts in days.items():
-        indices = foreign.difference(*(subset for part in parts for subset in part.subsets))
-        mixed = [part for part in parts if not part.subsets]
-        counts = [(i in indices, c.row_count) for part in mixed for i, c in part.counts.items()]
-        foreign_count = sum(count for is_foreign, count in counts if is_foreign)
-        expected_count = sum(part.expected.row_count for part in mixed)
-        missing_count = expected_count + foreign_count - sum(count for _, count in counts)
-        if missing_count < min(MAX_DELETED_SHARE * expected_count, foreign_count / 2):
-            independent[day] = indices
-    return independent
+    missing_count = expected_count - own_count
+    if overlap and overlap.excludes_rows(missing_count):
+        return True
+    if overlap and overlap.has_trained_rows():
+        return False
+    return missing_count < min(MAX_DELETED_SHARE * expected_count, foreign_count / 2)
 
 
 def _index_subsets(counts: Mapping[int, RowCount]) -> "SubsetIndex":

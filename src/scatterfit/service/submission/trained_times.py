@@ -21,7 +21,7 @@ from scatterfit.nightly.chain import (
     TrainedRows,
     get_file_times,
 )
-from scatterfit.nightly.chain_counts import widen_to_hours
+from scatterfit.nightly.chain_counts import convert_hours, widen_to_hours
 from scatterfit.nightly.chain_matching import (
     FileMatch,
     select_readings,
@@ -105,7 +105,10 @@ class TrainedTimes:
         self._remove_new_times(recounter, new, merge_file_times(ambiguous, repeating.exact_times))
         self.trained_counts = late_rows.trained_counts
         repeated = ambiguous if policy == "train" else {}
-        confirmed: FileTimes = dict.fromkeys(rewritten, late_rows.confirmed_times)
+        # This includes a file whose rows of a repeated hour the filter postpones.
+        repeated_hours = convert_hours(late_rows.mixed_indices if policy == "train" else ())
+        confirmed_times = merge_intervals(late_rows.confirmed_times, repeated_hours)
+        confirmed: FileTimes = dict.fromkeys(rewritten, confirmed_times)
         if self._config.time is None:  # A file is confirmed whole or not at all.
             confirmed = {
                 index: ALL_TIMES
