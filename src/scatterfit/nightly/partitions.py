@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import chain, pairwise
+from os.path import commonprefix
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -87,6 +88,30 @@ def list_missing_partitions(
         for part in expected - run.partitions
         if part in last or part.start_time >= start_times.get(part.series, math.inf)
     )
+
+
+def list_ended_series(
+    run: RunPartitions, present: Collection[Partition], groups: Mapping[str, str], interval: int
+) -> set[str]:
+    """Return the series that stop an `interval` before another one of `run`, and have not resumed.
+
+    Only series of one group are selected up to the same time. `groups` has those of `present`,
+    and any other series belongs to the one with the most similar path.
+    """
+    ends = {part.series: part.end_time for part in sorted(run.partitions)}
+
+    def find_group(series: str) -> str:
+        if series in groups or not groups:
+            return groups.get(series, "")
+        names = series.split("/")
+        lengths = {s: len(commonprefix([names, s.split("/")])) for s in groups}  # noqa: RUF071
+        return groups[max(lengths, key=lengths.__getitem__)]
+
+    series_groups = {series: find_group(series) for series in ends}
+    group_ends = {series_groups[s]: ends[s] for s in sorted(ends, key=ends.__getitem__)}
+    resumed = {part.series for part in present if part.end_time > ends.get(part.series, math.inf)}
+    stopped = {s for s, end in ends.items() if end + interval <= group_ends[series_groups[s]]}
+    return stopped - resumed
 
 
 def _index_awaited_start_times(earlier: Sequence[RunPartitions]) -> dict[str, int]:

@@ -17,7 +17,7 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.s3 import S3Store
 from tests.minio import create_s3_client, start_minio
-from tests.nightly.idle_nights import get_date, write_rows
+from tests.nightly.idle_nights import draw_times, get_date, write_rows
 from tests.service.scheduling.test_complete_input import (
     HIVE,
     RANGES,
@@ -138,6 +138,51 @@ def test_feed_that_has_ended_is_awaited_at_most_once(last_day):
             is_first_gap = day == last_day + 1 and day > 1
             assert day == 1 or is_waiting(scheduled, get_date(day + 1)) == is_first_gap
             scheduled.train_date(get_date(day + 1))
+
+
+@pytest.mark.parametrize("last_day", [0, 3])
+@pytest.mark.parametrize(
+    "keys",
+    [
+        RANGES | {"train_range": ["{date-9}", "{date-1}"]},
+        RANGES | {"train": ["logs/source=web", "logs/source=old"]},
+        {"train": "logs/source=*/dt={date-5..date-1}", "train_range": ["{date-5}", "{date}"]},
+    ],
+)
+def test_source_that_ended_before_the_first_run_is_not_awaited(keys, last_day):
+    scheduled = ScheduledJob(time="ts", **keys)
+    for source, day_count in (("web", 6), ("app", 6), ("old", last_day + 1)):
+        for day in range(day_count):
+            path = f"logs/source={source}/dt={get_date(day)}/part"
+            write_rows(path, draw_times(day, seed=ord(source[0])))
+    scheduled.train_date(get_date(5))
+    path = Path(f"logs/source=web/dt={get_date(5)}/part")
+    assert_waits_only_without(scheduled, get_date(6), path)
+
+
+@pytest.mark.parametrize("lagging", ["lagging", "lagging/dt={date-2}"])
+def test_source_that_lags_by_a_day_is_awaited_on_the_second_date(lagging):
+    train = [lagging.replace("lagging", "logs").replace("-2", "-1"), lagging]
+    scheduled = ScheduledJob(train=train, train_range=["{date-3}", "{date}"])
+    for day in (3, 4):
+        write_hours(range(0, 24 * day, 6))
+        write_hours(range(0, 24 * day - 24, 6), HIVE.replace("logs", "lagging"), 13)
+        if day == 3:
+            scheduled.train_date(get_date(day))
+    path = Path(f"lagging/dt={get_date(2)}/hour=18/part")
+    assert_waits_only_without(scheduled, get_date(4), path)
+
+
+def test_second_date_with_only_a_new_region_awaits_the_usual_ones():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    for region in ("eu", "us"):
+        write_hours([0, 24], f"logs/dt=%Y-%m-%d/region={region}/part")
+    scheduled.train_date(get_date(2))
+    write_hours([48], "logs/dt=%Y-%m-%d/region=unknown/part")
+    assert is_waiting(scheduled, get_date(3))
+    for region in ("eu", "us"):
+        write_hours([48], f"logs/dt=%Y-%m-%d/region={region}/part")
+    assert not is_waiting(scheduled, get_date(3))
 
 
 @pytest.mark.parametrize("layout", ["region=NAME", "NAME", "region=NAME/hour=%H"])

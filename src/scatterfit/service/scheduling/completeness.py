@@ -17,6 +17,7 @@ from scatterfit.errors import CorruptObjectError, InvalidInputError, InvalidJobE
 from scatterfit.nightly.partitions import (
     RunPartitions,
     index_general_series,
+    list_ended_series,
     list_marker_directories,
     list_missing_partitions,
     list_sparse_series,
@@ -58,7 +59,10 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
         # Only runs show how late the logs usually are, so at most one date waits without them.
         if not (earlier or await connection.client.head(keys.error)):
             earlier = await _list_earlier_dates(connection.client, template, date, listing)
-        missing = _list_awaited_partitions(template, job, listing, earlier, has_runs)
+        history = []
+        if has_runs and len(earlier) == 1:  # Two dates cannot tell new regions from export ids.
+            history = await _list_earlier_dates(connection.client, template, date, listing, 3)
+        missing = _list_awaited_partitions(template, job, listing, earlier, history, has_runs)
         if missing := await _remove_future_hours(connection.client, template, date, missing):
             raise InvalidInputError(
                 f"waiting for {len(missing)} missing partitions that the last runs had for their "
@@ -113,7 +117,11 @@ async def _read_earlier_runs(
 
 
 async def _list_earlier_dates(
-    client: StoreClient, template: Job, date: RunDate, listing: Listing
+    client: StoreClient,
+    template: Job,
+    date: RunDate,
+    listing: Listing,
+    date_count: int = RECENT_MODEL_COUNT,
 ) -> list[RunPartitions]:
     """Without earlier runs, return what the paths and ranges of the last dates would select."""
     assert template.schedule is not None
@@ -122,7 +130,7 @@ async def _list_earlier_dates(
     ranged_patterns = list_patterns(data.train) if data.train_range or data.holdout_range else ()
     listing = dict(listing)
     runs = []
-    for count in range(1, RECENT_MODEL_COUNT + 1):
+    for count in range(1, date_count + 1):
         job = load_job(template, date - count * template.schedule.interval)
         patterns = list_input_patterns(job.data)
         patterns = tuple(p for p in patterns if p in ranged_patterns or p not in fixed_patterns)
@@ -165,15 +173,22 @@ async def _remove_future_hours(
 
 
 def _list_awaited_partitions(
-    template: Job, job: Job, listing: Listing, earlier: Sequence[RunPartitions], has_runs: bool
+    template: Job,
+    job: Job,
+    listing: Listing,
+    earlier: Sequence[RunPartitions],
+    history: Sequence[RunPartitions],
+    has_runs: bool,
 ) -> list[Partition]:
+    """`history` shows only which directories persist."""
     assert job.schedule is not None
     time = get_date_time(job.run_date)
     present = _get_partitions(chain(*listing.values()))
     fixed = _list_fixed_partitions(template, job, listing, len(earlier))
     earlier = [run._replace(partitions=run.partitions - fixed) for run in earlier]
     interval = job.schedule.interval // datetime.timedelta(microseconds=1)
-    names = index_general_series(chain(present, *(run.partitions for run in earlier)), interval)
+    known = chain(present, *(run.partitions for run in (*earlier, *history)))
+    names = index_general_series(known, interval)
 
     def generalize_series(parts: Iterable[Partition]) -> set[Partition]:
         return {part._replace(series=names[part.series]) for part in parts}
@@ -190,8 +205,21 @@ def _list_awaited_partitions(
         RunPartitions(run_time, {part for part in parts if is_due(part.shift_time(-run_time))})
         for run_time, parts in earlier
     ]
-    missing = list_missing_partitions(RunPartitions(time, generalize_series(present)), earlier)
-    return [part for part in missing if part.series not in rare_series]
+    present = generalize_series(present)
+    ended_series = set()
+    if len(earlier) == 1:  # Two runs show which series advance.
+        groups = {s: _get_path_group(job, p) for p in listing for s in sorted(list_series([p]))}
+        ended_series = list_ended_series(earlier[0], present, groups, interval)
+    missing = list_missing_partitions(RunPartitions(time, present), earlier)
+    ignored_series = rare_series | ended_series
+    return [part for part in missing if part.series not in ignored_series]
+
+
+def _get_path_group(job: Job, pattern: str) -> str:
+    """Return a name that is equal for the paths from which `job` selects the same dates."""
+    if pattern in job.data.path_templates:
+        return job.data.path_templates[pattern][0]
+    return "" if pattern in list_patterns(job.data.train) else pattern
 
 
 def _list_fixed_partitions(
