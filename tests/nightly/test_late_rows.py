@@ -386,6 +386,19 @@ def test_file_that_a_filter_postpones_in_a_repeated_hour_is_trained(run_night):
     assert get_rows(run_night(3)) == DAYS[2] | late_rows
 
 
+def test_file_that_a_filter_postpones_between_the_rows_of_a_rewritten_one_is_trained(platform):
+    run_night = partial(idle_nights.run_night, platform, time="ts", **RANGE)
+    times = sorted(DAYS[0])
+    write_rows("logs/outer", times[:100] + times[300:])
+    write_rows("logs/inner", times[100:300])
+    write_rows("logs/next", DAYS[1] | DAYS[2])
+    run_night(1)
+    recompress_file("logs/outer")
+    write_rows("logs/late", [times[200] + 1])
+    assert get_rows(run_night(2, filter=f"user != {times[200] + 1}")) == DAYS[1]
+    assert get_rows(run_night(3)) == DAYS[2] | {times[200] + 1}
+
+
 def test_filter_may_read_a_column_that_a_trained_file_lacks(run_night):
     for day in (1, 2, 3):
         table = parquet.ParquetFile(get_path(day, "part")).read()

@@ -1,6 +1,6 @@
 """Counts the rows that listed files have at trained times, and compares them with the chain's."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, cached_property
@@ -191,6 +191,35 @@ class Recounter:
             return times
         counts = self._scanner.count_hours(times, self._scanner.inspect_config(self._job_config))
         return {index: part for index, part in times.items() if counts.get(index)}
+
+    def find_postponed_times(self, times: FileTimes, trained: FileTimes) -> FileTimes:
+        """Return where the job's filter drops all rows of a file, and they are no trained ones.
+
+        That is so if the files have as many selected rows at their `trained` times as the chain.
+        """
+        length = 1 if self._job_config.time else 24
+        unfiltered = replace(self._config, filter=None)
+        try:
+            listed = self._scanner.count_hours(
+                _select_times(times, self._counted_times), unfiltered
+            )
+        except InvalidInputError:  # The filter may drop malformed rows.
+            return {}
+        selected = self._count_files(times, has_values=False)
+        periods = {
+            index: {h // length for h in hours} - {h // length for h in selected.get(index, ())}
+            for index, hours in listed.items()
+        }
+        hours = {
+            length * p + offset for p in set().union(*periods.values()) for offset in range(length)
+        }
+        counts = merge_counts(self._count_files(_select_hours(trained, hours), False).values())
+        missing_counts: Counter[int] = Counter()
+        for hour in hours:
+            listed_count = counts.get(hour, RowCount()).row_count
+            missing_counts[hour // length] += self._get_trained_count(hour, False)[0] - listed_count
+        postponed = {i: [p for p in part if missing_counts[p] <= 0] for i, part in periods.items()}
+        return {index: self._convert_hours(part) for index, part in postponed.items() if part}
 
     def find_empty_files(self, times: FileTimes) -> set[int]:
         """Return the indices of the files that have no row at their `times`."""

@@ -19,6 +19,7 @@ from scatterfit.data.order.times import MAX_TIME, merge_intervals
 from scatterfit.nightly.chain import (
     Chain,
     TrainedRows,
+    describe_row_filter,
     get_file_times,
 )
 from scatterfit.nightly.chain_counts import convert_hours, widen_to_hours
@@ -118,11 +119,30 @@ class TrainedTimes:
                 )
             }
         confirmed = merge_file_times(confirmed, new, repeated)
+        if doubtful := self._select_doubtful_times(rewritten, confirmed):
+            postponed = recounter.find_postponed_times(
+                doubtful, merge_file_times(rewritten, unchanged)
+            )
+            confirmed = merge_file_times(confirmed, postponed)
         confirmed = {i: times for i, times in confirmed.items() if i not in read_before}
         self.confirmed_times = merge_file_times(
             copies.exact_times, intersect_file_times(confirmed, rewritten)
         )
         return repeated
+
+    def _select_doubtful_times(self, rewritten: FileTimes, confirmed: FileTimes) -> FileTimes:
+        """Return where rows that the job's filter drops would count as trained by another one."""
+        row_filter = describe_row_filter(self._config)
+        times = {
+            index: subtract_intervals(part, confirmed.get(index, ()))
+            for index, part in rewritten.items()
+            if self._config.filter
+            and self.matches.get(index, FileMatch(())).is_rewritten
+            and select_readings(
+                self._chain, self.matches[index].rows, lambda r: r.row_filter != row_filter
+            )
+        }
+        return merge_file_times(times)
 
     def _separate_rewritten_times(
         self, filtered: FileTimes, copied: FileTimes
