@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 from pathlib import Path
+from shutil import rmtree
 
 import msgspec
 import numpy as np
@@ -92,6 +93,25 @@ def test_only_complete_input_passes(shape):
                     assert any(key in failure for failure in failures), (start_hour, fault)
         write_interval(start_hour, hour_count)
         assert asyncio.run(list_failures(platform, job, date)) == (), start_hour
+
+
+@pytest.mark.parametrize("shape", ["nightly path", "nightly range", "history"])
+def test_nights_after_a_run_on_the_whole_history_pass_only_with_complete_input(shape):
+    platform = IdlePlatform()
+    for day in range(5):
+        write_interval(24 * day, 24)
+    history = create_job(categorical=["user", "ad"], time="ts")
+    assert asyncio.run(list_failures(platform, history, get_date(5))) == ()
+    job = history | {"data": history["data"] | SHAPES.get(shape, (24, {}))[1]}
+    if shape == "history":
+        rmtree("logs")
+        job["registry"] = {"warm_start": False}
+    write_interval(120, 24, None if shape == "history" else "sparse")
+    (failure,) = asyncio.run(list_failures(platform, job, get_date(6)))
+    assert "min_row_ratio" in failure
+    for day in range(0 if shape == "history" else 5, 6):
+        write_interval(24 * day, 24)
+    assert asyncio.run(list_failures(platform, job, get_date(6))) == ()
 
 
 @pytest.mark.parametrize("is_conditional", [False, True])

@@ -14,6 +14,8 @@ COMPARED_DAY_COUNT = 7
 def estimate_usual_row_count(chain: Mapping[int, RowCount], times: TimeInterval) -> float:
     """Return the rows that the hours of `chain` have at `times` of the days before, or else 0."""
     start, end = (time / MICROSECONDS_PER_HOUR for time in times)
+    # The first hour has all rows of a day whose path had no hour.
+    chain = {hour: count for hour, count in chain.items() if hour % 24 or hour + 1 in chain}
     row_count = 0.0
     for hour in range(int(start // 1), int(-(-end // 1))):
         earlier_hours = (hour - 24 * day for day in range(1, COMPARED_DAY_COUNT + 1))

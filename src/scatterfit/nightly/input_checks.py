@@ -40,6 +40,8 @@ class TrainingInput(NamedTuple):
     """By column name. Empty in a run of release 0.1.0."""
     labels: Mapping[str, Statistics] = {}
     """The totals of each label's closed training rows."""
+    span_seconds: float | None = None
+    """The time that the rows span, if the run has read a whole history from undated paths."""
 
 
 def get_interval_seconds(job: Job) -> int:
@@ -107,10 +109,12 @@ def _compute_rate(totals: Statistics) -> float:
 
 def scale_row_counts(candidate: TrainingInput, promoted: Iterable[TrainingInput]) -> list[float]:
     """Return the rows of each input. A candidate that selects less time is meant to have fewer."""
-    return [
-        other.row_count * min(1, candidate.duration_seconds / other.duration_seconds)
-        for other in promoted
-    ]
+
+    def get_seconds(other: TrainingInput) -> float:
+        span_seconds = other.span_seconds if candidate.span_seconds is None else None
+        return max(other.duration_seconds, span_seconds or 0)
+
+    return [o.row_count * min(1, candidate.duration_seconds / get_seconds(o)) for o in promoted]
 
 
 def list_row_failures(

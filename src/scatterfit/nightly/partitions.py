@@ -1,7 +1,7 @@
 """Compares the dated partitions of runs. See journal/complete-input.md."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import chain, pairwise
 from os.path import commonprefix
@@ -83,11 +83,47 @@ def list_missing_partitions(
     )
     last = earlier[-1].partitions
     start_times = _index_awaited_start_times(earlier)
-    return sorted(
+    missing = {
         part
         for part in expected - run.partitions
         if part in last or part.start_time >= start_times.get(part.series, math.inf)
-    )
+    }
+    return sorted(missing - _list_compacted_partitions(missing, run.partitions, expected, last))
+
+
+def _list_compacted_partitions(
+    missing: set[Partition], present: set[Partition], expected: set[Partition], last: set[Partition]
+) -> set[Partition]:
+    """Return the `missing` hours whose day is present, and the days whose 24 hours are.
+
+    A day's file stands for an hour that the `last` run lacked only if it has replaced all hours.
+    """
+    days = defaultdict(list)
+    hour_counts: dict[int, Counter[str]] = defaultdict(Counter)
+    for part in present:
+        if part.duration == MICROSECONDS_PER_DAY:
+            days[part.start_time // MICROSECONDS_PER_DAY].append(part)
+        else:
+            hour_counts[part.start_time // MICROSECONDS_PER_DAY][part.series] += 1
+
+    def is_compacted(part: Partition) -> bool:
+        day = part.start_time // MICROSECONDS_PER_DAY
+        if part.duration == MICROSECONDS_PER_DAY:
+            counts = [n for s, n in hour_counts[day].items() if _contains_series(part.series, s)]
+            return set(counts) == {24}
+        return any(
+            part in last or not (hour_counts[day][part.series] or other in expected)
+            for other in days[day]
+            if _contains_series(other.series, part.series)
+        )
+
+    return set(filter(is_compacted, missing))
+
+
+def _contains_series(day_series: str, hour_series: str) -> bool:
+    """Return whether `hour_series` only adds directories to `day_series`."""
+    names = iter(hour_series.split("/"))
+    return all(name in names for name in day_series.split("/"))
 
 
 def list_ended_series(

@@ -151,6 +151,7 @@ async def describe_model(run: Run, number: int, verdict: Promotion) -> RegistryE
         settings=None if job.registry and job.registry.keep_count else describe_settings(job),
         row_count=training_input.row_count,
         duration_seconds=training_input.duration_seconds,
+        span_seconds=training_input.span_seconds,
         partitions=encode_partitions(run.spec),
         level_change=verdict.level_change,
     )

@@ -87,6 +87,8 @@ class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
     need once the model is deleted. They are None in the entries of earlier releases."""
     duration_seconds: float | None = None
     """The length of the time that those rows are from."""
+    span_seconds: float | None = None
+    """See `TrainingInput`."""
     partitions: StoredPartitions | None = None
     """The dated partitions that the run has read, which a schedule then waits for."""
     level_change: float | None = None

@@ -1,13 +1,16 @@
 """Reads the training input of a run and of the last promoted models, and compares them."""
 
 import datetime
-from collections import Counter
+from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from itertools import accumulate
 from statistics import median_low
 
 import msgspec
 
+from scatterfit.config.job import list_patterns
 from scatterfit.config.nightly import RegistryConfig, get_instant
 from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.concurrency import gather
@@ -48,7 +51,7 @@ async def _read_selected_input(run: Run) -> TrainingInput:
     row_count, counts = LEADING_PRESENCE.get_value(evaluation.profile) or (None, counts)
     summary = describe_training_input(run.spec.job, commit.manifest.history, counts, row_count)
     if run.spec.job.data.train_range is None:
-        return summary
+        return summary._replace(span_seconds=await _read_span_seconds(run))
     new_seconds = msgspec.json.decode(run.spec.inputs, type=Inputs).new_duration / 1e6
     return summary._replace(duration_seconds=new_seconds or summary.duration_seconds)
 
@@ -64,13 +67,38 @@ async def read_baseline_input(run: Run) -> TrainingInput:
     if not (bounds and counts and 0 < len(counts.hours) < MAX_KEY_COUNT):
         return summary
     interval_seconds = get_interval_seconds(run.spec.job)
-    row_counts: Counter[int] = Counter()
-    for hour, count in counts.hours.items():
+    row_counts: dict[int, float] = defaultdict(float)
+    for hour, row_count in _spread_days(counts.hours).items():
         offset_seconds = 3600 * (hour - bounds[0] // MICROSECONDS_PER_HOUR)
-        row_counts[offset_seconds // interval_seconds] += count.row_count
+        row_counts[offset_seconds // interval_seconds] += row_count
     min_count = MIN_INTERVAL_SHARE * max(row_counts.values())
-    seconds = float(interval_seconds * sum(count >= min_count for count in row_counts.values()))
-    return summary._replace(duration_seconds=min(summary.duration_seconds, seconds))
+    seconds = interval_seconds * sum(count >= min_count for count in row_counts.values())
+    return summary._replace(duration_seconds=min(summary.duration_seconds, float(seconds)))
+
+
+def _spread_days(counts: Mapping[int, RowCount]) -> dict[int, float]:
+    """Return the rows by hour. The first hour has all rows of a day whose path had no hour."""
+    timed_days = {hour // 24 for hour in counts if hour % 24}
+    row_counts = {}
+    for hour, count in counts.items():
+        length = 1 if count.time_checksum or hour // 24 in timed_days else 24
+        row_counts |= dict.fromkeys(range(hour, hour + length), count.row_count / length)
+    return row_counts
+
+
+async def _read_span_seconds(run: Run) -> float | None:
+    """Return `TrainingInput.span_seconds` in whole intervals, from the central 90% of the rows."""
+    job = run.spec.job
+    if job.warm_start_run or set(list_patterns(job.data.train)) <= job.data.path_templates.keys():
+        return None
+    if (counts := await read_row_counts(run)) is None:
+        return 0.0
+    row_counts = _spread_days(counts.hours)
+    hours = sorted(row_counts)
+    totals = list(accumulate(row_counts[hour] for hour in hours))
+    first, last = (hours[bisect_left(totals, share * totals[-1])] for share in (0.05, 0.95))
+    interval_seconds = get_interval_seconds(job)
+    return float(interval_seconds * round(3600 * (1 + (last - first) / 0.9) / interval_seconds))
 
 
 async def list_input_failures(
@@ -114,24 +142,22 @@ async def _compare_with_earlier_days(
             row_count = sum(c.row_count for hour, c in counts.hours.items() if hour >= first_hour)
             return list_hourly_row_failures(config, row_count, usual_count)
     entries = await _list_entries_of_hour(run, registry, last_number)
-    if promoted := await _read_row_inputs(run, entries):
-        usual_count = median_low(scale_row_counts(own, promoted))
-        row_count = own.row_count
-    elif counts and counts.hours and not bounds:
+    # A run from scratch may have read other hours too, so the chain's counts take precedence.
+    if counts and not bounds and not any(entry.warm_start_run for entry in entries):
         hours = (await read_chain(run)).counts.hours
-        usual_count = _estimate_from_own_hours(hours, counts.hours, get_interval_seconds(job))
-        row_count = sum(count.row_count for count in counts.hours.values())  # With held-out rows.
-    else:
-        return None
-    return list_hourly_row_failures(config, row_count, usual_count) if usual_count else None
+        if usual_count := _estimate_from_own_hours(hours, counts.hours, get_interval_seconds(job)):
+            row_count = sum(c.row_count for c in counts.hours.values())  # With held-out rows.
+            return list_hourly_row_failures(config, row_count, usual_count)
+    row_counts = scale_row_counts(own, await _read_row_inputs(run, entries))
+    if usual_count := median_low(row_counts or [0]):
+        return list_hourly_row_failures(config, own.row_count, usual_count)
+    return None
 
 
 def _estimate_from_own_hours(
     chain: Mapping[int, RowCount], own: Mapping[int, RowCount], interval_seconds: float
 ) -> float:
     """Return the usual rows of the interval that ends with `own`, or 0 if times are whole days."""
-    # The first hour has all rows of a day whose path had no hour.
-    chain = {hour: count for hour, count in chain.items() if hour % 24 or hour + 1 in chain}
     min_count = MIN_INTERVAL_SHARE * max(count.row_count for count in own.values())
     last_hour = max(hour for hour, count in own.items() if count.row_count >= min_count)
     end = (last_hour + 1) * MICROSECONDS_PER_HOUR
@@ -161,7 +187,7 @@ async def _read_row_inputs(run: Run, entries: Sequence[RegistryEntry]) -> list[T
     async def read_input(entry: RegistryEntry) -> TrainingInput | None:
         if entry.row_count is None or entry.duration_seconds is None:
             return await _read_model_input(run, entry)
-        return TrainingInput(entry.row_count, entry.duration_seconds, {})
+        return TrainingInput(entry.row_count, entry.duration_seconds, {}, {}, entry.span_seconds)
 
     return list(filter(None, await gather(map(read_input, entries))))
 

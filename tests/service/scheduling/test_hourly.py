@@ -140,6 +140,30 @@ def test_first_hour_is_not_compared_with_a_daily_file():
     assert len(scatterfit.list_models("job", platform=scheduled.platform)) == 3
 
 
+@pytest.mark.parametrize(("usual_count", "row_count"), [(10, 10), (100, 20)])
+def test_first_run_on_the_history_is_no_baseline_of_its_hour(usual_count, row_count):
+    scheduled = ScheduledJob(HOURLY, train="logs")
+    write_hours(range(30), row_count=100)
+    write_hours([5, 29], row_count=usual_count)
+    scheduled.train_date(get_hour(30))
+    write_hours([53], row_count=row_count)
+    scheduled.job["data"]["train"] = "logs/{date-1h:dt=%Y-%m-%d/hour=%H}"
+    refusal = pytest.raises(AssertionError, match=r"20 rows in its new hours .* have 100")
+    with refusal if row_count < usual_count else nullcontext():
+        scheduled.train_date(get_hour(54))
+
+
+def test_hourly_range_is_not_compared_with_daily_files():
+    scheduled = ScheduledJob(HOURLY, **RANGES | {"train_range": ["{date-9}", "{date-1h}"]})
+    write_hours([0, 24, 48], "logs/dt=%Y-%m-%d/part", row_count=2400)
+    write_hours(range(72, 99), row_count=100)
+    for hour in (96, 97, 98, 99):
+        scheduled.train_date(get_hour(hour))
+    write_hours([98, 99], row_count=20)
+    with pytest.raises(AssertionError, match="min_row_ratio"):
+        scheduled.train_date(get_hour(100))
+
+
 def test_late_rows_do_not_count_for_the_new_hour():
     scheduled = ScheduledJob(HOURLY, time="ts", **RANGES)
     write_hours(range(30), row_count=100)

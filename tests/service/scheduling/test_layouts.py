@@ -173,6 +173,30 @@ def test_source_that_lags_by_a_day_is_awaited_on_the_second_date(lagging):
     assert_waits_only_without(scheduled, get_date(4), path)
 
 
+@pytest.mark.parametrize("run_count", [0, 1, 2])
+def test_day_and_its_hours_stand_for_each_other(run_count):
+    scheduled = ScheduledJob(time="ts", **RANGES)
+    write_hours(range(5 * 24))
+    for day in range(5 - run_count, 5):
+        scheduled.train_date(get_date(day))
+    for day in range(4):
+        shutil.rmtree(f"logs/dt={get_date(day)}")
+        write_hours([24 * day], "logs/dt=%Y-%m-%d/compacted")
+    last_day = Path(f"logs/dt={get_date(4)}")
+    assert_waits_only_without(scheduled, get_date(5), last_day / "hour=23/part")
+    shutil.rmtree(last_day)
+    write_hours([24 * 4], "logs/dt=%Y-%m-%d/compacted")
+    assert_waits_only_without(scheduled, get_date(5), last_day / "compacted")
+
+
+def test_stray_file_of_a_day_does_not_stand_for_its_missing_hours():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    write_hours(range(24 + 16))
+    scheduled.train_date(get_date(1))
+    write_hours([24], "logs/dt=%Y-%m-%d/stray")
+    assert is_waiting(scheduled, get_date(2))
+
+
 def test_second_date_with_only_a_new_region_awaits_the_usual_ones():
     scheduled = ScheduledJob(train="logs/dt={date-1}")
     for region in ("eu", "us"):
