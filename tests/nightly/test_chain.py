@@ -18,6 +18,7 @@ from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.service.connection import Connection
+from scatterfit.service.maintenance.repair import restore_chain_record
 from scatterfit.service.scheduling.submission import submit_scheduled_job
 from scatterfit.service.submission.preparation import submit_job
 from scatterfit.storage.interface import Location
@@ -32,6 +33,7 @@ from tests.nightly.idle_nights import (
     read_times,
     write_rows,
 )
+from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.idle_runs import write_slices
 
 DAY = "logs/dt={date-1}"
@@ -306,3 +308,42 @@ def test_requests_of_a_submission_do_not_grow_with_the_chain(
         write_rows(f"logs/dt={get_date(day)}/part", draw_times(day))
     counts = [asyncio.run(count_requests(get_date(day))) for day in range(4, 24)]
     assert counts[16:] == [counts[16]] * 4  # A schedule reads its last 15 entries.
+
+
+@pytest.mark.parametrize("time", ["ts", None])
+@pytest.mark.parametrize("first", [{"filter": "ts::DATE = '{date-1}'"}, {"train": DAY}])
+def test_chain_continues_after_a_switch_to_a_range(run_night, first, time):
+    nights = [run_night(day, time=time, **first) for day in (2, 3, 4)]
+    night = run_night(5, **RANGE | {"time": time})
+    assert (night.base_run_id, list_days(night)) == (nights[-1].run_id, [4])
+
+
+def test_refusal_without_a_registry_names_a_remedy_of_that_job(run_night, platform):
+    tables = {"registry": None, "warm_start_run": run_night(4, **RANGE).run_id}
+    write_rows(f"logs/dt={get_date(2)}/part", draw_times(2) | draw_times(2, 5, seed=1))
+    with pytest.raises(InvalidJobError, match=r"needs a \[registry\] table.* data\.train_range"):
+        submit_night(platform, 5, tables, **RANGE)
+    submit_night(platform, 5, tables, **RANGE | {"train_range": ["{date-2}", "{date}"]})
+
+
+def test_restored_record_equals_the_one_that_a_reader_derives(run_night, platform):
+    night = [run_night(day, **RANGE) for day in (4, 5, 6)][-1]
+    delete_objects(platform, lambda key: night.run_id in key and "chain" in key)
+    expected = read_record(platform, night)
+
+    async def restore_record():
+        await restore_chain_record(await Connection(platform).open_run(night.run_id))
+
+    asyncio.run(restore_record())
+    assert read_record(platform, night) == expected
+
+
+def test_chain_continues_between_one_shard_and_several(run_night):
+    platform = ToyPlatform()
+    base_run_id = None
+    for day, shard_count in enumerate([1, 2, 1], 1):
+        job = create_job(train=DAY) | {"date": get_date(day), "warm_start_run": base_run_id}
+        job["training"] |= {"shard_count": shard_count, "divergence_check_fraction": 0}
+        result = scatterfit.train(job | {"registry": None}, platform=platform)
+        assert (result.state, result.warm_start_run) == ("succeeded", base_run_id)
+        base_run_id = result.run_id

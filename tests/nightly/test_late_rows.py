@@ -262,6 +262,40 @@ def test_wider_filter_of_a_trained_file_needs_a_decision_once(run_night, policy)
     assert get_rows(run_night(4)) == DAYS[3]
 
 
+@pytest.mark.parametrize("first_filter", [None, "user % 7 > 0"])
+def test_compaction_after_a_narrower_filter_needs_no_key(run_night, first_filter):
+    run_night(2, filter=first_filter)
+    run_night = partial(run_night, filter="user % 7 > 0 AND user % 5 > 0")
+    run_night(3)
+    late_rows = draw_times(1, 50, seed=1)
+    write_rows(get_path(1, "late"), late_rows)
+    recompress_file(get_path(1, "part"))
+    recompress_file(get_path(0, "part"))
+    assert get_rows(run_night(4)) == {t for t in DAYS[3] | late_rows if t % 7 and t % 5}
+    recompress_file(get_path(2, "part"))
+    get_path(0, "part").rename("original")
+    parquet.write_table(parquet.read_table("original"), get_path(0, "part"), compression="gzip")
+    write_rows(get_path(4, "part"), times := draw_times(4, 400))
+    assert get_rows(run_night(5, filter="user % 7 > 0 AND user % 5 > 0 OR ts < '2025-01-02'")) == {
+        t for t in times if t % 7 and t % 5
+    }
+
+
+@pytest.mark.parametrize("is_derived_first", [False, True])
+def test_compaction_after_a_derived_column_of_the_filter_has_changed(run_night, is_derived_first):
+    jobs = [{"filter": "user > 0"}, {"filter": "user < 0", "derived": {"user": "-user"}}]
+    first, second = jobs[:: -1 if is_derived_first else 1]
+    run_night = partial(run_night, categorical=["user", "ts"])
+    run_night(2)
+    run_night(3, **first)
+    recompress_file(get_path(2, "part"))
+    # Without times, only comparable values could tell a late file from the rewritten one.
+    late_rows = draw_times(2, 7, seed=1) if "time" in run_night.keywords else set()
+    if late_rows:
+        write_rows(get_path(2, "late"), late_rows)
+    assert get_rows(run_night(4, **second)) == DAYS[3] | late_rows
+
+
 def test_overlap_of_a_date_filter_is_left_out(platform):
     condition = "ts >= '{date-2} 02:30:00'::TIMESTAMP + INTERVAL 1 DAY AND ts < '{date} 06:30:00'"
     for day, times in enumerate(DAYS):

@@ -12,7 +12,7 @@ import pytest
 
 import scatterfit
 from scatterfit.config.nightly import get_instant
-from scatterfit.config.times import format_time
+from scatterfit.config.times import MICROSECONDS_PER_DAY, format_time
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.metrics import Metrics
 from scatterfit.errors import InvalidJobError, StoreError
@@ -143,6 +143,21 @@ def test_forecast_is_for_the_weekday_of_the_date(shape, monkeypatch):
             assert math.isclose(forecast, get_level(day + 1) / get_level(day - 1), rel_tol=1e-3)
 
 
+def test_refresh_of_the_previous_date_does_not_shift_the_forecast():
+    history = History(lag_day_count=2, time="ts", train="logs/{date-2}")
+    for day in range(16):
+        write_rows(
+            f"logs/{get_date(day - 1)}", {t - MICROSECONDS_PER_DAY for t in draw_times(day, 400)}
+        )
+        forecast = history.train_day(day + 1)[2]
+        if day == 14:
+            write_rows("refresh", draw_times(day + 1, 400, seed=1))
+            history.job["data"]["train"] = "refresh"
+            assert not history.train_day(day + 1)[1]
+            history.job["data"]["train"] = "logs/{date-2}"
+    assert math.isclose(forecast, get_level(16) / get_level(14), rel_tol=1e-3)
+
+
 def create_range_history(day_count, cleanup=None):
     history = History(cleanup, time="ts", **RANGES | {"train_range": ["{date-9}", "{date-1}"]})
     for day in range(day_count + 2):
@@ -237,6 +252,16 @@ def test_rollback_undoes_each_entry_of_a_model_that_was_served_twice():
         return run_ids
 
     assert asyncio.run(list_served_runs()) == ["b", "a"]
+
+
+def test_rollback_of_a_manual_promotion_keeps_the_models_before_the_restored_one():
+    history, run_ids = create_range_history(2)
+    scatterfit.promote("job", run_ids[0], platform=history.platform)
+    assert scatterfit.rollback("job", platform=history.platform).run_id == run_ids[1]
+    run, failures, _ = history.train_day(3)
+    assert (run.spec.job.warm_start_run, failures) == (run_ids[0], ())
+    scatterfit.rollback("job", number=2, platform=history.platform)
+    assert scatterfit.rollback("job", platform=history.platform).run_id == run_ids[0]
 
 
 @pytest.mark.parametrize("is_gate_alive", [False, True])

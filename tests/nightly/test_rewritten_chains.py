@@ -38,6 +38,8 @@ from tests.nightly.random_logs import DIRECTORIES, ROOTS, Logs, collect_rows, ge
 from tests.service.idle_runs import commit_result
 
 SEEDS = range(*map(int, os.environ.get("SCATTERFIT_CHAIN_SEEDS", "0:8").split(":")))
+FAILED_SEEDS = () if "SCATTERFIT_CHAIN_SEEDS" in os.environ else (355, 506, 887)
+"""Histories whose bugs no shorter test shows."""
 NIGHT_COUNT = 7
 FILTERS = {
     None: lambda row, is_arrived: True,
@@ -235,7 +237,7 @@ class History:
         return self.logs.read_file(file, start, end)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, *FAILED_SEEDS}))
 def test_each_head_trains_on_each_selected_row_once(seed, monkeypatch):
     history = History(seed)
     if history.is_large:  # Text files have no bounds then.

@@ -92,9 +92,8 @@ def convert_hours(hours: Iterable[int]) -> Intervals:
     return merge_intervals((hour * length, (hour + 1) * length) for hour in hours)
 
 
-def widen_to_hours(times: Intervals) -> Intervals:
-    """Return the times of the hours that overlap with `times`."""
-    length = MICROSECONDS_PER_HOUR
+def widen_to_hours(times: Intervals, length: int = MICROSECONDS_PER_HOUR) -> Intervals:
+    """Return the times of the hours, or periods of `length`, that overlap with `times`."""
     return merge_intervals(
         (max(-MAX_TIME, start - start % length), min(MAX_TIME, end + -end % length))
         for start, end in times

@@ -47,6 +47,11 @@ async def read_chain(model: Run, is_finished: bool = True) -> Chain:
     return await asyncio.to_thread(_add_runs, chain or Chain(), runs)
 
 
+async def derive_record(spec: RunSpec, base: Run) -> Chain:
+    """Return what replaces the lost record of the run `spec`. Its listing is unknown."""
+    return replace(await read_chain(base, spec.job.warm_start_version is None), listed_count=0)
+
+
 def _add_runs(chain: Chain, runs: list[_RunDescription]) -> Chain:
     """`runs` has the newest run first."""
     chain = add_run(chain, *runs[-1])

@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.job import Job
+from scatterfit.config.job import Job, has_same_date
 from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant, parse_time_range
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.level_history import MAX_LAG_DAY_COUNT, LevelHistory, has_level_histories
@@ -23,7 +23,7 @@ from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.labels.maturity import get_open_start
 from scatterfit.data.order.times import MAX_TIME, get_time_kind
-from scatterfit.errors import CorruptObjectError
+from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.nightly.chain_storage import read_row_counts
 from scatterfit.nightly.gate import Comparison
 from scatterfit.nightly.level_forecast import WEEK_COUNT, forecast_level_ratio
@@ -33,7 +33,7 @@ from scatterfit.protocol.backups import read_either_copy
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.manifest import Evaluation
-from scatterfit.protocol.model_copies import read_model
+from scatterfit.protocol.model_copies import open_model, read_model
 from scatterfit.protocol.outcome import read_evaluation, read_success
 from scatterfit.protocol.run import Run
 
@@ -158,17 +158,30 @@ async def _count_lag_days(train: Dataset, date: datetime.date, base: Run) -> int
     """Return the days from the last trained one to `date`, on which the model serves, or else 1.
 
     The bounds of a file with `data.time` may be unknown, or those of stray or filtered rows. If no
-    range declares the last day, the base's exact counts show how old the job's rows are.
+    range declares the last day, the exact counts of the first run of the base's date show how
+    old the job's rows are.
     """
     config = train.config
     base_date = base.spec.job.date
-    counts = await read_row_counts(base) if config.time and not config.train_range else None
-    if counts and counts.hours and base_date:
-        count = _get_day(base_date) - _find_last_counted_day(counts)
-    else:
-        count = _get_day(date) - _find_last_selected_day(train)
+    count = selected_count = _get_day(date) - _find_last_selected_day(train)
+    while base_date and config.time and not config.train_range:
+        if counts := await read_row_counts(base):
+            count = _get_day(base_date) - _find_last_counted_day(counts)
+        if count == selected_count or not (refreshed := await _open_refreshed_model(base)):
+            break
+        base = refreshed
     max_count = MAX_LAG_DAY_COUNT + (config.label_delay_seconds or 0) / 86_400
     return count if 1 <= count <= max_count else 1
+
+
+async def _open_refreshed_model(model: Run) -> Run | None:
+    """Return the base of `model` if that has the same date, as that of a refresh has."""
+    job = model.spec.job
+    if job.warm_start_run and job.warm_start_version is None:
+        with suppress(CorruptObjectError, InvalidJobError):
+            base = await open_model(model.client, model.spec.buckets, job.warm_start_run)
+            return base if has_same_date(base.spec.job, job) else None
+    return None
 
 
 def _get_day(date: datetime.date) -> int:

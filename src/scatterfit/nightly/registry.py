@@ -83,7 +83,7 @@ class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
     hour: int | None = None
     """The hour of `date`, for an hourly run."""
     row_count: int | None = None
-    """The training rows that the gate compares. This field and the next three keep what later runs
+    """The training rows that the gate compares. This field and the next four keep what later runs
     need once the model is deleted. They are None in the entries of earlier releases."""
     duration_seconds: float | None = None
     """The length of the time that those rows are from."""
@@ -289,16 +289,19 @@ class Registry:
     ) -> AsyncIterator[RegistryEntry | DamagedEntry]:
         """Yield the lineage of `last_number`."""
         number = last_number
-        undone_run_ids: set[str] = set()
+        undone_numbers: dict[str, int] = {}  # By run, the number after which it is undone.
         while number:
             entry = await self.read_entry(number)
             marker = self._find_marker(entry)
-            if marker is None or marker.run_id not in undone_run_ids:
+            if marker is None or number <= undone_numbers.get(marker.run_id, number):
                 yield entry
             if marker and marker.restored_number:
-                # A manual promotion can have served a run again, whose first entry is older.
+                # A manual promotion can have served a run again, whose first entry is older. That
+                # entry stays if it precedes the first one of the restored model.
                 skipped = await self._read_markers(range(marker.restored_number + 1, number))
-                undone_run_ids |= {m.run_id for m in skipped if m and not m.restored_number}
+                first_number = min(await self.list_run_numbers(marker.run_id), default=0)
+                for run_id in {m.run_id for m in skipped if m and not m.restored_number}:
+                    undone_numbers[run_id] = min(first_number, undone_numbers.get(run_id, number))
                 number = marker.restored_number
             number -= 1
 

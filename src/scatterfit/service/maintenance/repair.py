@@ -109,10 +109,12 @@ async def restore_chain_record(run: Run) -> None:
         if stored := await find_intact_copy(client, holder.keys.chain_copies, AnyRecord):
             await create_missing_copies(client, copies, AnyRecord, stored.data)
             return
-    from scatterfit.nightly.chain_storage import read_chain  # The other repairs need no chain.
+    from scatterfit.nightly.chain_storage import derive_record  # The other repairs need no chain.
 
     try:
-        chain = await read_chain(await open_model(client, run.spec.buckets, base_run_id))
+        chain = await derive_record(
+            run.spec, await open_model(client, run.spec.buckets, base_run_id)
+        )
     except (CorruptObjectError, InvalidJobError) as error:
         raise RepairError(
             f"cannot repair {copies.primary.key}, which has no intact copy: {error}"

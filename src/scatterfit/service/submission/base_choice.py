@@ -46,6 +46,9 @@ def reject_base(job: Job, selection: Selection, base: Run, error: UnusableBaseEr
             if job.data.time:
                 remedy = "set data.train_range, because the files have no bounds of data.time"
             raise create_warm_start_error(job, base, f"{error}: {remedy}") from None
+    if isinstance(error, LateRowsError) and job.registry is None:
+        remedy = "That key needs a [registry] table. Without one, start data.train_range later"
+        raise create_warm_start_error(job, base, f"{error}. {remedy}") from None
     if job.warm_start_run is not None or isinstance(error, NoUnseenRowsError | LateRowsError):
         raise create_warm_start_error(job, base, str(error)) from None
     note = f"note: this run starts from scratch, and not from run {base.spec.run_id}: {error}"

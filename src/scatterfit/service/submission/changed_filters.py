@@ -64,7 +64,7 @@ def compare_filters(
     for filters, request in requests.items():
         parts = ((i, intersect_intervals(times, selected[i])) for i, times in request.items())
         selected_request = {index: times for index, times in parts if times}
-        results[filters] = _compare_rows(config, files, filters, selected_request, source)
+        results[filters] = compare_rows(config, files, filters, selected_request, source)
     compared = {}
     for (index, label_index), group in groups.items():
         new_times = [subtract_intervals(times, selected[index]) for times in group.values()]
@@ -124,13 +124,14 @@ def _find_selected_times(
     return {index: convert_hours(counts.get(index, ())) for index in times}
 
 
-def _compare_rows(
+def compare_rows(
     config: DataConfig,
     files: Sequence[InputFile],
     filters: _Filters,
     times: FileTimes,
     source: FileSource,
 ) -> dict[int, FilteredTimes]:
+    """Return where `config` selects rows at `times` that none of `filters` keeps."""
     if not times:
         return {}
     scanner = FileScanner([files[index] for index in times], source)
@@ -140,7 +141,7 @@ def _compare_rows(
     except (InvalidInputError, InvalidJobError):
         if len(times) > 1:  # The files may have different columns.
             requests = [{index: part} for index, part in times.items()]
-            compare_file = partial(_compare_rows, config, files, filters, source=source)
+            compare_file = partial(compare_rows, config, files, filters, source=source)
             results = map_ahead(compare_file, requests, CONCURRENCY)
             return {index: part for result in results for index, part in result.items()}
         try:

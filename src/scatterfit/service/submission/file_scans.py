@@ -22,7 +22,7 @@ from scatterfit.data.order.intervals import (
 from scatterfit.data.order.times import exclude_times, merge_intervals
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.sources.reading import map_ahead
-from scatterfit.nightly.chain import RowFilter
+from scatterfit.nightly.chain import RowFilter, describe_row_filter
 from scatterfit.service.submission.compilation import wait_for_imports
 
 CONCURRENCY = 8
@@ -138,13 +138,34 @@ def _remove_unneeded_fields(config: DataConfig) -> DataConfig:
 
 
 def replace_filter(config: DataConfig, row_filter: RowFilter | None) -> DataConfig:
-    """Return `config` with the filter of another run."""
+    """Return `config` with the filter of another run, unless `is_filter_shadowed`."""
     if row_filter is None:
         return replace(config, filter=None)
+    if _has_derived_columns(config, row_filter):
+        return replace(config, filter=row_filter.condition)
     derived = _prefix_steps(row_filter, CHAIN_PREFIX)
     condition = derived.pop(CHAIN_PREFIX)
     types = dict(row_filter.column_types) | config.column_types
     return replace(config, filter=condition, derived=derived | config.derived, column_types=types)
+
+
+def is_filter_shadowed(config: DataConfig, row_filter: RowFilter | None) -> bool:
+    """Return whether a derived column of `config` hides a stored one that `row_filter` reads."""
+    if row_filter is None or _has_derived_columns(config, row_filter):
+        return False
+    return bool(_list_shadowing_columns(config, [row_filter]))
+
+
+def _has_derived_columns(config: DataConfig, row_filter: RowFilter) -> bool:
+    """Return whether the condition of `row_filter` has the same meaning in `config`."""
+    config = replace(config, filter=row_filter.condition, weight=None)
+    return describe_row_filter(config) == row_filter
+
+
+def _list_shadowing_columns(config: DataConfig, filters: Sequence[RowFilter]) -> set[str]:
+    steps = (step for f in filters for step in list_steps(_create_config(f), (), has_filter=True))
+    stored_names = set(map(str.casefold, list_input_names(steps)))
+    return {name for name in config.derived if name.casefold() in stored_names}
 
 
 def mark_rows(config: DataConfig, filters: Sequence[RowFilter]) -> DataConfig:
@@ -172,9 +193,7 @@ def mark_rows(config: DataConfig, filters: Sequence[RowFilter]) -> DataConfig:
 
 def _rename_shadowing_columns(config: DataConfig, filters: Sequence[RowFilter]) -> DataConfig:
     """Rename the derived columns of `config` that would hide a stored column from `filters`."""
-    steps = (step for f in filters for step in list_steps(_create_config(f), (), has_filter=True))
-    stored_names = set(map(str.casefold, list_input_names(steps)))
-    if not (names := {name for name in config.derived if name.casefold() in stored_names}):
+    if not (names := _list_shadowing_columns(config, filters)):
         return config
 
     def rename_column(name: str) -> str:

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
+from copy import copy
 from functools import cache, cached_property
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -26,12 +27,20 @@ from scatterfit.data.order.intervals import (
     intersect_intervals,
     subtract_intervals,
 )
-from scatterfit.errors import InvalidInputError
-from scatterfit.nightly.chain import Chain, describe_row_filter, get_comparable_counts
+from scatterfit.data.order.times import merge_intervals
+from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.nightly.chain import Chain, RowFilter, describe_row_filter, get_comparable_counts
 from scatterfit.nightly.chain_counts import convert_hours, widen_to_hours
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.service.submission.file_scans import FileScanner, FileTimes, replace_filter
+from scatterfit.service.submission.changed_filters import compare_rows
+from scatterfit.service.submission.file_scans import (
+    FileScanner,
+    FileTimes,
+    intersect_file_times,
+    is_filter_shadowed,
+    replace_filter,
+)
 from scatterfit.service.submission.sampled_rows import (
     FileSamples,
     Overlap,
@@ -103,8 +112,14 @@ class Recounter:
     ) -> None:
         self._job_config = config
         self._files = files
+        self._period_hour_count = 1 if config.time else 24
         self._base = msgspec.json.decode(base.inputs, type=Inputs).train
-        self._counts = counts = get_comparable_counts(chain, config)
+        self._source = source
+        self._row_filter = describe_row_filter(replace(config, weight=None))
+        counts = get_comparable_counts(chain, config)
+        if is_filter_shadowed(self._base.config, self._row_filter):  # See `_config`.
+            counts = replace(counts, rehashed_times=ALL_TIMES, samples={})
+        self._counts = counts
         self._counted_times = subtract_intervals(ALL_TIMES, widen_to_hours(counts.uncounted_times))
         self._scanner = FileScanner(files, source, self._base.options)
 
@@ -166,23 +181,93 @@ class Recounter:
         return sorted(set().union(*copies, *sampled))
 
     def find_late_rows(
-        self, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool, foreign: set[int]
+        self,
+        rewritten: FileTimes,
+        unchanged: FileTimes,
+        is_skipping: bool,
+        foreign: set[int],
+        other_filters: Mapping[RowFilter | None, Intervals],
+        mixed_times: Intervals,
     ) -> LateRows:
         """Compare the rows at the trained times of `rewritten` files with the trained rows.
 
         With `is_skipping`, the rows of mixed files count as trained from now on. `foreign` has
-        the indices of the files under a path that has lost no file of their times.
+        the indices of the files under a path that has lost no file of their times. At its times,
+        each of `other_filters` may have selected the trained rows. The hours of `mixed_times` are
+        mixed whatever their counts.
         """
+        differences = self._compare_files(rewritten, unchanged)
+        narrowed_hours: set[int] = set()
+        for row_filter, times in other_filters.items():
+            confirmed = self._confirm_with_filter(
+                row_filter, times, differences, rewritten, unchanged
+            )
+            differences |= confirmed
+            narrowed_hours.update(confirmed)
+        for hour, part in differences.items():
+            if intersect_intervals(convert_hours([hour]), mixed_times):
+                differences[hour] = part._replace(subsets=[])
         foreign_times = {index: times for index, times in rewritten.items() if index in foreign}
+        late_rows = self._describe_late_rows(differences, is_skipping, foreign_times)
+        times = subtract_intervals(late_rows.confirmed_times, convert_hours(narrowed_hours))
+        return late_rows._replace(confirmed_times=times)
+
+    def _confirm_with_filter(
+        self,
+        row_filter: RowFilter | None,
+        times: Intervals,
+        differences: Mapping[int, _Difference],
+        rewritten: FileTimes,
+        unchanged: FileTimes,
+    ) -> dict[int, _Difference]:
+        """Return the mixed hours or days at `times` that `row_filter` makes equal to the record."""
+        length = self._period_hour_count
+        periods = {hour // length for hour, part in differences.items() if not part.subsets}
+        hours = [length * period + offset for period in periods for offset in range(length)]
+        hours = [hour for hour in hours if not subtract_intervals(convert_hours([hour]), times)]
+        if not hours or is_filter_shadowed(self._base.config, row_filter):
+            return {}
+        recounter = copy(self)
+        try:
+            recounter._config = self._create_config(row_filter)
+            results = recounter._compare_files(_select_hours(rewritten, hours), unchanged)
+        except (InvalidInputError, InvalidJobError):  # A rewrite may lack that filter's columns.
+            return {}
+        periods -= {hour // length for hour, part in results.items() if not part.subsets}
+        trained = {hour: set().union(*part.subsets) for hour, part in results.items()}
+        if row_filter:
+            trained_times = intersect_file_times(self.convert_file_hours(trained), rewritten)
+            config = self._job_config
+            added = compare_rows(config, self._files, (row_filter,), trained_times, self._source)
+            periods -= {
+                hour // length
+                for hour, indices in trained.items()
+                for index in indices & added.keys()
+                if intersect_intervals(merge_intervals(*added[index]), convert_hours([hour]))
+            }
+        # A file of which only the job's filter keeps rows is in no subset, so it is new.
+        empty_counts: dict[int, dict[int, RowCount]] = defaultdict(dict)
+        for hour, part in differences.items():
+            first_hour = hour - hour % length
+            empty_counts[first_hour] |= dict.fromkeys(part.counts, RowCount())
+        for hour, part in results.items():
+            for index in part.counts:
+                empty_counts[hour - hour % length].pop(index, None)
+        return {
+            hour: part._replace(counts=part.counts | empty_counts[hour])
+            for hour, part in results.items()
+            if hour // length in periods
+        }
+
+    def _compare_files(self, rewritten: FileTimes, unchanged: FileTimes) -> dict[int, _Difference]:
         if self._job_config.time is None:
-            by_day = self._compare_days(rewritten, unchanged)
-            return self._describe_late_rows(by_day, is_skipping, foreign_times)
+            return self._compare_days(rewritten, unchanged)
         differences: dict[int, _Difference] = {}
         for has_values in (False, True):  # Dates identify no row, so the values must agree too.
             differences |= self._compare_hours(rewritten, unchanged, has_values)
             hours = [hour for hour, difference in differences.items() if difference.is_coarse]
             rewritten = _select_hours(rewritten, hours)
-        return self._describe_late_rows(differences, is_skipping, foreign_times)
+        return differences
 
     def select_uncounted_times(self, times: FileTimes) -> FileTimes:
         """Return the parts of `times` that have no comparable counts, but rows of the job."""
@@ -197,7 +282,7 @@ class Recounter:
 
         That is so if the files have as many selected rows at their `trained` times as the chain.
         """
-        length = 1 if self._job_config.time else 24
+        length = self._period_hour_count
         unfiltered = replace(self._config, filter=None)
         try:
             listed = self._scanner.count_hours(
@@ -238,10 +323,16 @@ class Recounter:
     @cached_property
     def _config(self) -> DataConfig:
         """The table of the base, with the format and the filter of the job."""
+        if is_filter_shadowed(self._base.config, self._row_filter):  # No values are comparable.
+            return self._scanner.inspect_config(self._job_config)
+        return self._create_config(self._row_filter)
+
+    def _create_config(self, row_filter: RowFilter | None) -> DataConfig:
         job = self._job_config
         config = replace(self._base.config, **{key: getattr(job, key) for key in FORMAT_KEYS})
-        old, new = (describe_row_filter(replace(table, weight=None)) for table in (config, job))
-        return config if old == new else self._scanner.inspect_types(replace_filter(config, new))
+        if row_filter in map(describe_row_filter, (config, replace(config, weight=None))):
+            return config
+        return self._scanner.inspect_types(replace_filter(config, row_filter))
 
     def _convert_hours(self, hours: Collection[int]) -> Intervals:
         """Without `data.time`, all rows of a file count in the first hour that its path states."""

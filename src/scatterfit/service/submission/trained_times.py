@@ -1,14 +1,16 @@
 """Decides at which times a chain has trained on the rows that a job selects from each file."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from functools import partial
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.times import parse_time_range
+from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.row_counts import RowCount
+from scatterfit.data.labels.maturity import get_leading_index
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
     Intervals,
@@ -18,6 +20,7 @@ from scatterfit.data.order.intervals import (
 from scatterfit.data.order.times import MAX_TIME, merge_intervals
 from scatterfit.nightly.chain import (
     Chain,
+    RowFilter,
     TrainedRows,
     describe_row_filter,
     get_file_times,
@@ -75,7 +78,8 @@ class TrainedTimes:
         if not rewritten:
             return {}
         recounter = self._create_recounter(files)
-        late_rows = self._compare_whole_hours(rewritten, unchanged, policy == "skip")
+        head_times = self._select_uncounted_head_times()
+        late_rows = self._compare_whole_hours(rewritten, unchanged, head_times, policy == "skip")
         mixed = intersect_file_times(
             recounter.convert_file_hours(late_rows.mixed_indices), rewritten
         )
@@ -92,7 +96,9 @@ class TrainedTimes:
         mixed = merge_file_times(mixed, intersect_file_times(new, read_before))
         causes = [
             (
-                intersect_file_times(merge_file_times(mixed, uncounted), read_before),
+                intersect_file_times(
+                    merge_file_times(mixed, uncounted), merge_file_times(read_before, head_times)
+                ),
                 "data.filter also selects rows that the chain's filter has dropped",
             ),
             (mixed, f"the rows differ ({late_rows.row_count_change:+,} in number)"),
@@ -168,7 +174,7 @@ class TrainedTimes:
                 del self.matches[index]
 
     def _compare_whole_hours(
-        self, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool
+        self, rewritten: FileTimes, unchanged: FileTimes, head_times: FileTimes, is_skipping: bool
     ) -> LateRows:
         """If `data.train_range` starts within an hour, that hour's earlier rows are counted too."""
         bounds = tuple(filter(None, [parse_time_range(self._config.train_range)]))
@@ -184,8 +190,37 @@ class TrainedTimes:
         recounter = self._create_recounter(files)
         foreign = {index for index, match in self.matches.items() if match.has_other_source}
         return recounter.find_late_rows(
-            add_margin(rewritten), add_margin(unchanged), is_skipping, foreign
+            add_margin(rewritten),
+            add_margin(unchanged),
+            is_skipping,
+            foreign,
+            self._index_other_filters(rewritten),
+            merge_intervals(*head_times.values()),
         )
+
+    def _index_other_filters(self, rewritten: FileTimes) -> dict[RowFilter | None, Intervals]:
+        """Return the hours, or the days without `data.time`, in which each has selected rows."""
+        parts = defaultdict(list)
+        for part in {part for index in rewritten for part in self._get_trained_rows(index)}:
+            for index in part.reading_indices:
+                parts[self._chain.readings[index].row_filter].append(part.intervals)
+        parts.pop(describe_row_filter(self._config), None)
+        length = MICROSECONDS_PER_HOUR if self._config.time else MICROSECONDS_PER_DAY
+        return {
+            row_filter: widen_to_hours(merge_intervals(*parts[row_filter]), length)
+            for row_filter in dict.fromkeys(r.row_filter for r in self._chain.readings)
+            if row_filter in parts
+        }
+
+    def _select_uncounted_head_times(self) -> FileTimes:
+        """Return where the filter adds rows only for other heads than the one that is counted."""
+        leading_index = get_leading_index(self._config)
+        parts = (
+            {index: subtract_intervals(times.mixed_times, leading.mixed_times)}
+            for (index, _), times in self._filtered_times.items()
+            for leading in [self._filtered_times[index, leading_index]]
+        )
+        return merge_file_times(*parts)
 
     def _get_trained_rows(self, index: int) -> tuple[TrainedRows, ...]:
         """Return the rows of a file's match that its times can tell from the others."""
