@@ -95,6 +95,21 @@ measured on a large input. A job with a fixed filter and without rewrites reads 
 
 `tests/nightly/test_rewritten_chains.py` follows each row through 7 random nights.
 
+## Sampled rows
+
+Counts cannot tell a late file from rows that moved and changed in number, nor a lagging source from a copy with further rows. So
+the tasks also keep each day's 256 lowest terms of the value checksum. Below the lower of two such samples' limits, both have
+every row, so the shared rows are exact there. The record has the last 32 days, in about 140 KB (computed).
+
+| Option | Result |
+| --- | --- |
+| A sample for each hour | 24 times the size for the same evidence on a day, and paths without hours need the day anyway. Not built |
+| A sample of times only | Survives a change of features, but times in seconds are all taken in a busy hour. Not built |
+| Each file of a moved day judged alone | One in 12 files of 1% of a day has no sampled row (computed), and would be trained again. Replaced before it was committed |
+| **A sample of values for each day, with each hash at most twice** | The duplicates show whether equal rows occur by chance. If over 2% do, or if the job has weights, equal rows prove nothing |
+
+A copy needs 8 shared rows, and half of the smaller side. That evidence only makes `registry.late_rows` decide.
+
 ## Figures
 
 Counting takes 45 to 48 ns for a row of 39 fields (measured, three runs on a loaded machine).

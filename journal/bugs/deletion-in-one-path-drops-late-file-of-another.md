@@ -10,8 +10,14 @@ arrived. None of its rows was trained.
 **Fix:** A file under a path that has lost nothing at its times is new if the other paths have replaced over 75% of the day's
 differing rows, and are closer to the trained count without it. This is a judgement by counts, and no proof.
 
-**Still open:** Otherwise `registry.late_rows` decides, because a compaction into another path with deleted or late rows gives
-the same files. So `"skip"` leaves out a late file that arrives in the night in which another path loses that whole day.
+That judgement left out a late file under `"skip"` if another path lost the whole day. It also trained moved rows again if late
+rows of their old path hid the loss, which at least 2 of 1,000 random histories showed. So the day's
+[sample](../chain-record.md#sampled-rows) now decides first: the files are new if they have none of its rows although the lost rows
+would have given 8, and they are not if they have several.
 
-**Test:** `test_late_file_beside_a_deletion_in_another_path_is_trained` in `tests/nightly/test_late_rows.py`, and the strict
-expected failure after it.
+**Still open:** The counts alone decide for a day without a sample: one of an earlier release, of other features or bins, or
+before the last 32. In logs with many equal rows, a late file has sampled rows by chance, so the counts decide there too. The
+original rows are gone, so no sample can be drawn later.
+
+**Test:** The tests beside a deletion in `tests/nightly/test_late_rows.py` and `test_sampled_rows.py`. The latter has the
+strict expected failure.

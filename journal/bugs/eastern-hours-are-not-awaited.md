@@ -7,11 +7,12 @@
 **Cause:** The fix for [future partitions](future-partitions-are-awaited.md) read every hour as UTC.
 
 **Fix:** From 10:00 UTC, the date has ended in some zone, so the rows' hours of that date are awaited if the last runs
-had them. The price is that, with UTC logs, such a schedule waits for the whole day after a backfill.
+had them. With UTC logs, such a schedule then waited for the whole day after a backfill. So an hour after the due time is
+no longer awaited if the previous date's file of that hour was modified after that date's due time. That evidence is ignored if
+any hour was modified before its start in UTC, which proves an eastern zone, or if none was modified by the due time, as in logs
+that were copied later. Such logs wait until a run on time has replaced the backfill as the last one.
 
-**Test:** `test_hours_of_a_day_that_has_ended_in_an_eastern_zone_are_awaited` in
-`tests/service/scheduling/test_layouts.py`.
+**Cost:** One listing and up to 24 HEAD requests for each attempt that would otherwise wait for future hours.
 
-**Status:** that price is open, and `test_future_hours_of_utc_logs_are_not_awaited_at_noon` is expected to fail for it. The
-first version of the fix also delayed a schedule without any run, which a model found. The modification times of the files
-could tell the zones apart, but were not tried.
+**Test:** The tests of an eastern zone and `test_future_hours_of_utc_logs_are_not_awaited_at_noon` in
+`tests/service/scheduling/test_layouts.py`. The first version of the fix also delayed a schedule without any run, which a model found.

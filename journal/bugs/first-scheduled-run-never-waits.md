@@ -10,4 +10,10 @@
 listings of dated paths for that date. Logs without dated paths, and a partition that is still written without
 `schedule.wait_for`, remain open: no listing shows either.
 
+No fix exists for those two. A writer that has paused after 16 of 24 files leaves the same names, bytes and modification times
+as one that has finished a quiet day, so any rule either starts on the first or waits for ever on the second. Waiting for a
+period without writes fails on the pause, and delays every night on a directory that is written all the time. Only the writer
+knows, and `schedule.wait_for` reads its marker. The gate refuses a night below `registry.min_row_ratio`, and with
+`data.train_range` the next night trains the rest.
+
 **Test:** `tests/service/scheduling/test_layouts.py::test_nightly_schedule_waits_exactly_for_a_missing_partition`

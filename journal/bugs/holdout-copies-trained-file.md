@@ -9,9 +9,12 @@
 **Fix:** A run with a registry, a base or a range also counts each file without instants. The submission compares a
 holdout without instants with those counts, by reading it whole if it has at most 1 GiB.
 
-**Test:** `test_converted_copy_without_times_is_no_holdout` in `tests/nightly/test_late_rows.py`.
+A copy of a part of a file is found by the [sample](../chain-record.md#sampled-rows) of its day.
 
-Still open are a larger holdout, a copy of a part of a file, a copy after a change of features or bins, and a copy of
+**Test:** `test_part_of_a_trained_file_is_no_holdout` in `tests/nightly/test_sampled_rows.py`, and
+`test_converted_copy_without_times_is_no_holdout` in `tests/nightly/test_late_rows.py`.
+
+Still open are a larger holdout, a copy of under about 3% of a day, a copy after a change of features or bins, and a copy of
 what a run without a registry, a base and a range has trained on. Counting in every job would close the last case at
 about 45 ns a row, and was not built. `test_converted_copy_of_the_first_run_of_a_manual_chain_is_no_holdout` in
 `tests/nightly/test_open_chain_bugs.py` is expected to fail.

@@ -8,8 +8,12 @@
 **Cause:** A new file counted as a possible copy if it had at least the trained row count in hours whose files were no longer listed.
 
 **Fix:** That holds only under a path that has had an exact copy of unlisted rows, which `Chain.copy_patterns` records. Counts
-cannot tell a second source from a copy with further rows. So if the first copy under a path already has further rows, and its
-original has only left the dated paths, it is trained whole, as in 785eb06d.
+cannot tell a second source from a copy with further rows. The day's [sample](../chain-record.md#sampled-rows) can, so the
+first copy with further rows needs `registry.late_rows` too.
 
-**Test:** `test_larger_source_that_lags_by_a_day_is_new` in `tests/nightly/test_late_rows.py`.
-`test_first_copy_with_further_rows_is_not_trained_again` is expected to fail.
+**Cost:** The submission reads the features of a lagging source's new files, up to 1 GiB, and no longer only their times.
+
+**Still open:** That first copy is trained whole, as in 785eb06d, if its day has no sample, many equal rows or weights.
+
+**Test:** `test_larger_source_that_lags_by_a_day_is_new` and `test_first_copy_with_further_rows_is_not_trained_again` in
+`tests/nightly/test_late_rows.py`. `test_sampled_rows.py` has the strict expected failure.

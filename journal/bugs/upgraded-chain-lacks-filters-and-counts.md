@@ -21,4 +21,9 @@ The cost is reading each ancestor's spec, and with a filter its result, until th
 dropped still count as trained. Refusing every filter change of such a chain would also refuse each night of a filter with
 `{date}`. Without a registry, 785eb06d counted no rows, so a rewrite of the times that it trained on is refused.
 
+No fix exists for the deleted run. Its record is the same whether its filter dropped a file or kept it, apart from the row
+counts, and 785eb06d discarded those at each change of the filter. Counts could remain only under a fixed filter. Comparing them
+would mean a recount of the whole range in the first night of every upgraded chain with `keep_count`, since nothing shows that
+it ever had a filter, and would help only if the filter changes in that same night. That was not built.
+
 **Test:** `tests/nightly/test_chain_upgrade.py`. Its strict expected failure shows the deleted run.

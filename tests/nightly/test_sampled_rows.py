@@ -98,3 +98,31 @@ def test_independent_rows_with_equal_values_are_new(user_count, is_aggregated):
     write_users(get_path(0, "late"), 0)
     write_users(get_path(1, "part"), 1)
     assert len(get_rows(run_night(2))) == 5000
+
+
+WITHOUT_SAMPLE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a change of the features discards the samples"
+)
+
+
+@WITHOUT_SAMPLE
+def test_late_file_beside_a_deleted_day_of_other_features_is_trained(run_night):
+    run_night = partial(run_night, categorical=["user", "ts"], late_rows="skip")
+    run_night(2)
+    get_path(0, "part").unlink()
+    write_parts("partner", late_rows := draw_times(0, 300, seed=1), 1)
+    write_rows(get_path(2, "part"), draw_times(2, 5000))
+    assert late_rows <= get_rows(run_night(3, train=["logs", "partner"]))
+
+
+@WITHOUT_SAMPLE
+def test_first_copy_with_further_rows_of_other_features_is_not_trained_again():
+    data = RANGE | {"time": "ts", "late_rows": "skip"}
+    run_night = partial(idle_nights.run_night, IdlePlatform(), **data)
+    for day in range(3):
+        write_rows(get_path(day, "part"), draw_times(day, 400))
+    run_night(1, train="logs/dt={date-1}")
+    run_night(2, train="logs/dt={date-1}", categorical=["user", "ts"])
+    write_parts("archive", draw_times(0, 400) | draw_times(0, 300, seed=1), 1)
+    train = ["logs/dt={date-1}", "archive/dt={date-3}"]
+    assert not get_rows(run_night(3, train=train, categorical=["user", "ts"])) & draw_times(0, 400)

@@ -83,8 +83,9 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     """With this table, a model that passes the gate enters the registry of the job's name."""
 
     warm_start: bool = True
-    """Whether to continue from the last promoted model. A run that repeats its rows, as with a date
-    range in a path, starts from scratch regardless. `data.train_range` skips those rows instead."""
+    """Whether to continue from the last promoted model. A run that repeats its rows starts from
+    scratch regardless, and so does a date range in a path that follows a run from scratch on
+    several paths. `data.train_range` skips the trained rows instead."""
     late_rows: Literal["train", "skip"] | None = None
     """For files that may mix late rows with trained ones, as after a rewrite or a wider filter:
     whether to `train` on their hours again, or to `skip` late rows. By default, the run is

@@ -79,7 +79,7 @@ async def read_baseline_input(run: Run) -> TrainingInput:
 def _spread_days(counts: Mapping[int, RowCount]) -> dict[int, float]:
     """Return the rows by hour. The first hour has all rows of a day whose path had no hour."""
     timed_days = {hour // 24 for hour in counts if hour % 24}
-    row_counts = {}
+    row_counts: dict[int, float] = {}
     for hour, count in counts.items():
         length = 1 if count.time_checksum or hour // 24 in timed_days else 24
         row_counts |= dict.fromkeys(range(hour, hour + length), count.row_count / length)
