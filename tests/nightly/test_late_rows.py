@@ -262,6 +262,40 @@ def test_wider_filter_of_a_trained_file_needs_a_decision_once(run_night, policy)
     assert get_rows(run_night(4)) == DAYS[3]
 
 
+@pytest.mark.parametrize("first_filter", [None, "user % 7 > 0"])
+def test_compaction_after_a_narrower_filter_needs_no_key(run_night, first_filter):
+    run_night(2, filter=first_filter)
+    run_night = partial(run_night, filter="user % 7 > 0 AND user % 5 > 0")
+    run_night(3)
+    late_rows = draw_times(1, 50, seed=1)
+    write_rows(get_path(1, "late"), late_rows)
+    recompress_file(get_path(1, "part"))
+    recompress_file(get_path(0, "part"))
+    assert get_rows(run_night(4)) == {t for t in DAYS[3] | late_rows if t % 7 and t % 5}
+    recompress_file(get_path(2, "part"))
+    get_path(0, "part").rename("original")
+    parquet.write_table(parquet.read_table("original"), get_path(0, "part"), compression="gzip")
+    write_rows(get_path(4, "part"), times := draw_times(4, 400))
+    assert get_rows(run_night(5, filter="user % 7 > 0 AND user % 5 > 0 OR ts < '2025-01-02'")) == {
+        t for t in times if t % 7 and t % 5
+    }
+
+
+@pytest.mark.parametrize("is_derived_first", [False, True])
+def test_compaction_after_a_derived_column_of_the_filter_has_changed(run_night, is_derived_first):
+    jobs = [{"filter": "user > 0"}, {"filter": "user < 0", "derived": {"user": "-user"}}]
+    first, second = jobs[:: -1 if is_derived_first else 1]
+    run_night = partial(run_night, categorical=["user", "ts"])
+    run_night(2)
+    run_night(3, **first)
+    recompress_file(get_path(2, "part"))
+    # Without times, only comparable values could tell a late file from the rewritten one.
+    late_rows = draw_times(2, 7, seed=1) if "time" in run_night.keywords else set()
+    if late_rows:
+        write_rows(get_path(2, "late"), late_rows)
+    assert get_rows(run_night(4, **second)) == DAYS[3] | late_rows
+
+
 def test_overlap_of_a_date_filter_is_left_out(platform):
     condition = "ts >= '{date-2} 02:30:00'::TIMESTAMP + INTERVAL 1 DAY AND ts < '{date} 06:30:00'"
     for day, times in enumerate(DAYS):
@@ -339,7 +373,6 @@ def test_larger_source_that_lags_by_a_day_is_new(platform, policy):
         assert get_rows(run_night(day, late_rows=policy)) == DAYS[day - 1] | lagging_days[day - 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lagging source has such counts")
 def test_first_copy_with_further_rows_is_not_trained_again(platform):
     train = ["logs/dt={date-1}", "archive/dt={date-2}"]
     run_night = partial(idle_nights.run_night, platform, train=train, time="ts", **RANGE)
@@ -347,7 +380,9 @@ def test_first_copy_with_further_rows_is_not_trained_again(platform):
         write_rows(get_path(day, "part"), times)
         write_rows(f"archive/dt={get_date(day)}/part", times | draw_times(day, 300, seed=1))
     run_night(2)
-    assert not get_rows(run_night(3, late_rows="skip")) & DAYS[1]
+    with pytest.raises(InvalidJobError, match=r"archive.*\+300 in number.* registry\.late_rows"):
+        run_night(3)
+    assert get_rows(run_night(3, late_rows="skip")) == DAYS[2]
 
 
 def test_late_file_beside_a_deletion_in_another_path_is_trained(run_night):
@@ -360,12 +395,42 @@ def test_late_file_beside_a_deletion_in_another_path_is_trained(run_night):
     assert get_rows(run_night(3)) == DAYS[2]
 
 
-@pytest.mark.xfail(strict=True, reason="the file may as well be the deleted one, moved and changed")
-def test_late_file_beside_a_deleted_day_of_another_path_is_trained(run_night):
+@pytest.mark.parametrize("policy", [None, "skip"])
+def test_late_file_beside_a_deleted_day_of_another_path_is_trained(run_night, policy):
     write_rows(f"partner/dt={get_date(0)}/part", LATE_ROWS)
     get_path(0, "part").unlink()
-    night = run_night(2, train=["logs", "partner"], late_rows="skip")
+    night = run_night(2, train=["logs", "partner"], late_rows=policy)
     assert get_rows(night) == DAYS[1] | LATE_ROWS
+
+
+def test_moved_rows_beside_late_rows_of_their_old_path_are_not_trained_again(run_night):
+    run_night = partial(run_night, train=["logs", "archive"], late_rows="skip")
+    moved_rows = set(sorted(DAYS[0])[::4])
+    write_rows(f"archive/dt={get_date(0)}/part", moved_rows)
+    replace_day(DAYS[0] - moved_rows | draw_times(0, 400, seed=1))
+    assert not get_rows(run_night(2)) & DAYS[0]
+
+
+def test_file_that_a_filter_postpones_in_a_repeated_hour_is_trained(run_night):
+    times = sorted(DAYS[0])
+    late_rows = {times[9] + 1}
+    replace_day(times[:9] + times[10:])
+    write_rows(get_path(0, "late"), late_rows)
+    run_night(2, filter=f"user != {times[9] + 1}", late_rows="train")
+    assert get_rows(run_night(3)) == DAYS[2] | late_rows
+
+
+def test_file_that_a_filter_postpones_between_the_rows_of_a_rewritten_one_is_trained(platform):
+    run_night = partial(idle_nights.run_night, platform, time="ts", **RANGE)
+    times = sorted(DAYS[0])
+    write_rows("logs/outer", times[:100] + times[300:])
+    write_rows("logs/inner", times[100:300])
+    write_rows("logs/next", DAYS[1] | DAYS[2])
+    run_night(1)
+    recompress_file("logs/outer")
+    write_rows("logs/late", [times[200] + 1])
+    assert get_rows(run_night(2, filter=f"user != {times[200] + 1}")) == DAYS[1]
+    assert get_rows(run_night(3)) == DAYS[2] | {times[200] + 1}
 
 
 def test_filter_may_read_a_column_that_a_trained_file_lacks(run_night):

@@ -1,9 +1,10 @@
 """Compares the dated partitions of runs. See journal/complete-input.md."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import chain, pairwise
+from os.path import commonprefix
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -82,11 +83,71 @@ def list_missing_partitions(
     )
     last = earlier[-1].partitions
     start_times = _index_awaited_start_times(earlier)
-    return sorted(
+    missing = {
         part
         for part in expected - run.partitions
         if part in last or part.start_time >= start_times.get(part.series, math.inf)
-    )
+    }
+    return sorted(missing - _list_compacted_partitions(missing, run.partitions, expected, last))
+
+
+def _list_compacted_partitions(
+    missing: set[Partition], present: set[Partition], expected: set[Partition], last: set[Partition]
+) -> set[Partition]:
+    """Return the `missing` hours whose day is present, and the days whose 24 hours are.
+
+    A day's file stands for an hour that the `last` run lacked only if it has replaced all hours.
+    """
+    days = defaultdict(list)
+    hour_counts: dict[int, Counter[str]] = defaultdict(Counter)
+    for part in present:
+        if part.duration == MICROSECONDS_PER_DAY:
+            days[part.start_time // MICROSECONDS_PER_DAY].append(part)
+        else:
+            hour_counts[part.start_time // MICROSECONDS_PER_DAY][part.series] += 1
+
+    def is_compacted(part: Partition) -> bool:
+        day = part.start_time // MICROSECONDS_PER_DAY
+        if part.duration == MICROSECONDS_PER_DAY:
+            counts = [n for s, n in hour_counts[day].items() if _contains_series(part.series, s)]
+            return set(counts) == {24}
+        return any(
+            part in last or not (hour_counts[day][part.series] or other in expected)
+            for other in days[day]
+            if _contains_series(other.series, part.series)
+        )
+
+    return set(filter(is_compacted, missing))
+
+
+def _contains_series(day_series: str, hour_series: str) -> bool:
+    """Return whether `hour_series` only adds directories to `day_series`."""
+    names = iter(hour_series.split("/"))
+    return all(name in names for name in day_series.split("/"))
+
+
+def list_ended_series(
+    run: RunPartitions, present: Collection[Partition], groups: Mapping[str, str], interval: int
+) -> set[str]:
+    """Return the series that stop an `interval` before another one of `run`, and have not resumed.
+
+    Only series of one group are selected up to the same time. `groups` has those of `present`,
+    and any other series belongs to the one with the most similar path.
+    """
+    ends = {part.series: part.end_time for part in sorted(run.partitions)}
+
+    def find_group(series: str) -> str:
+        if series in groups or not groups:
+            return groups.get(series, "")
+        names = series.split("/")
+        lengths = {s: len(commonprefix([names, s.split("/")])) for s in groups}  # noqa: RUF071
+        return groups[max(lengths, key=lengths.__getitem__)]
+
+    series_groups = {series: find_group(series) for series in ends}
+    group_ends = {series_groups[s]: ends[s] for s in sorted(ends, key=ends.__getitem__)}
+    resumed = {part.series for part in present if part.end_time > ends.get(part.series, math.inf)}
+    stopped = {s for s, end in ends.items() if end + interval <= group_ends[series_groups[s]]}
+    return stopped - resumed
 
 
 def _index_awaited_start_times(earlier: Sequence[RunPartitions]) -> dict[str, int]:

@@ -1,7 +1,7 @@
 """Reads all rows that listed files have at some times, also under the filters of a chain."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeInterval
-from scatterfit.core.row_counts import RowCount, merge_counts, sum_counts
+from scatterfit.core.row_counts import RowCount, RowCounts
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns, get_features, remove_fields
 from scatterfit.data.formats.interface import RowRequest
@@ -22,7 +22,7 @@ from scatterfit.data.order.intervals import (
 from scatterfit.data.order.times import exclude_times, merge_intervals
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.sources.reading import map_ahead
-from scatterfit.nightly.chain import RowFilter
+from scatterfit.nightly.chain import RowFilter, describe_row_filter
 from scatterfit.service.submission.compilation import wait_for_imports
 
 CONCURRENCY = 8
@@ -86,23 +86,23 @@ class FileScanner:
     ) -> dict[int, dict[int, RowCount]]:
         """Return the counts by file index and hour. The value checksums need `has_values`."""
         config = config if has_values else _remove_unneeded_fields(config)
+        return {index: counts.hours for index, counts in self.count_rows(times, config).items()}
 
-        def count_batches(batches: Iterator[RowBatch]) -> dict[int, RowCount]:
-            from scatterfit.data.profile.row_counts import count_hours
+    def count_rows(
+        self, times: FileTimes, config: DataConfig, has_times: bool = True
+    ) -> dict[int, RowCounts]:
+        """Return the counts and samples by file index. Without `has_times`, all are of hour 0."""
 
-            return merge_counts(count_hours(batch, get_features(config)) for batch in batches)
+        def count_batches(batches: Iterator[RowBatch]) -> RowCounts:
+            from scatterfit.data.profile.row_counts import (
+                ROW_COUNTS,
+                count_rows,
+                count_untimed_rows,
+            )
 
-        return self.reduce_files(times, config, count_batches, has_values=True)
+            count_batch = count_rows if has_times else count_untimed_rows
+            return ROW_COUNTS.merge_values([count_batch(b, get_features(config)) for b in batches])
 
-    def count_untimed_rows(self, indices: Iterable[int], config: DataConfig) -> dict[int, RowCount]:
-        """Return the count of each whole file, with the checksum of its values alone."""
-
-        def count_batches(batches: Iterator[RowBatch]) -> RowCount:
-            from scatterfit.data.profile.row_counts import count_untimed_rows
-
-            return sum_counts(count_untimed_rows(batch, get_features(config)) for batch in batches)
-
-        times = dict.fromkeys(indices, ALL_TIMES)
         return self.reduce_files(times, config, count_batches, has_values=True)
 
     def reduce_files(
@@ -138,13 +138,34 @@ def _remove_unneeded_fields(config: DataConfig) -> DataConfig:
 
 
 def replace_filter(config: DataConfig, row_filter: RowFilter | None) -> DataConfig:
-    """Return `config` with the filter of another run."""
+    """Return `config` with the filter of another run, unless `is_filter_shadowed`."""
     if row_filter is None:
         return replace(config, filter=None)
+    if _has_derived_columns(config, row_filter):
+        return replace(config, filter=row_filter.condition)
     derived = _prefix_steps(row_filter, CHAIN_PREFIX)
     condition = derived.pop(CHAIN_PREFIX)
     types = dict(row_filter.column_types) | config.column_types
     return replace(config, filter=condition, derived=derived | config.derived, column_types=types)
+
+
+def is_filter_shadowed(config: DataConfig, row_filter: RowFilter | None) -> bool:
+    """Return whether a derived column of `config` hides a stored one that `row_filter` reads."""
+    if row_filter is None or _has_derived_columns(config, row_filter):
+        return False
+    return bool(_list_shadowing_columns(config, [row_filter]))
+
+
+def _has_derived_columns(config: DataConfig, row_filter: RowFilter) -> bool:
+    """Return whether the condition of `row_filter` has the same meaning in `config`."""
+    config = replace(config, filter=row_filter.condition, weight=None)
+    return describe_row_filter(config) == row_filter
+
+
+def _list_shadowing_columns(config: DataConfig, filters: Sequence[RowFilter]) -> set[str]:
+    steps = (step for f in filters for step in list_steps(_create_config(f), (), has_filter=True))
+    stored_names = set(map(str.casefold, list_input_names(steps)))
+    return {name for name in config.derived if name.casefold() in stored_names}
 
 
 def mark_rows(config: DataConfig, filters: Sequence[RowFilter]) -> DataConfig:
@@ -172,9 +193,7 @@ def mark_rows(config: DataConfig, filters: Sequence[RowFilter]) -> DataConfig:
 
 def _rename_shadowing_columns(config: DataConfig, filters: Sequence[RowFilter]) -> DataConfig:
     """Rename the derived columns of `config` that would hide a stored column from `filters`."""
-    steps = (step for f in filters for step in list_steps(_create_config(f), (), has_filter=True))
-    stored_names = set(map(str.casefold, list_input_names(steps)))
-    if not (names := {name for name in config.derived if name.casefold() in stored_names}):
+    if not (names := _list_shadowing_columns(config, filters)):
         return config
 
     def rename_column(name: str) -> str:
