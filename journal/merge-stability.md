@@ -92,6 +92,33 @@ that one worker trains up to 40% of a job of under 500,000 rows.
 With both changes, 38 further random workloads of up to 440,000 rows and 300 shards ended within 0.04 of one shard's share. None
 diverged with two epochs, or with 24 rounds and no pilot.
 
+## Verdict of the later check
+
+`deepfm` without tuning, on 300,000 rows of the tanh network and three seeds that decided nothing except for the first (measured). A cell
+has the lowest share of one shard's gain.
+
+| Rows | 32 shards | 300 shards |
+| --- | --- | --- |
+| Rank 64 | 100% | 100% |
+| A list of up to 100 ids | 96% | 93% |
+| 100 nearly constant flags | 98% | 97% |
+| Both, with ranks of 16, 32 and 64 | 96% | 94% |
+
+Holdout log loss of tuned `deepfm`, after that of 785eb06d in parentheses (measured, one run each). `fm` on 1 and 8 shards differs by
+at most 0.0002.
+
+| Shards | Criteo | iPinYou | Frappe | MovieLens-1M |
+| --- | --- | --- | --- | --- |
+| 1 | 0.4678 (the same) | 0.00563 (the same) | 0.1155 (0.1163) | 0.5171 (the same) |
+| 8 | 0.4679 (0.4703) | 0.00584 (0.00566) | 0.1171 (0.1205) | 0.5202 (0.5199) |
+| 32 | 0.4692 (0.4710) | 0.00561 (0.00566) | 0.1232 (0.1436) | 0.5228 (0.5242) |
+
+iPinYou has 157 clicks, and the pilot round makes it noisier: 12 runs on 6 to 16 shards averaged 0.00569, against 0.00563 without it. On
+generated rows with as few clicks, the pilot was better in 14 of 18 runs, so it stays.
+
+Large shards still overshoot for a while. With the strong signal on 24 and 40 shards of a million rows, the mean logit was off by up to 1.0,
+and the runs ended at 99% of the possible gain (simulated). More such shards were not run.
+
 ## Stored runs
 
 A version between checkpoints is read by repeating its merges. The rule therefore follows from `InputSummary.overlap` in the spec, and

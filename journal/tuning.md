@@ -91,3 +91,10 @@ rows of 39 fields. Tuning took 1 to 5 s on the real data above that has less tha
 Rows that are aggregated with counts as weights stay at 0.1104, against 0.1040 for the raw rows. A linear rate of 4 with
 8 epochs reaches 0.1058, but no trial can see that: the scored groups are by construction combinations that training
 has not seen with that label. Splitting each count between the blocks would show it.
+
+## Epochs on shards, checked again
+
+A tester reported that shards adopt up to 8 epochs for any gain. Of 100 random default jobs with 10,000 to 200,000 rows, 14 sharded ones
+took 2 or 4 epochs, and none 8 (measured). Against one epoch, 11 of them lowered the normalized entropy by up to 0.021, one tied, and
+two raised it by 0.001 and 0.005. The rule stays. No job failed, and the worst was 1.5% above a constant, on labels without a signal.
+The intercept moved no calibration away from 1 by more than 0.041.

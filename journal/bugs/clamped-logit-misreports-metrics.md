@@ -6,11 +6,16 @@
 
 **Cause:** The export adds the fitted offset to a bias before the clamp, but the metrics add it to the clamped logits.
 
-**Fix:** The evaluation measures how the trained module follows its intercept. A very large offset in each direction shows a floor
-or a ceiling. The logit of a clamped row is recovered by raising or lowering the intercept, and the shards sum those logits in a
-second histogram. The metrics add the offset to them, and then clamp. Each minibatch is also evaluated with an offset of 1 or -1. If
-the probabilities differ from that rule by over 0.1% of their sum, as after a soft floor, the module gets no offset, like any other
-whose parameter is not added to every output. A run of kernel version 6 keeps its evaluation.
+**Fix:** The evaluation traces the trained module's output on one probe row while it varies the intercept. That curve is the identity,
+a clamp, or a table for a soft limit. The shards sum each row's logit before the curve in a second histogram, and recover that of a
+clamped row by raising or lowering the intercept. The metrics add the offset to those logits, and then apply the curve. Each minibatch is
+also evaluated with an offset of 1 or -1. If the probabilities differ from the curve's by over 0.1% of their sum, as when some rows take
+another branch, the module gets no offset, like any other whose parameter is not added to every output. A run of kernel version 6 keeps
+its evaluation.
+
+**A first version** took the probe's logit at an offset of 80 as the ceiling. A model that reviewed it found that a module with
+batch normalization, which gave the probe's rows a logit of -95, then failed as worse than a constant. The trace now starts where the
+output is 0. That version also knew only clamps, so `30 * tanh(logit / 30)` lost its intercept, and had a calibration of 1.54 for 1.16.
 
 **Rejected:** Fitting no intercept for a clamped module gives these logs a calibration of about 1.47. Adding the offset after the
 module breaks its floor. A second pass over the holdout needs another round in the protocol. Dropping the offset for a single

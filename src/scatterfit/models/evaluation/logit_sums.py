@@ -31,20 +31,31 @@ MAX_RESPONSE_ERROR = 1e-3
 Integers = NDArray[np.int64]
 
 
-class OffsetResponse(msgspec.Struct, array_like=True):
-    """A user's module may clamp its logits to these bounds, after it has added its intercept."""
+class OutputCurve(NamedTuple):
+    """What a user's module applies to its *raw logit*, which has the intercept, such as a clamp.
 
-    floor: float
-    ceiling: float
-    unclamped_sums: bytes = b""
-    """The encoded sums of the same rows before the clamp, if `has_bounds`."""
+    It is linear between its points, and constant beyond them.
+    """
+
+    raw_logits: list[float]
+    outputs: list[float]
+
+    def compute_outputs(self, raw_logits: NDArray[np.floating]) -> NDArray[np.float64]:
+        return np.asarray(np.interp(raw_logits, self.raw_logits, self.outputs))
+
+    def compute_raw_logits(self, outputs: NDArray[np.floating]) -> NDArray[np.float64]:
+        return np.asarray(np.interp(outputs, self.outputs, self.raw_logits))
+
+
+class OffsetResponse(msgspec.Struct, array_like=True):
+    """How the outputs of a user's module follow an offset of its intercept."""
+
+    curve: OutputCurve | None
+    raw_sums: bytes = b""
+    """The encoded sums of the raw logits of the same rows, if there is a `curve`."""
     probability_sum: float = 0.0
     error_sum: float = 0.0
     """The weighted probabilities that an offset should give, and the module's deviations."""
-
-    @property
-    def has_bounds(self) -> bool:
-        return math.isfinite(self.floor) or math.isfinite(self.ceiling)
 
 
 class _Group(msgspec.Struct, array_like=True):
@@ -96,8 +107,8 @@ class LogitTotals(NamedTuple):
     scaled_probability_sum: int
     logits: NDArray[np.float64]
     """The mean logit of each bin that has rows."""
-    unclamped: "tuple[LogitTotals, float, float] | None" = None
-    """If a module clamps its logits: the totals before that, the floor and the ceiling."""
+    raw: "tuple[LogitTotals, OutputCurve] | None" = None
+    """If a module has such a curve: the totals of its raw logits, and the curve."""
     is_shiftable: bool = True
     """Whether `shift_logits` gives the totals of the model with that offset in its intercept."""
 
@@ -110,14 +121,14 @@ class LogitTotals(NamedTuple):
 
         The exact sums change by as much as they would if each row had the mean logit of its bin.
         """
-        if self.unclamped is None:
+        if self.raw is None:
             return self._replace_logits(self.logits + offset)
         if not offset:
             return self
-        totals, floor, ceiling = self.unclamped
+        totals, curve = self.raw
         totals = totals.shift_logits(offset)
-        clamped = totals._replace_logits(totals.logits.clip(floor, ceiling))._merge_equal_bins()
-        return clamped._replace(unclamped=(totals, floor, ceiling))
+        outputs = totals._replace_logits(curve.compute_outputs(totals.logits))._merge_equal_bins()
+        return outputs._replace(raw=(totals, curve))
 
     def _merge_equal_bins(self) -> "LogitTotals":
         """Rows with equal logits are tied in the AUC, and share a reliability bin."""
@@ -221,13 +232,14 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
 
 
 def _add_responses(totals: LogitTotals, responses: Sequence[OffsetResponse]) -> LogitTotals:
-    """All `responses` are of one model, and so have the same bounds."""
-    if responses and responses[0].has_bounds:
-        unclamped = sum_totals([response.unclamped_sums for response in responses])
-        totals = totals._replace(unclamped=(unclamped, responses[0].floor, responses[0].ceiling))
+    """All `responses` are of one model, and so have the same curve."""
     error_sum = math.fsum(response.error_sum for response in responses)
     probability_sum = math.fsum(response.probability_sum for response in responses)
-    return totals._replace(is_shiftable=error_sum <= MAX_RESPONSE_ERROR * probability_sum)
+    if error_sum > MAX_RESPONSE_ERROR * probability_sum:
+        return totals._replace(is_shiftable=False)
+    if responses and (curve := responses[0].curve):
+        return totals._replace(raw=(sum_totals([part.raw_sums for part in responses]), curve))
+    return totals
 
 
 def _join_halves(sums: NDArray[np.object_]) -> tuple[int, int]:

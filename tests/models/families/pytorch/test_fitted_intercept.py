@@ -5,7 +5,7 @@ import pandas as pd
 import pytest
 
 import scatterfit
-from tests.service.test_calibration import create_job, generate_day, generate_days
+from tests.service.test_calibration import FEATURES, create_job, generate_day, generate_days
 
 pytest.importorskip("torch")
 
@@ -50,7 +50,8 @@ class TransformedModel(Model):
 
     def forward(self, numeric, hashes):
         logits = super().forward(numeric, hashes)
-        return eval(self.output, {"torch": torch, "logits": logits})
+        names = {"torch": torch, "logits": logits, "numeric": numeric, "shift": self.shift}
+        return eval(self.output, names)
 
 
 def build_model(summary, is_scaled=False, positive_weight=1.0, mask_kind=None, output=None):
@@ -63,7 +64,12 @@ def build_model(summary, is_scaled=False, positive_weight=1.0, mask_kind=None, o
 def train_module(directory, **arguments):
     (directory / "shifted_model.py").write_text(SOURCE)
     job = create_job(generate_days(0, 14), generate_day(14))
-    job["data"]["segments"] = ["id_0"]
+    if "output" in arguments:
+        job["data"] |= {
+            "categorical": FEATURES[:-1],
+            "numeric": FEATURES[-1:],
+            "segments": ["id_0"],
+        }
     job["model"] = {
         "type": "torch",
         "builder": "shifted_model:build_model",
@@ -107,10 +113,11 @@ def check_metrics(metrics, predictions, labels, tolerance=1e-4):
     ("output", "has_intercept"),
     [
         ("logits.clamp(min=-2.3)", True),
-        ("logits.clamp(-2.6, 3)", True),
+        ("logits.clamp(-2.6, 3).squeeze()", True),
         ("torch.logit(logits.sigmoid(), eps=0.08)", True),
-        ("logits.clamp(-30, 30)", True),
-        ("torch.maximum(logits, (logits - 2.3) / 2)", False),
+        ("30 * torch.tanh(logits / 30)", True),
+        ("logits - 95 * numeric.frac().ceil()", True),  # Only the probe's rows have fractions.
+        ("torch.where(numeric > 25, logits - shift - 2, logits)", False),
     ],
 )
 def test_metrics_are_those_of_the_export(tmp_path, output, has_intercept):
