@@ -11,6 +11,8 @@ of an integer. A decision for the whole column was rejected, since it would depe
 was tried first, but short text ids then missed their text.
 
 **Open:** Two binary integers that spell the same text, such as `ABCDEFG` before a NUL and before a space, are one key. Up to 4 bytes
-with spaces do not match their text. Both have expected failures beside the test.
+with spaces do not match their text. Both have expected failures beside the test. No hash of single values can fix the
+first: both paddings must equal the text `ABCDEFG`, and so each other. Trimming short values would merge more 4-byte integers in the
+same way. Only the whole column tells text from integers, and a source must hash its keys before any other has read its own.
 
 **Test:** `tests/data/join/test_row_keys.py::test_binary_integers_have_distinct_keys`

@@ -9,7 +9,8 @@ had held out.
 division into files.
 
 **Fix:** A new `HoldoutKey` lists the numeric fields in `value_keys`, and their float32 values are hashed. The cursor decodes
-those values for the hash and then drops them. Crosses of numeric fields are left out of the key, since they hash bins too. A
+those values, and keeps only their hash, so that a resident input needs 8 more bytes per row instead of twice its numeric columns.
+Crosses of numeric fields are left out of the key, since they hash bins too. A
 chain keeps its stored key, whose encoding is unchanged. With a new key, new bins no longer change the split digest.
 
 **Rejected, by reading:** Leaving numeric fields out makes different rows look like copies, and so do the fixed logarithmic
@@ -18,6 +19,8 @@ bins for a narrow range such as a latitude. Hashing values only for sampled inpu
 
 **Cost:** Each new job with a numeric feature and without `data.row_id` holds out other rows than before. Its numeric columns
 of Parquet and JSON are decoded through Arrow. Two copies of a row whose numeric values differ slightly are now two rows for the
-split, whereas they often shared a bin.
+split, whereas they often shared a bin. Reading a row of 13 numeric and 26 categorical fields took 433 to 497 ns of CPU time
+instead of 252 to 333 from CSV, and 820 to 1,048 instead of 545 to 664 from Parquet (measured on 1.5M rows, four alternating runs,
+on a loaded machine).
 
 **Test:** `tests/data/holdout/test_compacted_split.py`

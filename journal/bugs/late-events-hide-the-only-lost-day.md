@@ -15,7 +15,9 @@
 | The same with 5% | 186 | 151 |
 
 The rule still needs 30 missing events beyond ten times the remaining ones, by its lowest estimate, so rare events and a day without
-an earlier one stay hard.
+an earlier one stay hard. A fuzzer of whole jobs had 4 of 169 losses accepted. In each, the lost interval held almost all events of
+the stream, so that the rest equals a complete stream with a low rate. Ignoring a prediction from under 20 matches refused only
+one of them, and was not kept.
 
 **Cost:** A complete day with under a tenth of the traffic of both neighbors and of the other weeks is refused, because the job
 does not read the neighbors' rows. Empty files for its hours declare it complete.

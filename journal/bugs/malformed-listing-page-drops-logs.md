@@ -14,17 +14,18 @@ continues if it has more. That costs one request per listed directory. `prune --
 spec or control record before it deletes its marker or its inputs.
 
 An empty listing of input is repeated with boto3, whose response shows whether the page is a listing. That costs the client
-one request per empty directory and the import of boto3. If boto3 cannot connect, as to a store with a private certificate,
-`storage/listing_probe.py` signs the request with botocore and sends it with `urllib`, which trusts the system's certificates and reads
-no AWS configuration. If that fails too, the listing fails. The first fallback listed the parent directory, whose page could be
-malformed too. Walking up to the bucket's root would have refused an empty bucket.
+one request per empty directory and the import of boto3. That client now works where obstore does: it trusts the system's certificate
+file, and with explicit credentials it reads no profile. If it still cannot connect, as with only `SSL_CERT_DIR` or `ALL_PROXY`,
+the listing fails, and `AWS_CA_BUNDLE` or `HTTPS_PROXY` helps. The first fallback listed the parent directory, whose page could be
+malformed too. Walking up to the bucket's root would have refused an empty bucket. A second fallback, which sent a signed request
+with `urllib`, worked but was a third HTTP client.
 
 A registry confirms its last number with a GET of both copies of the next entry, and continues while one exists. That costs
 two requests per lookup. A read-only caller accepts a 403 for them, which S3 can return for an absent key.
 
 **Rejected:** Sending every listing with botocore's signer and HTTP session, and validating its XML, detected every
 malformed page. It needed its own selection of certificates and proxies, could not be tested on AWS, and added 0.12 s to
-each cold start on a loaded machine. boto3's client detects them too, but does not trust the system's certificates.
+each cold start on a loaded machine.
 
 The listings of runs and schedules that a command reports are confirmed like those of input.
 

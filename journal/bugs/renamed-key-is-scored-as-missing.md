@@ -10,7 +10,10 @@
 training rows lacked it. Refusing an absence from improbably many rows was tried and undone: the rows of an auction share
 their context, so 30 candidates of an anonymous user were refused.
 
-**Status:** open for a key that training lacked more often, because an export does not list the unused columns of training.
+**Status:** open for a key that training lacked more often, and no rule on a request can close it. The dict
+`{"ad": 1, "site_name": "a.com"}` is also a valid request that lacks a site and has an unrelated key, such as a referrer's name.
+A list of the unused columns of training would not tell the two apart, because requests usually have keys that no log has, such as
+a candidate's id. Nor would the value, since a referrer is one of the sites. Either rule would refuse ordinary requests.
 
 **Test:** `test_renamed_key_is_refused_although_training_had_nulls` in
 `tests/service/serving/test_request_invariance.py`.

@@ -37,6 +37,8 @@ CASES = [
     ("jsonl", {"filter": "length(query) > 2"}, False),
     ("jsonl", {"filter": "price > 1"}, True),
     ("jsonl", {"categorical": ["ad", "site"]}, True),
+    ("jsonl", {"categorical": ["ad", "page.kind"]}, False),
+    ("jsonl", {"categorical": ["ad", "page.site.size"]}, True),
     ("parquet", {"filter": "price > 1 AND length(query) > 2"}, False),
     ("parquet", {"filter": "list_has_any(tags, ['ab'])"}, True),
     ("parquet", {"categorical": ["ad", "items.first.size"]}, True),
@@ -50,7 +52,8 @@ def submit_earlier_run(file_format, keys, monkeypatch):
     if file_format == "csv":
         csv.write_csv(table, path)
     elif file_format == "jsonl":
-        table.to_pandas().to_json(path, orient="records", lines=True)
+        pages = [{"kind": row["ad"], "site": {"size": row["ad"]}} for row in ROWS]
+        table.to_pandas().assign(page=pages).to_json(path, orient="records", lines=True)
     else:
         map_type = pa.map_(pa.string(), pa.struct({"size": pa.int64()}))
         items = pa.array([[("first", {"size": row["ad"]})] for row in ROWS], map_type)

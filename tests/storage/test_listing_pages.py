@@ -2,15 +2,17 @@
 
 import asyncio
 import re
+import ssl
 import threading
 from contextlib import contextmanager, nullcontext
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
-from botocore.exceptions import SSLError
+import trustme
 
 import scatterfit
 from scatterfit.config.platform import StoreConfig
@@ -39,10 +41,12 @@ class ListingHandler(BaseHTTPRequestHandler):
         body += f"<IsTruncated>{str(end < len(entries)).lower()}</IsTruncated>"
         if end < len(entries):
             body += f"<NextContinuationToken>{page + 1}-{end}</NextContinuationToken>"
+        content = self.server.alter_page(query, f"<ListBucketResult>{body}</ListBucketResult>")
         self.send_response(200)
+        if isinstance(self.connection, ssl.SSLSocket):  # Closing it does not end a body cleanly.
+            self.send_header("Content-Length", str(len(content)))
         self.end_headers()
-        body = f"<ListBucketResult>{body}</ListBucketResult>"
-        self.wfile.write(self.server.alter_page(query, body).encode())
+        self.wfile.write(content.encode())
 
     def iterate_entries(self, query):
         prefix = query.get("prefix", "")
@@ -59,13 +63,16 @@ class ListingHandler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def connect_store(keys, page_sizes, alter_page=lambda query, body: body):
+def connect_store(keys, page_sizes, alter_page=lambda query, body: body, tls_context=None):
     with ThreadingHTTPServer(("127.0.0.1", 0), ListingHandler) as server:
+        if tls_context:
+            server.socket = tls_context.wrap_socket(server.socket, server_side=True)
         server.keys = keys
         server.page_sizes = page_sizes
         server.alter_page = alter_page
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
-        config = StoreConfig(buckets=("bucket",), endpoint=f"http://127.0.0.1:{server.server_port}")
+        endpoint = f"{'https' if tls_context else 'http'}://127.0.0.1:{server.server_port}"
+        config = StoreConfig(buckets=("bucket",), endpoint=endpoint)
         try:
             yield S3Store(config, generate_credentials())
         finally:
@@ -132,12 +139,14 @@ def test_malformed_first_page_does_not_hide_the_log_of_a_table(kind, fault_count
                 asyncio.run(listing)
 
 
-def test_empty_listing_is_accepted_if_boto3_distrusts_the_certificate(monkeypatch):
-    def refuse_certificate(_, request):
-        raise SSLError(endpoint_url=request.url, error="certificate verify failed")
-
-    monkeypatch.setattr("botocore.httpsession.URLLib3Session.send", refuse_certificate)
-    with connect_store(["logs/day/1"], [1000]) as store:
+def test_listing_is_confirmed_under_a_private_certificate_that_the_system_trusts(monkeypatch):
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path("authority.pem")
+    monkeypatch.setenv("SSL_CERT_FILE", str(Path("authority.pem").absolute()))
+    monkeypatch.delenv("AWS_CA_BUNDLE", raising=False)
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    authority.issue_cert("127.0.0.1").configure_cert(context)
+    with connect_store(["logs/day/1"], [1000], tls_context=context) as store:
         assert list_input_keys(store, "logs/day/") == ["logs/day/1"]
 
 
@@ -148,7 +157,7 @@ def test_empty_listing_is_accepted_if_boto3_rejects_a_setting(monkeypatch, name,
         assert list_input_keys(store, "logs/day/") == ["logs/day/1"]
 
 
-def test_malformed_first_page_is_detected_without_boto3(monkeypatch):
+def test_malformed_first_page_is_detected_despite_an_absent_profile(monkeypatch):
     def alter_page(query, body):
         return MALFORMED_PAGES["error"](body) if query["prefix"] == "table/_delta_log/" else body
 
@@ -181,7 +190,9 @@ def test_directories_are_listed_across_pages(foreign_keys):
         assert asyncio.run(store.list_directories(Location("bucket", "runs/"))) - {""} == names
 
 
-def test_malformed_pages_of_a_directory_and_its_parent_are_detected_without_boto3(monkeypatch):
+def test_malformed_pages_of_a_directory_and_its_parent_are_detected(
+    monkeypatch,
+):
     monkeypatch.setenv("AWS_PROFILE", "absent")
     with connect_store(["logs/day/1"], [1000], lambda _, b: MALFORMED_PAGES["error"](b)) as store:
         client = StoreClient(store, Random(0), retry_timeout_seconds=0)
@@ -189,7 +200,7 @@ def test_malformed_pages_of_a_directory_and_its_parent_are_detected_without_boto
             asyncio.run(client.list_objects(Location("bucket", "logs/day/")))
 
 
-def test_empty_bucket_is_confirmed_without_boto3(monkeypatch):
+def test_empty_bucket_is_confirmed_despite_an_absent_profile(monkeypatch):
     monkeypatch.setenv("AWS_PROFILE", "absent")
     with connect_store([], [1000]) as store, confirm_listings():
         assert asyncio.run(store.list_objects(Location("bucket", "runs/"))) == []

@@ -236,6 +236,8 @@ class RowBatch:
     """The same shape, only for evaluation: the index of each hash among `SegmentColumn.hashes`."""
     split_hashes: "NDArray[np.uint64] | None" = None
     """Shape (row_count,), from the reader: `data.holdout_fraction` holds out the lowest ones."""
+    value_hashes: "NDArray[np.uint64] | None" = None
+    """Shape (row_count,), from the reader: the hash of the fields of `HoldoutKey.value_keys`."""
     has_members: "NDArray[np.bool_] | None" = None
     """Whether each row has a value in each of `FeatureSpec.cross_only_names`, if there are any."""
     label_flags: "NDArray[np.uint8] | None" = None

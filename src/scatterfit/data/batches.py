@@ -25,6 +25,7 @@ _ROW_ARRAY_NAMES = (
     "segment_indices",
     "has_members",
     "split_hashes",
+    "value_hashes",
     "positions",
     "row_keys",
     "time_ranks",

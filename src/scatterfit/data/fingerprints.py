@@ -27,15 +27,23 @@ def compute_fingerprints(
 def compute_key_fingerprints(
     batch: RowBatch, features: FeatureSpec, key: HoldoutKey
 ) -> Fingerprints:
-    """Hash the fields of `key`. With `key.value_keys`, `batch` must have `numeric_values`."""
+    """Hash the fields of `key`. Its `value_keys` need `value_hashes` or `numeric_values`."""
     fingerprints = compute_fingerprints(batch, features, set(key.hash_keys))
-    if not key.value_keys:
+    if not (key.value_keys and batch.row_count):
         return fingerprints
+    if batch.value_hashes is None:
+        return fingerprints + hash_numeric_values(batch, features, key.value_keys)
+    return fingerprints + batch.value_hashes
+
+
+def hash_numeric_values(
+    batch: RowBatch, features: FeatureSpec, value_keys: Collection[int]
+) -> Fingerprints:
+    """Hash each row's `numeric_values` of the fields with `value_keys`."""
     assert batch.numeric_values is not None
     values = batch.numeric_values + np.float32(0)  # Zero and NaN each get one bit pattern.
     values[np.isnan(values)] = np.nan
-    multipliers = _compute_multipliers(features, set(key.value_keys))
-    return fingerprints + _hash_rows(values.view(np.uint32), multipliers)
+    return _hash_rows(values.view(np.uint32), _compute_multipliers(features, set(value_keys)))
 
 
 def _compute_multipliers(

@@ -17,11 +17,7 @@ from scatterfit.core.schedule import Interval
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
-from scatterfit.data.holdout.split_cursor import (
-    hash_as_one_sequence,
-    open_split_cursor,
-    request_split_values,
-)
+from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_split_cursor
 from scatterfit.data.labels.cursors import OpenCursor, open_label_cursor
 from scatterfit.data.labels.labelling_source import find_labelling_source
 from scatterfit.data.order.alignment import list_file_ends, locate_task
@@ -202,8 +198,6 @@ class RowReader:
         """Other features may find other rows malformed."""
         if dataset.order.sorts_by_time:
             request = request._replace(columns=request.columns._replace(has_times=True))
-        if dataset.is_exact and dataset.is_resident:
-            request = request_split_values(request)
         self._columns = request.columns
         self.dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)

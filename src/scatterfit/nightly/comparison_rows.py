@@ -18,7 +18,6 @@ from scatterfit.data.holdout.split import (
     limit_held_out,
     select_held_out,
 )
-from scatterfit.data.holdout.split_cursor import drop_split_values, request_split_values
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
@@ -144,13 +143,10 @@ class _Sampler:
 
     def _iterate_rows(self, set_index: int, ranges: list[FileRange]) -> Iterator[RowBatch]:
         hasher = self._hashers[set_index]
-        request = self._requests[set_index]
-        read_request = request_split_values(request) if hasher else request
-        for part, batches in self._iterate_ranges(read_request, ranges):
+        for part, batches in self._iterate_ranges(self._requests[set_index], ranges):
             if hasher:
                 fraction = self._dataset.files[part.file_index].max_holdout_fraction
-                for batch in map(hasher.add_hashes, batches):
-                    yield limit_held_out(drop_split_values(request, batch), fraction)
+                yield from (limit_held_out(hasher.add_hashes(batch), fraction) for batch in batches)
             elif self._dataset.is_exact:
                 yield from batches
             else:

@@ -51,10 +51,13 @@ def _has_changed_reader(source: Dataset | KeyInput) -> bool:
     keys = (fold_name(key) for file in source.files for key in parse_partitions(file.name))
     if "jsonl" in formats and not names.isdisjoint(keys):
         return True
+    has_deep_names = any(name.count(".") > 1 for name in names)
+    if "jsonl" in formats and has_deep_names:  # A key with dots was no parent.
+        return True
     if (features := config.features) is None:
         return False
     has_maps = any("MAP" in path.split(".") for path in features.object_paths)
-    if has_maps and any(name.count(".") > 1 for name in names):
+    if has_maps and has_deep_names:
         return True
     return any(_has_changed_expression_input(features, name) for name in formats)
 

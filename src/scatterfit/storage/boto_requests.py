@@ -1,7 +1,9 @@
 """S3 requests that obstore cannot send. boto3 is imported at the first one."""
 
 import functools
+import os
 import re
+import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, NoReturn, TypeVar
@@ -26,6 +28,12 @@ TRANSIENT_CODES = (
 """The codes of status 400 for a request body that arrived late, truncated or altered."""
 TRANSIENT_STATUSES = (408, 499)
 """MinIO answers 499 if a proxy closes its side of the connection before the response."""
+_UNCONFIGURED_SESSION_VARIABLES = {
+    "profile": (None, None, None, None),
+    "config_file": (None, None, os.devnull, None),
+    "credentials_file": (None, None, os.devnull, None),
+}
+"""Each is a default without a key in a file and without an environment variable."""
 _BAD_REQUEST = re.compile(r"status code: 400 |An error occurred \(400\)")
 """In the messages of obstore and of boto3."""
 _ERROR_TYPES: dict[int, type[errors.StoreError]] = {
@@ -49,12 +57,11 @@ class BotoRequests:
         self._credentials = credentials or read_environment_credentials()
         self._connection_count = connection_count
         self._user_agent = user_agent
-        self._unreachable_buckets: set[str] = set()
         self._get_boto_client = functools.cache(self._create_boto_client)
 
     async def send_request(self, operation: str, bucket: str, **parameters: Any) -> Any:
         method = getattr(self._get_boto_client(self._config.get_endpoint(bucket)), operation)
-        location = Location(bucket, parameters.get("Key", ""))
+        location = Location(bucket, parameters.get("Key", parameters.get("Prefix", "")))
         return await call_in_thread(location, lambda: method(Bucket=bucket, **parameters))
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
@@ -62,30 +69,12 @@ class BotoRequests:
         with translate_errors(prefix):
             return await self._list_pages(prefix)
 
-    async def is_listing_empty(self, prefix: Location) -> bool | None:
-        """Return whether the first page of `prefix` is a well-formed listing without objects.
-
-        None if boto3 cannot connect: it has other settings, certificates and proxies than obstore.
-        """
-        from botocore import exceptions
-
-        if prefix.bucket in self._unreachable_buckets:
-            return None
-        try:
-            client = self._get_boto_client(self._config.get_endpoint(prefix.bucket))
-        except exceptions.BotoCoreError:
-            return None
-
-        def is_empty() -> bool | None:
-            try:
-                page = client.list_objects_v2(Bucket=prefix.bucket, Prefix=prefix.key)
-            except exceptions.ConnectionError:
-                self._unreachable_buckets.add(prefix.bucket)
-                return None
-            keys = (item["Key"] for item in page.get("Contents", []))
-            return "IsTruncated" in page and all(key.endswith("/") for key in keys)
-
-        return await call_in_thread(prefix, is_empty)
+    async def is_listing_empty(self, prefix: Location) -> bool:
+        """Return whether the first page of `prefix` is a well-formed listing without objects."""
+        with translate_errors(prefix):  # The client's creation can fail too.
+            page = await self.send_request("list_objects_v2", prefix.bucket, Prefix=prefix.key)
+        keys = (item["Key"] for item in page.get("Contents", []))
+        return "IsTruncated" in page and all(key.endswith("/") for key in keys)
 
     async def _list_pages(self, prefix: Location) -> list[ObjectInfo]:
         objects: list[ObjectInfo] = []
@@ -105,15 +94,20 @@ class BotoRequests:
     def _session(self) -> Any:
         """Shared by all endpoints, since each session parses the service model for 0.1 s."""
         import boto3  # This takes 0.2 s, which a job with small files does not spend.
+        import botocore.session
 
-        keys = structs.asdict(self._credentials) if self._credentials else {}
-        return boto3.Session(**{f"aws_{name}": value for name, value in keys.items()})
+        if not self._credentials:
+            return boto3.Session()
+        # Like obstore, a client with its own credentials reads no profile and no shared file.
+        session = botocore.session.Session(_UNCONFIGURED_SESSION_VARIABLES)
+        keys = {f"aws_{name}": value for name, value in structs.asdict(self._credentials).items()}
+        return boto3.Session(botocore_session=session, **keys)
 
     def _create_boto_client(self, endpoint: str | None) -> Any:
         from botocore.config import Config
 
         config = Config(
-            retries={"total_max_attempts": 1},
+            retries={"total_max_attempts": 1, "mode": "legacy"},
             user_agent_extra=self._user_agent,
             max_pool_connections=self._connection_count,
             proxies={} if is_loopback_endpoint(endpoint) else None,
@@ -125,9 +119,16 @@ class BotoRequests:
             },
         )
         region = self._config.region
-        client = self._session.client("s3", region, endpoint_url=endpoint, config=config)
+        client = self._session.client(
+            "s3", region, endpoint_url=endpoint, config=config, verify=_find_certificate_file()
+        )
         client.meta.events.register("after-call.s3", _mark_truncated_request)
         return client
+
+
+def _find_certificate_file() -> str | None:
+    """Return the system's certificates, which obstore trusts, unless `AWS_CA_BUNDLE` is set."""
+    return os.environ.get("AWS_CA_BUNDLE") or ssl.get_default_verify_paths().cafile
 
 
 def _mark_truncated_request(http_response: Any, parsed: dict[str, Any], **_: Any) -> None:

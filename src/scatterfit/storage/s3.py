@@ -6,7 +6,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
-from functools import cache, partial
+from functools import cache
 from itertools import chain
 from typing import TYPE_CHECKING
 
@@ -17,7 +17,7 @@ from obstore import exceptions
 from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import map_concurrently, run_in_daemon_thread
+from scatterfit.core.concurrency import map_concurrently
 from scatterfit.storage.bodies import allocate_body
 from scatterfit.storage.boto_requests import (
     TRANSIENT_CODES,
@@ -296,23 +296,13 @@ class S3Store:
         with _translate_errors(prefix):
             path = _validate_key(prefix.key.removesuffix("/")) if prefix.key else None
             listing = await _list_tree(self._get_client(prefix.bucket), path, LISTING_CONCURRENCY)
-        if not listing and CONFIRMS_LISTING_END.get() and not await self._is_empty(prefix):
+        is_unconfirmed = not listing and CONFIRMS_LISTING_END.get()
+        if is_unconfirmed and not await self._boto_requests.is_listing_empty(prefix):
             raise errors.StoreUnavailableError(
                 f"s3://{prefix.bucket}/{prefix.key}: the first page of the listing is malformed"
             )
         # obstore strips the slash of a directory marker, which leaves it outside its own prefix.
         return [_convert_metadata(m) for m in listing if m["path"].startswith(prefix.key)]
-
-    async def _is_empty(self, prefix: Location) -> bool:
-        """Confirm an empty listing with a client that shows whether the page is well-formed."""
-        is_empty = await self._boto_requests.is_listing_empty(prefix)
-        if is_empty is not None:
-            return is_empty
-        from scatterfit.storage.listing_probe import probe_empty_listing
-
-        return await run_in_daemon_thread(
-            partial(probe_empty_listing, self._config, self._credentials, prefix)
-        )
 
     async def _write_object(self, location: Location, data: Body, is_exclusive: bool) -> None:
         parts = list_body_parts(data)

@@ -70,6 +70,13 @@ def test_an_error_names_the_cause(arguments, message):
         join_events(**arguments)
 
 
+def test_events_in_the_future_that_move_the_default_cutoff_are_refused_with_its_key():
+    times = TIMES + 10**6 + (IDS % 200 == 0) * 400 * 24 * HOUR
+    with pytest.raises(InvalidInputError, match=r"set data\.label_cutoff to that time .* 2027-04"):
+        join_events(HOURS < 70, times=times)
+    assert join_events(HOURS < 70, times=times, label_cutoff="2026-03-03T22:00Z").event_count
+
+
 @pytest.mark.parametrize(
     ("arguments", "unmatched_count"),
     [

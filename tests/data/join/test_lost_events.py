@@ -167,6 +167,17 @@ def test_a_gap_after_the_last_selected_row_is_refused():
         join_streams(lose_events(streams, 30 * 3600, 33 * 3600, "removed"))
 
 
+def test_a_stream_that_ends_days_before_its_cutoff_is_refused_for_the_rows_of_its_first_day():
+    random = np.random.default_rng(0)
+    times = random.uniform(0, 2 * DAY, 11_000)
+    ids = np.flatnonzero(random.random(len(times)) < 0.1)
+    event_times = times[ids] + random.exponential(80_000, len(ids))
+    streams = Streams(times, times < DAY, ids, event_times, 7 * DAY, 10 * DAY)
+    join_streams(select_events(streams, event_times < streams.end_time))
+    with pytest.raises(InvalidInputError, match=r"is missing the events .* data\.label_cutoff"):
+        join_streams(select_events(streams, event_times < 2 * DAY))
+
+
 def test_late_events_do_not_hide_a_gap():
     streams = generate_steady_streams()
     is_kept = (streams.event_times // 3600 != 30) | (streams.event_ids % 25 == 0)
@@ -317,6 +328,28 @@ def test_ids_that_have_lost_their_sign_in_one_stream_are_refused(convert_ids, st
     join_ids(ids, ids)
 
 
+@pytest.mark.parametrize("modulus", [16, 20, 100])
+def test_rows_that_were_sampled_by_their_exact_ids_are_accepted(modulus):
+    streams = generate_steady_streams()
+    ids = np.random.default_rng(1).integers(2**60, 2**63, len(streams.row_times))
+    is_kept = ids % modulus == 0
+    times = streams.row_times[is_kept]
+    sampled = streams._replace(row_times=times, is_selected=times >= 0)
+    counts = join_streams(sampled._replace(event_ids=ids[streams.event_ids]), row_ids=ids[is_kept])
+    assert counts.labels["y"].unmatched_event_count == (~is_kept[streams.event_ids]).sum()
+
+
+@pytest.mark.parametrize("notation", ["{!r}", "{:.17g}", "{:.15g}", "{:.0f}"])
+@pytest.mark.parametrize("bit_count", [55, 63])
+def test_ids_in_any_notation_of_a_double_are_refused(notation, bit_count):
+    streams = generate_steady_streams()
+    ids = np.random.default_rng(1).integers(2**53, 2**bit_count - 10**5, len(streams.row_times))
+    texts = map(notation.format, ids[streams.event_ids].astype(float).tolist())
+    rounded_ids = np.array([int(Decimal(text)) for text in texts])
+    with pytest.raises(InvalidInputError, match=r"key 'id' (has lost digits|matches almost)"):
+        join_streams(streams._replace(event_ids=rounded_ids), row_ids=ids)
+
+
 def test_snowflake_ids_are_refused_only_if_they_are_rounded():
     streams = generate_steady_streams()
     random = np.random.default_rng(1)
@@ -350,6 +383,18 @@ def test_long_delays_do_not_hide_an_earlier_time_zone(hour_count):
     streams = generate_steady_streams(mean_delay=DAY)._replace(window=2 * DAY)
     with pytest.raises(InvalidInputError, match="time zones"):
         join_streams(streams._replace(event_times=streams.event_times - 3600 * hour_count))
+
+
+@pytest.mark.parametrize("hour_count", [1, 2, 8])
+def test_wrong_clocks_among_slow_conversions_are_told_from_a_time_zone(hour_count):
+    streams = generate_steady_streams(mean_delay=250_000)
+    streams = streams._replace(window=7 * DAY, end_time=12 * DAY)
+    offsets = np.random.default_rng(1).uniform(0, 2 * DAY, len(streams.event_ids))
+    early_times = streams.row_times[streams.event_ids] - offsets
+    times = np.where(streams.event_ids % 70 == 0, early_times, streams.event_times)
+    join_streams(streams._replace(event_times=times))
+    with pytest.raises(InvalidInputError, match="time zones"):
+        join_streams(streams._replace(event_times=times - 3600 * hour_count))
 
 
 @pytest.mark.parametrize("mean_delay", [40, DAY])

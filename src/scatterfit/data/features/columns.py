@@ -89,7 +89,7 @@ def remove_fields(config: DataConfig) -> DataConfig:
         crosses=(),
         segments=(),
         holdout_fraction=None,
-        features=replace(get_features(config), fields=()),
+        features=replace(get_features(config), fields=(), holdout_key=None),
     )
 
 

@@ -89,7 +89,7 @@ class RowSplitter:
         if self._holdout_fraction:
             is_evaluated = select_held_out(batch, self._plan.evaluated_fraction)
             is_trained = ~select_held_out(batch, self._holdout_fraction)
-            batch = dataclasses.replace(batch, split_hashes=None)
+            batch = dataclasses.replace(batch, split_hashes=None, value_hashes=None)
             if self.is_first_epoch:
                 _append_rows(self._holdout, batch, np.flatnonzero(is_evaluated))
             batch = count_dropped_rows(select_rows(batch, np.flatnonzero(is_trained)), batch)

@@ -26,46 +26,46 @@ def open_split_cursor(
 ) -> Cursor:
     """Like `open_cursor`. Batches have `split_hashes` if the request holds out rows."""
     if not _is_split(request):
-        return open_cursor(content, request, start, end)
+        return _open_value_cursor(content, request, start, end)
     if request.columns.features.holdout_key == ROW_ID_KEY and request.config.row_id:
         columns = request.columns._replace(has_row_keys=True)
         cursor = open_cursor(content, request._replace(columns=columns), start, end)
         return MappedCursor(cursor, partial(_hash_row_ids, file, request))
-    cursor = open_cursor(content, request_split_values(request), _get_block_start(start), end)
-    return MappedCursor(_SplitCursor(cursor, request, file), partial(drop_split_values, request))
+    cursor = _open_value_cursor(content, request, _get_block_start(start), end)
+    return _SplitCursor(cursor, request, file)
 
 
-def request_split_values(request: RowRequest) -> RowRequest:
-    """Return `request` with the `numeric_values` that `SplitHasher` needs, if it needs any."""
-    key = request.columns.features.holdout_key
-    if not (key and key.value_keys):
-        return request
-    options = structs.replace(request.columns.options, has_numeric_values=True)
-    return request._replace(columns=request.columns._replace(options=options))
+def _open_value_cursor(content: Content, request: RowRequest, start: int, end: int) -> Cursor:
+    """Like `open_cursor`. Batches have `value_hashes` if the holdout key needs them."""
+    features = request.columns.features
+    if not (value_keys := features.holdout_key and features.holdout_key.value_keys):
+        return open_cursor(content, request, start, end)
+    options = request.columns.options
 
+    def hash_values(batch: RowBatch) -> RowBatch:
+        from scatterfit.data.fingerprints import hash_numeric_values
 
-def drop_split_values(request: RowRequest, batch: RowBatch) -> RowBatch:
-    """Return a batch of `request_split_values(request)` with the columns of `request`."""
-    has_values = request.columns.options.has_numeric_values
-    return batch if has_values else replace(batch, numeric_values=None)
+        hashes = hash_numeric_values(batch, features, value_keys)
+        values = batch.numeric_values if options.has_numeric_values else None
+        return replace(batch, value_hashes=hashes, numeric_values=values)
+
+    columns = request.columns._replace(options=structs.replace(options, has_numeric_values=True))
+    cursor = open_cursor(content, request._replace(columns=columns), start, end)
+    return MappedCursor(cursor, hash_values)
 
 
 def hash_as_one_sequence(
     rows: RowBatch, request: RowRequest, files: Sequence[InputFile], row_counts: Sequence[int]
 ) -> RowBatch:
-    """Return all `rows` of a small input with hashes that depend on neither format nor files.
-
-    `rows` have the columns of `request_split_values(request)`, and the result those of `request`.
-    """
+    """Return all `rows` of a small input with hashes that depend on neither format nor files."""
     if not _is_split(request):
-        return drop_split_values(request, rows)
+        return rows
     import numpy as np
 
     from scatterfit.data.holdout.split import SplitHasher, limit_held_out
 
     max_fractions = np.repeat([file.max_holdout_fraction for file in files], row_counts)
-    rows = SplitHasher(request.columns.features).add_hashes(rows)
-    return limit_held_out(drop_split_values(request, rows), max_fractions)
+    return limit_held_out(SplitHasher(request.columns.features).add_hashes(rows), max_fractions)
 
 
 def _hash_row_ids(file: InputFile, request: RowRequest, batch: RowBatch) -> RowBatch:

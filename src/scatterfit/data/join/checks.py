@@ -22,6 +22,9 @@ MAX_EARLY_SHARE = 0.25
 MAX_SHIFTED_SHARES = (0.005, 0.05)
 """Another time zone moves at least the prompt events before their rows, whereas wrong clocks move
 few. The limit is therefore half of the prompt rows' share, within these bounds."""
+MIN_ONSET_FACTOR = 4
+"""In the right zone, events become this much more frequent at their rows' times. Another zone
+moves that onset, so with it the upper bound applies."""
 MIN_UNIT_DIFFERENCE = 3 * 365 * 24 * HOUR
 
 
@@ -80,6 +83,9 @@ def check_delays(config: DataConfig, name: str, parts: Sequence[LabelSummary]) -
         times = [part.times for part in parts if part.times]
         prompt_count = sum(part.prompt_row_count for part in times)
         limit = matched_count * np.clip(prompt_count / matched_count / 2, *MAX_SHIFTED_SHARES)
+        barely_early_count = sum(part.barely_early_row_count for part in times)
+        if prompt_count >= MIN_JUDGED_ROW_COUNT + MIN_ONSET_FACTOR * barely_early_count:
+            limit = matched_count * MAX_SHIFTED_SHARES[1]
         is_early |= sum(part.shifted_row_count for part in times) >= max(
             MIN_JUDGED_ROW_COUNT, limit
         )

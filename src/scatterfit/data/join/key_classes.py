@@ -25,7 +25,7 @@ class KeyClasses(NamedTuple):
     """From 2^63."""
     large_count: int
     """Above 2^53 in magnitude, like those of the next two."""
-    odd_count: int
+    unrounded_count: int
     """No notation of a double gives such a key."""
     precise_count: int
     """No double has such a value."""
@@ -38,10 +38,20 @@ def count_key_classes(keys: NDArray[np.uint64]) -> KeyClasses:
         is_negative & (magnitudes > 2**32),
         ~is_negative & (magnitudes >= 2**63),
         large,
-        large & 1,
+        ~_may_be_rounded(large),
         large >> 53 >= large & -large,
     )
     return KeyClasses(*(int(np.count_nonzero(mask)) for mask in masks))
+
+
+def _may_be_rounded(magnitudes: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    """Return which are a double, or a double that is rounded to a power of ten in its text."""
+    doubles = magnitudes.astype(np.float64).clip(max=np.nextafter(2.0**64, 0)).astype(np.uint64)
+    distances = np.abs((magnitudes - doubles).view(np.int64))
+    is_rounded: NDArray[np.bool_] = distances == 0
+    for unit in (10, 100, 1000, 10_000):  # Doubles below 2^64 are at most 2,048 apart.
+        is_rounded |= (magnitudes % unit == 0) & (2 * distances <= unit)
+    return is_rounded
 
 
 def _has_matches_of_exact_ids(
@@ -101,11 +111,11 @@ def check_key_classes(
                     f"{counts.large_count:,} values above 2^53 have 63 bits, but those of "
                     f"{other_column} have 64, so half cannot match. Derive both in the same way"
                 )
-    comparisons = [(key, row_id, events.odd_count, rows.odd_count, events, rows)]
+    comparisons = [(key, row_id, events.unrounded_count, rows.unrounded_count, events, rows)]
     # The ids of the selected rows may differ from the others', as those of one server do.
     if not _has_matches_of_exact_ids(events, parts, own_event_count):
         comparisons += [
-            (row_id, key, rows.odd_count, events.odd_count, rows, events),
+            (row_id, key, rows.unrounded_count, events.unrounded_count, rows, events),
             (row_id, key, rows.precise_count, events.precise_count, rows, events),
         ]
     for column, other_column, count, other_count, counts, other_counts in comparisons:

@@ -21,6 +21,8 @@ MAX_BIN_DISTANCE = 1 << 18
 CONTEXT_HOUR_COUNT = 8 * 24
 """The events of so many hours before and after those of the selected rows show what is usual."""
 MIN_COMPLETE_SHARE = 2 / 3
+MIN_EXPOSED_SHARE = 0.1
+"""Limits the rate of a delay that only the oldest rows have reached before the stream's end."""
 
 
 def list_empty_hours(files: Sequence[InputFile], filled_indices: set[int]) -> list[int]:
@@ -92,8 +94,9 @@ def check_lost_events(
             "exclude the rows with data.filter"
         )
     bins = range(start, end)
+    last_event_bin = _find_quantile(events, 0.999)
     predicted, trained = _predict_matches(
-        [rows, trained_rows], delays, bins, range(min_delay, max_delay + 1)
+        [rows, trained_rows], delays, bins, range(min_delay, max_delay + 1), last_event_bin
     )
     predicted[np.isin(np.arange(start, end) * bin_size // HOUR, empty_hours)] = 0
     match_counts = _expand_counts(matches, start, end)
@@ -110,13 +113,19 @@ def check_lost_events(
     for find, description in ((find_gap, "match a row"), (find_stream_gap, "have a key")):
         if gap := find(padded[0], padded[1], padded[2], event_counts, hour_size):
             table = config.events[name]
+            advice = ""
+            if first + gap.bins.stop > _find_quantile(matches, 0.999):
+                advice = (
+                    ". If the stream ends there, set data.label_cutoff to that time instead of "
+                    f"{format_time(cutoff)}"
+                )
             raise InvalidInputError(
                 f"data.events.{name}.input is missing the events {describe_interval(gap, first)}: "
                 f"{gap.event_count:,} {description} where at least {gap.expected_count:,.0f} are "
                 "usual, so rows would wrongly get the label 0. Restore their files, check their "
                 f"key {table.key!r} and their time {table.time!r}, or exclude the rows with "
                 "data.filter. If no event is lost, add an empty file for each hour, whose path "
-                "states that hour and ends with a name such as empty.csv"
+                f"states that hour and ends with a name such as empty.csv{advice}"
             )
 
 
@@ -138,15 +147,18 @@ def _mark_complete_units(
 
 
 def _predict_matches(
-    selections: list[BinCounts], delays: BinCounts, bins: range, delay_bins: range
+    selections: list[BinCounts], delays: BinCounts, bins: range, delay_bins: range, last_bin: int
 ) -> list[Series]:
     """Return a series for each selection of rows, of which the first has all.
 
-    A delay's rate is that among the rows for which it ends before the end of `bins`.
+    A delay's rate is that among the rows for which it ends within `bins` and by `last_bin`, where
+    the stream ends. Otherwise a stream that ends early would lower its own prediction.
     """
     start, end = bins.start - delay_bins[-1], bins.stop - delay_bins.start
     row_counts = [_expand_counts(rows, start, end) for rows in selections]
-    exposures = np.cumsum(row_counts[0])[len(bins) - 1 :][::-1]
+    totals = np.cumsum(row_counts[0])
+    observed_totals = np.pad(totals, (max(0, bins.stop - 1 - last_bin), 0))[: len(totals)]
+    exposures = np.maximum(observed_totals, MIN_EXPOSED_SHARE * totals)[len(bins) - 1 :][::-1]
     rates = _expand_counts(delays, delay_bins.start, delay_bins.stop) / np.maximum(1, exposures)
     return [_convolve_series(counts, rates) for counts in row_counts]
 

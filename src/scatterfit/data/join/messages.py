@@ -62,6 +62,8 @@ class EventTimes(msgspec.Struct, array_like=True, kw_only=True):
     """The rows of `LabelSummary.early_row_count` for which a time zone can explain the event."""
     prompt_row_count: int
     """The rows whose first event is at most `MIN_ZONE_OFFSET` after them."""
+    barely_early_row_count: int = 0
+    """The shifted rows whose event is within the next `MIN_ZONE_OFFSET` before the others."""
 
 
 class LabelSummary(msgspec.Struct, array_like=True, kw_only=True):

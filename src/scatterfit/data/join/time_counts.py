@@ -114,6 +114,7 @@ class EventTimeCounter:
         delays.add_times((event_times - bin_starts)[is_known], self._bin_size)
         is_shifted = ~is_inside & (nearest_delays >= -MAX_ZONE_DIFFERENCE)
         is_prompt = (first_delays >= self._rule.lower) & (first_delays <= MIN_ZONE_OFFSET)
+        is_barely_early = is_shifted & (nearest_delays >= min_delay - MIN_ZONE_OFFSET)
         return EventTimes(
             bin_size=self._bin_size,
             rows=self._rows.encode_counts(),
@@ -124,4 +125,5 @@ class EventTimeCounter:
             delays=delays.encode_counts(),
             shifted_row_count=int(np.count_nonzero(is_shifted)),
             prompt_row_count=int(np.count_nonzero(is_prompt)),
+            barely_early_row_count=int(np.count_nonzero(is_barely_early)),
         )
