@@ -38,7 +38,8 @@ def open_split_cursor(
 def _open_value_cursor(content: Content, request: RowRequest, start: int, end: int) -> Cursor:
     """Like `open_cursor`. Batches have `value_hashes` if the holdout key needs them."""
     features = request.columns.features
-    if not (value_keys := features.holdout_key and features.holdout_key.value_keys):
+    value_keys = features.holdout_key and features.holdout_key.value_keys
+    if request.is_prediction or not value_keys:
         return open_cursor(content, request, start, end)
     options = request.columns.options
 
