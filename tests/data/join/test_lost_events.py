@@ -328,11 +328,13 @@ def test_ids_that_have_lost_their_sign_in_one_stream_are_refused(convert_ids, st
     join_ids(ids, ids)
 
 
-@pytest.mark.parametrize("modulus", [16, 20, 100])
-def test_rows_that_were_sampled_by_their_exact_ids_are_accepted(modulus):
+@pytest.mark.parametrize(
+    ("modulus", "share"), [(16, 1), (20, 1), (100, 1), (1, 0.1), (1, 0.25), (1, 0.45)]
+)
+def test_rows_that_were_sampled_by_their_exact_ids_are_accepted(modulus, share):
     streams = generate_steady_streams()
-    ids = np.random.default_rng(1).integers(2**60, 2**63, len(streams.row_times))
-    is_kept = ids % modulus == 0
+    ids = np.random.default_rng(1).integers(-(2**63), 2**63, len(streams.row_times))
+    is_kept = (ids % modulus == 0) & (ids.view(np.uint64) <= share * 2.0**64)
     times = streams.row_times[is_kept]
     sampled = streams._replace(row_times=times, is_selected=times >= 0)
     counts = join_streams(sampled._replace(event_ids=ids[streams.event_ids]), row_ids=ids[is_kept])

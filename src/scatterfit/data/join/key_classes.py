@@ -29,6 +29,8 @@ class KeyClasses(NamedTuple):
     """No notation of a double gives such a key."""
     precise_count: int
     """No double has such a value."""
+    high_count: int
+    """From 2^62 in magnitude."""
 
 
 def count_key_classes(keys: NDArray[np.uint64]) -> KeyClasses:
@@ -40,6 +42,7 @@ def count_key_classes(keys: NDArray[np.uint64]) -> KeyClasses:
         large,
         ~_may_be_rounded(large),
         large >> 53 >= large & -large,
+        large >> 62,
     )
     return KeyClasses(*(int(np.count_nonzero(mask)) for mask in masks))
 
@@ -69,12 +72,18 @@ def _count_matches(parts: Sequence[LabelSummary]) -> int:
 
 
 def _has_lost_top_bit(counts: KeyClasses, other_counts: KeyClasses) -> bool:
-    """Half of all random 64-bit ids are negative or from 2^63, unless `abs` or a mask applies."""
+    """Half of all random 64-bit ids are negative or from 2^63, unless `abs` or a mask applies.
+
+    The results are uniform below 2^63, unlike a sample of the ids below any other threshold.
+    """
     share, other_share = (
         (classes.signed_count + classes.unsigned_count) / max(1, classes.large_count)
         for classes in (counts, other_counts)
     )
     is_judged = min(counts.large_count, other_counts.large_count) >= 2 * MIN_KEY_COUNT
+    # The limit is 5 standard deviations. `large_count` lacks 1 in 1,024 of the lower half.
+    excess = abs(2 * counts.high_count - counts.large_count) - counts.large_count / 1024
+    is_judged &= excess < 5 * math.sqrt(counts.large_count)
     return is_judged and share < MAX_REMAINING_SHARE and abs(other_share - 1 / 2) < 1 / 8
 
 
@@ -109,7 +118,9 @@ def check_key_classes(
                 raise InvalidInputError(
                     f"{column} has lost its sign or its highest bit, as by abs(): its "
                     f"{counts.large_count:,} values above 2^53 have 63 bits, but those of "
-                    f"{other_column} have 64, so half cannot match. Derive both in the same way"
+                    f"{other_column} have 64, so half cannot match. Derive both in the same way. "
+                    "If the rows are a sample of the ids from 0 to 2^63, select those ids with "
+                    f"data.events.{name}.filter too"
                 )
     comparisons = [(key, row_id, events.unrounded_count, rows.unrounded_count, events, rows)]
     # The ids of the selected rows may differ from the others', as those of one server do.
