@@ -1,6 +1,7 @@
 """A schedule waits exactly while a usual partition or its marker is missing, in any layout."""
 
 import asyncio
+import os
 import random
 import shutil
 from pathlib import Path
@@ -13,10 +14,12 @@ from scatterfit.config.times import count_microseconds
 from scatterfit.errors import InvalidInputError
 from scatterfit.service.scheduling.completeness import check_input_complete
 from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
 from scatterfit.storage.s3 import S3Store
 from tests.minio import create_s3_client, start_minio
-from tests.nightly.idle_nights import get_date, write_rows
+from tests.nightly.idle_nights import draw_times, get_date, write_rows
 from tests.service.scheduling.test_complete_input import (
+    HIVE,
     RANGES,
     ScheduledJob,
     get_hour,
@@ -137,6 +140,75 @@ def test_feed_that_has_ended_is_awaited_at_most_once(last_day):
             scheduled.train_date(get_date(day + 1))
 
 
+@pytest.mark.parametrize("last_day", [0, 3])
+@pytest.mark.parametrize(
+    "keys",
+    [
+        RANGES | {"train_range": ["{date-9}", "{date-1}"]},
+        RANGES | {"train": ["logs/source=web", "logs/source=old"]},
+        {"train": "logs/source=*/dt={date-5..date-1}", "train_range": ["{date-5}", "{date}"]},
+    ],
+)
+def test_source_that_ended_before_the_first_run_is_not_awaited(keys, last_day):
+    scheduled = ScheduledJob(time="ts", **keys)
+    for source, day_count in (("web", 6), ("app", 6), ("old", last_day + 1)):
+        for day in range(day_count):
+            path = f"logs/source={source}/dt={get_date(day)}/part"
+            write_rows(path, draw_times(day, seed=ord(source[0])))
+    scheduled.train_date(get_date(5))
+    path = Path(f"logs/source=web/dt={get_date(5)}/part")
+    assert_waits_only_without(scheduled, get_date(6), path)
+
+
+@pytest.mark.parametrize("lagging", ["lagging", "lagging/dt={date-2}"])
+def test_source_that_lags_by_a_day_is_awaited_on_the_second_date(lagging):
+    train = [lagging.replace("lagging", "logs").replace("-2", "-1"), lagging]
+    scheduled = ScheduledJob(train=train, train_range=["{date-3}", "{date}"])
+    for day in (3, 4):
+        write_hours(range(0, 24 * day, 6))
+        write_hours(range(0, 24 * day - 24, 6), HIVE.replace("logs", "lagging"), 13)
+        if day == 3:
+            scheduled.train_date(get_date(day))
+    path = Path(f"lagging/dt={get_date(2)}/hour=18/part")
+    assert_waits_only_without(scheduled, get_date(4), path)
+
+
+@pytest.mark.parametrize("run_count", [0, 1, 2])
+def test_day_and_its_hours_stand_for_each_other(run_count):
+    scheduled = ScheduledJob(time="ts", **RANGES)
+    write_hours(range(5 * 24))
+    for day in range(5 - run_count, 5):
+        scheduled.train_date(get_date(day))
+    for day in range(4):
+        shutil.rmtree(f"logs/dt={get_date(day)}")
+        write_hours([24 * day], "logs/dt=%Y-%m-%d/compacted")
+    last_day = Path(f"logs/dt={get_date(4)}")
+    assert_waits_only_without(scheduled, get_date(5), last_day / "hour=23/part")
+    shutil.rmtree(last_day)
+    write_hours([24 * 4], "logs/dt=%Y-%m-%d/compacted")
+    assert_waits_only_without(scheduled, get_date(5), last_day / "compacted")
+
+
+def test_stray_file_of_a_day_does_not_stand_for_its_missing_hours():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    write_hours(range(24 + 16))
+    scheduled.train_date(get_date(1))
+    write_hours([24], "logs/dt=%Y-%m-%d/stray")
+    assert is_waiting(scheduled, get_date(2))
+
+
+def test_second_date_with_only_a_new_region_awaits_the_usual_ones():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    for region in ("eu", "us"):
+        write_hours([0, 24], f"logs/dt=%Y-%m-%d/region={region}/part")
+    scheduled.train_date(get_date(2))
+    write_hours([48], "logs/dt=%Y-%m-%d/region=unknown/part")
+    assert is_waiting(scheduled, get_date(3))
+    for region in ("eu", "us"):
+        write_hours([48], f"logs/dt=%Y-%m-%d/region={region}/part")
+    assert not is_waiting(scheduled, get_date(3))
+
+
 @pytest.mark.parametrize("layout", ["region=NAME", "NAME", "region=NAME/hour=%H"])
 def test_new_sibling_does_not_replace_a_missing_one_on_the_second_date(layout):
     scheduled = ScheduledJob(train="logs/dt={date-1}")
@@ -197,18 +269,41 @@ def test_hours_of_a_day_that_has_ended_in_an_eastern_zone_are_awaited():
     assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(2)}/hour=23/part"))
 
 
-BACKFILL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a backfill resembles logs of an eastern zone"
-)
+def write_hours_as_they_end(scheduled, hours, zone_offset, is_in_store, delayed_hours=()):
+    """Each file has the modification time at which its hour ends in UTC+`zone_offset`."""
+    write_hours(hours)
+    for hour in hours:
+        path = Path(get_hour(hour).strftime(HIVE))
+        time = get_hour(hour + 1 - zone_offset + 12 * (hour in delayed_hours)).timestamp()
+        os.utime(path, (time, time))
+        if is_in_store:
+            scheduled.platform.store_time = time
+            location = Location("toy", str(path))
+            asyncio.run(scheduled.connection.client.put(location, path.read_bytes()))
 
 
-@pytest.mark.parametrize("has_backfill", [False, pytest.param(True, marks=BACKFILL)])
-def test_future_hours_of_utc_logs_are_not_awaited_at_noon(has_backfill):
-    scheduled = ScheduledJob({"time": "12:00"}, train="logs/dt={date}")
-    write_hours(range(48 + 12))
+@pytest.mark.parametrize("root", ["", "s3://toy/"])
+@pytest.mark.parametrize("has_backfill", [False, True])
+def test_future_hours_of_utc_logs_are_not_awaited_at_noon(has_backfill, root, monkeypatch):
+    monkeypatch.setattr("tests.nightly.idle_nights.count_rows", lambda _: {})  # It reads no URL.
+    scheduled = ScheduledJob({"time": "12:00"}, train=root + "logs/dt={date}")
+    write_hours_as_they_end(scheduled, range(48 + 11), 0, bool(root))
     if has_backfill:
         scheduled.train_date(get_date(1))
+    assert is_waiting(scheduled, get_date(2))
+    write_hours_as_they_end(scheduled, [48 + 11], 0, bool(root))
     assert not is_waiting(scheduled, get_date(2))
+
+
+@pytest.mark.parametrize(
+    ("time", "zone_offset", "delayed_hours"),
+    [("16:00", 9, ()), ("16:00", 9, range(40, 48)), ("23:30", 1, ())],
+)
+def test_modification_times_of_an_eastern_zone_keep_its_hours_due(time, zone_offset, delayed_hours):
+    scheduled = ScheduledJob({"time": time}, train="logs/dt={date}")
+    write_hours_as_they_end(scheduled, range(72), zone_offset, False, delayed_hours)
+    scheduled.train_date(get_date(1))
+    assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(2)}/hour=23/part"))
 
 
 @pytest.mark.parametrize("publisher", ["a", "e"])
