@@ -12,11 +12,13 @@ from safetensors import safe_open
 
 import scatterfit
 from scatterfit.core.directory_locks import lock_directory
-from scatterfit.errors import StoreError
+from scatterfit.errors import StoreError, StoreUnavailableError
 from scatterfit.models.serving import replacement
+from scatterfit.models.serving.export_files import check_replaced_file
 from scatterfit.service import export_upload
 from scatterfit.service.connection import Connection
 from scatterfit.service.export_upload import ExportUpload
+from scatterfit.service.outputs import check_store_output
 from scatterfit.storage.memory import MemoryStore
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.serving.logs import export_model, force_table_shards
@@ -175,7 +177,9 @@ def test_export_after_a_killed_one_is_whole_and_deletes_its_files(exports, kille
             killed.task.cancel()
             name = destination.find_whole_model()
             expected = destination.files[name]["model.json"]
-            assert destination.read_files().get("model.json", expected) == expected
+            description = destination.read_files()["model.json"]
+            assert description in (expected, b'{"scatterfit_format_version": null}')
+            check_replaced_file("served", "model.json", description)
             await destination.start_export("small-1").send_requests()
             assert destination.find_whole_model(has_description=True) == "small-1"
             destination.time += export_upload.MARKER_LIFETIME_SECONDS + 1
@@ -208,7 +212,6 @@ def test_export_whose_marker_has_expired_is_not_committed(exports):
     asyncio.run(pause_for_a_day())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deletion is unconditional")
 def test_delayed_deletion_of_an_earlier_export_keeps_the_description(exports, monkeypatch):
     destination = Destination(exports)
     delete_keys = destination.store.delete
@@ -228,6 +231,42 @@ def test_delayed_deletion_of_an_earlier_export_keeps_the_description(exports, mo
 
     asyncio.run(deliver_deletions_late())
     assert destination.find_whole_model(has_description=True) == "small-1"
+
+
+def test_delayed_deletion_of_table_files_spares_a_later_export_of_their_model(exports, monkeypatch):
+    destination = Destination(exports)
+    delete_keys = destination.store.delete
+    delayed = []
+
+    async def delay_first_deletion(bucket, keys):
+        if not delayed and keys[0].endswith(".safetensors"):
+            delayed.append((bucket, keys))
+            raise StoreUnavailableError("the connection was reset")
+        await delete_keys(bucket, keys)
+
+    async def export_earlier_model_again():
+        await destination.reset_export("large-0")
+        monkeypatch.setattr(destination.store, "delete", delay_first_deletion)
+        await destination.start_export("large-1").send_requests()
+        await (exporter := destination.start_export("large-0")).send_requests()
+        await delete_keys(*delayed[0])
+        return "large-0" if exporter.has_succeeded() else "large-1"
+
+    expected = asyncio.run(export_earlier_model_again())
+    assert destination.find_whole_model(has_description=True) == expected
+
+
+def test_export_deletes_the_write_probe_of_a_killed_one(monkeypatch):
+    async def kill_process(*_):
+        raise SystemError
+
+    platform = ToyPlatform()
+    with monkeypatch.context() as patch, pytest.raises(SystemError):
+        patch.setattr(platform.store, "delete", kill_process)
+        asyncio.run(check_store_output(Connection(platform), "s3://toy/served"))
+    assert platform.store.objects
+    asyncio.run(check_store_output(Connection(platform), "s3://toy/served"))
+    assert not platform.store.objects
 
 
 def test_export_to_a_directory_excludes_another_between_its_renames(exports, monkeypatch):

@@ -59,7 +59,6 @@ def test_run_without_any_control_record_is_stalled_and_resumes():
     run.assert_reference_result(run.resume())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a reader marks a version")
 def test_deleted_newest_manifest_that_no_client_has_read_does_not_lower_the_version():
     run = SimulatedRun(ONE_LEVEL)
     run.wait_for_key("backups/commit-0004")

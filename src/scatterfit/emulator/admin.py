@@ -26,17 +26,21 @@ def fetch_report(
     run_id: str | None,
     report_type: type[_Report],
     timeout_seconds: float = 30,
+    body: bytes | None = None,
 ) -> _Report:
-    """Return the JSON report at `url` on `run_id`, or on all runs. No proxy is used."""
+    """Return the JSON report at `url` on `run_id`, or on all runs. No proxy is used.
+
+    With a `body`, the request is a POST, which must be idempotent.
+    """
     import botocore.auth
     import botocore.awsrequest
     import botocore.credentials
 
     query = "" if run_id is None else f"?run_id={quote(run_id, safe='')}"
-    request = botocore.awsrequest.AWSRequest("GET", url + query)
+    request = botocore.awsrequest.AWSRequest("POST" if body else "GET", url + query, data=body)
     key = botocore.credentials.Credentials(credentials.access_key_id, credentials.secret_access_key)
     botocore.auth.S3SigV4Auth(key, "s3", "us-east-1").add_auth(request)
-    signed_request = urllib.request.Request(request.url, headers=dict(request.headers))
+    signed_request = urllib.request.Request(request.url, body, headers=dict(request.headers))
 
     def fetch_once() -> _Report:
         with _get_opener().open(signed_request, timeout=timeout_seconds) as response:

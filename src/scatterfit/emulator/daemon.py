@@ -28,7 +28,7 @@ from scatterfit.emulator.functions.scheduler import WatchdogEvent
 from scatterfit.emulator.functions.server import FunctionServer
 from scatterfit.emulator.pidfd import open_pidfd
 from scatterfit.emulator.store import StoreSettings, create_bucket, start_store_server
-from scatterfit.emulator.store.revisions import UNCONFIRMED_FILE_NAME
+from scatterfit.emulator.store.revisions import UNCONFIRMED_FILE_NAME, MachineIdentity
 from scatterfit.errors import EmulatorError
 
 STORE_DIRECTORY_NAME = "store"
@@ -110,6 +110,7 @@ def open_store(
     address: tuple[str, int],
     on_exit: Callable[[], None],
     is_confirmed: bool = True,
+    identity: MachineIdentity | None = None,
 ) -> Iterator[StoreConfig]:
     """Run the store. If it exits by itself, call `on_exit`, and raise on leaving the context."""
     directory = emulator_directory / STORE_DIRECTORY_NAME
@@ -128,6 +129,7 @@ def open_store(
         host=address[0],
         port=address[1],
         process_count=config.store_process_count,
+        identity=identity,
     ) as server:
         exit_fd = open_pidfd(server.process.pid)
         asyncio.get_running_loop().add_reader(exit_fd, on_exit)

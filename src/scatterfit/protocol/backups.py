@@ -12,6 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Generic
 
+from scatterfit.core.concurrency import gather
 from scatterfit.errors import CorruptObjectError, StoreError, StoreUnavailableError
 from scatterfit.protocol.keys import RecordCopies
 from scatterfit.protocol.records import (
@@ -85,9 +86,12 @@ async def read_either_copy(
 
 
 async def create_both_copies(
-    client: StoreClient, copies: RecordCopies, record: Record
+    client: StoreClient, copies: RecordCopies, record: Record, marker: Location | None = None
 ) -> StoredRecord[Record]:
-    """Write `record` unless another writer was first, and return the record that counts."""
+    """Write `record` unless another writer was first, and return the record that counts.
+
+    The empty object `marker` is created together with the backup.
+    """
     record_type = type(record)
     data = encode_record(record)
     key = copies.primary.key
@@ -97,7 +101,8 @@ async def create_both_copies(
         stored = await wait_until_visible(
             client, lambda: read_either_copy(client, copies, record_type), key
         )
-    if await client.create(copies.backup, stored.data):
+    objects = {copies.backup: stored.data} | ({} if marker is None else {marker: b""})
+    if (await gather(client.create(*item) for item in objects.items()))[0]:
         return stored
     return await find_intact_copy(client, copies, record_type) or stored
 

@@ -114,7 +114,7 @@ class KeyLayout:
         )
 
     def get_read_marker(self, version: int) -> Location:
-        """Return the key which shows that a client has read the manifest of `version`."""
+        """Return the key which shows that the manifest of `version` was committed."""
         return self._get_record(f"read/{version:04}")
 
     def get_prune_marker(self, version: int) -> Location:

@@ -234,20 +234,23 @@ class Run:
     async def commit(self, manifest: Manifest) -> Commit:
         """Commit `manifest` unless its round is committed, and return the commit that counts."""
         copies = self.get_manifest_copies(manifest.round_index)
-        stored = await create_both_copies(self.client, copies, add_digest(manifest))
+        marker = self._get_version_marker(manifest.round_index)
+        stored = await create_both_copies(self.client, copies, add_digest(manifest), marker)
         commit = create_commit(stored.record, stored.checksum)
         self._add_commit(manifest.round_index, commit)
         return commit
 
     async def _preserve_commit(self, round_index: int, data: bytes) -> None:
-        """A version that was reported must stay, although its writer may have left no backup.
-
-        If both copies are deleted, the marker turns an older version into an error.
-        """
+        """A version that was reported must stay, although its writer may have left no backup."""
         objects = {self.get_manifest_copies(round_index).backup: data}
-        if self.topology.has_version(round_index) and not self.is_copy:
-            objects[self.keys.get_read_marker(round_index)] = b""
+        if marker := self._get_version_marker(round_index):
+            objects[marker] = b""
         await gather(try_create_object(self.client, *item) for item in objects.items())
+
+    def _get_version_marker(self, round_index: int) -> Location | None:
+        """If both copies of a manifest are deleted, this turns an older version into an error."""
+        is_marked = self.topology.has_version(round_index) and not self.is_copy
+        return self.keys.get_read_marker(round_index) if is_marked else None
 
     def _add_commit(self, round_index: int, commit: Commit) -> None:
         manifest = commit.manifest

@@ -33,6 +33,8 @@ MARKER_LIFETIME_SECONDS = 24 * 3600
 """The writer of an older marker counts as dead."""
 DELETION_TIMEOUT_SECONDS = 30.0
 DELETION_POLL_SECONDS = 0.5
+PENDING_DESCRIPTION = b'{"scatterfit_format_version": null}'
+"""The content of the description during a commit. A deletion could take effect much later."""
 
 MarkerKind = Literal["upload", "deletion"]
 
@@ -52,6 +54,9 @@ class ExportUpload:
     def __init__(self, connection: Connection, directory: Path, url: tuple[str, str]) -> None:
         self._client = connection.client
         self._uploader = connection.platform.create_uploader(connection.client)
+        self._replace_object = self._uploader.upload_object
+        if isinstance(self._uploader, ObjectReplacer):
+            self._replace_object = self._uploader.replace_object
         self._directory = directory
         self._url = url
 
@@ -60,7 +65,8 @@ class ExportUpload:
         names = {path.name for path in self._directory.glob(format_shard_name("*"))}
         markers = [await self._upload_shards(names)] if names else []
         has_replaced_shards = bool(_find_shard_names(await self._read_header()))
-        await self._client.delete([self._locate_file(DESCRIPTION_FILE_NAME)])
+        if await self._client.head(self._locate_file(DESCRIPTION_FILE_NAME)):
+            await self._replace_description(PENDING_DESCRIPTION)
         await self._upload_file(TENSOR_FILE_NAME)
         # After a failure the markers stay, because the tensor file may still arrive.
         await self._client.delete(markers)
@@ -91,15 +97,12 @@ class ExportUpload:
             if get_monotonic_time() >= deadline:
                 raise StoreError(
                     "another export is deleting table files of this model. Try again, and if that "
-                    f"export was killed, first delete s3://{marker.bucket}/{keys[0]}"
+                    f"export has ended, first delete s3://{marker.bucket}/{keys[0]}"
                 )
             await asyncio.sleep(DELETION_POLL_SECONDS)
 
     async def _update_description(self) -> None:
-        """Copy the description of whichever export was committed last.
-
-        The write is create-only, so a delayed one cannot replace that of a later export.
-        """
+        """Copy the description of whichever export was committed last."""
         location = self._locate_file(DESCRIPTION_FILE_NAME)
         while True:
             stored = await self._client.get(location)
@@ -108,12 +111,13 @@ class ExportUpload:
                 expected = header.metadata[METADATA_KEY].encode()
             except (msgspec.DecodeError, KeyError):
                 raise StoreError(f"another program has replaced {TENSOR_FILE_NAME}") from None
-            if stored is None:
-                await self._client.create(location, expected)
-            elif bytes(stored) == expected:
+            if stored is not None and bytes(stored) == expected:
                 return
-            else:
-                await self._client.delete([location])
+            await self._replace_description(expected)
+
+    async def _replace_description(self, content: bytes) -> None:
+        location = self._locate_file(DESCRIPTION_FILE_NAME)
+        await self._replace_object(location, len(content), lambda start, end: content[start:end])
 
     async def _delete_unused_shards(self) -> None:
         """This includes the table files of failed exports."""
@@ -126,8 +130,9 @@ class ExportUpload:
         names = names.difference(*(await self._read_markers("upload", marker)).values())
         # After the markers, because an export deletes its marker after its commit.
         names -= _find_shard_names(await self._read_header())
-        await self._client.delete(map(self._locate_file, sorted(names)))
-        await self._client.delete([marker])
+        # An unanswered attempt may still arrive, so the marker must keep these names unused.
+        if await self._client.delete(map(self._locate_file, sorted(names))):
+            await self._client.delete([marker])
 
     async def _create_marker(self, kind: MarkerKind, names: Iterable[str]) -> Location:
         marker = self._locate_file(f"{MARKER_DIRECTORY}{kind}-{uuid.uuid4().hex}")
@@ -180,9 +185,7 @@ class ExportUpload:
                 file.seek(start)
                 return file.read(end - start)
 
-        upload = self._uploader.upload_object
-        if name == TENSOR_FILE_NAME and isinstance(self._uploader, ObjectReplacer):
-            upload = self._uploader.replace_object
+        upload = self._replace_object if name == TENSOR_FILE_NAME else self._uploader.upload_object
         await upload(self._locate_file(name), path.stat().st_size, read_range)
 
     def _locate_file(self, name: str) -> Location:

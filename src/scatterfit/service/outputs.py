@@ -1,7 +1,6 @@
 """Writes exports to a local directory or to the store. Imports no kernel."""
 
 import tempfile
-import uuid
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
@@ -37,7 +36,8 @@ async def check_store_output(
         return
     client = connection.client
     with translate_output_errors(output_directory):
-        probe = locate_export_file(url, f".{uuid.uuid4().hex}.tmp")
+        # With one name for all, the next export deletes the probe of a killed one.
+        probe = locate_export_file(url, ".write-probe.tmp")
         await client.put(probe, b"")
         await client.delete([probe])
         for name in (TENSOR_FILE_NAME, DESCRIPTION_FILE_NAME):

@@ -206,18 +206,29 @@ class StoreClient:
             return get_directory_names(prefix, await self._list_once(prefix))
         return await self._send_listing(self.store.list_directories, prefix)
 
-    async def delete(self, locations: Iterable[Location]) -> None:
+    async def delete(self, locations: Iterable[Location]) -> bool:
+        """Return whether every attempt was answered. Otherwise one may still take effect."""
+        unanswered_count = 0
         keys_by_bucket: dict[str, list[str]] = {}
         for bucket, key in locations:
             keys_by_bucket.setdefault(bucket, []).append(key)
 
+        async def send_request(bucket: str, keys: list[str]) -> None:
+            nonlocal unanswered_count
+            unanswered_count += 1
+            try:
+                await self.store.delete(bucket, keys)
+            except StoreThrottledError:
+                unanswered_count -= 1
+                raise
+            unanswered_count -= 1
+
         async def delete_keys(bucket: str, keys: list[str]) -> None:
-            await self._retry_batch(
-                lambda: self.store.delete(bucket, keys), Location(bucket, keys[0])
-            )
+            await self._retry_batch(partial(send_request, bucket, keys), Location(bucket, keys[0]))
             self.usage.requests.delete += 1 + len(keys) // 1000
 
         await gather(delete_keys(bucket, keys) for bucket, keys in keys_by_bucket.items())
+        return unanswered_count == 0
 
     async def retry(
         self, request: Callable[[], Awaitable[Result]], min_attempt_count: int = 2

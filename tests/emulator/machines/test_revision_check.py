@@ -129,7 +129,6 @@ def test_directory_is_not_served_until_the_peer_has_confirmed_it(machines, name)
         assert machines.list_keys() == ["a", "b"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write waits for no witness")
 def test_write_while_the_peer_is_down_is_not_lost_silently(machines):
     shutil.copytree("current", HOST)
     machines.start_machine(HOST)
@@ -148,3 +147,21 @@ def test_write_while_the_peer_is_down_is_not_lost_silently(machines):
     if "lacks writes" not in machines.start_machine(HOST):
         wait_until(lambda: not Path(HOST, "store", UNCONFIRMED_FILE_NAME).exists())
         assert machines.list_keys() == expected_keys
+
+
+def test_each_acknowledged_write_has_a_witness_and_an_outage_only_delays_writes(machines):
+    shutil.copytree("current", HOST)
+    machines.start_machine(HOST)
+    wait_until(lambda: not Path(HOST, "store", UNCONFIRMED_FILE_NAME).exists())
+    client = machines.create_client()
+    for key in "cde":
+        before = read_revisions(Path(HOST, "store"))
+        client.put_object(Bucket="first", Key=key, Body=b"")
+        assert not before.has_revision(read_revisions(Path(PEER, "store")).peers["first"])
+    machines.stop_machine(PEER)
+    for key in "cf":
+        with pytest.raises(ClientError, match=r"ServiceUnavailable.*another store machine"):
+            client.put_object(Bucket="first", Key=key, Body=b"", IfNoneMatch="*")
+    assert machines.list_keys() == list("abcde")
+    machines.start_machine(PEER)
+    client.put_object(Bucket="first", Key="f", Body=b"", IfNoneMatch="*")

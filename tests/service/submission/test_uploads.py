@@ -1,6 +1,8 @@
 """Uploads of local files that are damaged, interrupted or pruned, on MinIO and on the emulator."""
 
 import asyncio
+import base64
+import hashlib
 import uuid
 from random import Random
 
@@ -281,7 +283,7 @@ def test_plan_counts_confirming_reads(tmp_path, bucket, has_emulated_store):
 
 def test_late_request_of_an_export_does_not_replace_a_later_export(bucket):
     def record_write(request, body):
-        if request.method in ("PUT", "POST") and "model.safetensors" in request.target:
+        if request.method in ("PUT", "POST", "DELETE"):
             writes.append((request, body))
         return body
 
@@ -298,10 +300,17 @@ def test_late_request_of_an_export_does_not_replace_a_later_export(bucket):
     digest = export_model(1)
     assert writes
     for request, body in writes:
-        signed = AWSRequest(request.method, bucket.proxy.endpoint + request.target, data=body)
+        headers = {}
+        if "?delete" in request.target:
+            headers["Content-MD5"] = base64.b64encode(hashlib.md5(body).digest()).decode()
+        signed = AWSRequest(request.method, bucket.proxy.endpoint + request.target, headers, body)
         keys = bucket.platform.credentials
         identity = BotoCredentials(keys.access_key_id, keys.secret_access_key)
         S3SigV4Auth(identity, "s3", "us-east-1").add_auth(signed)
         assert URLLib3Session().send(signed.prepare()).status_code in (200, 404)
     model = scatterfit.load_model(url, platform=bucket.platform)
     assert model.description.model_digest == digest
+    stored = create_s3_client(bucket.proxy.endpoint, keys).get_object(
+        Bucket=bucket.name, Key="model/model.json"
+    )
+    assert digest.encode() in stored["Body"].read()

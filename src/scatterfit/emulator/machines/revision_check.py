@@ -13,17 +13,20 @@ from scatterfit.emulator.admin import fetch_report
 from scatterfit.emulator.store.disk import Bucket
 from scatterfit.emulator.store.revisions import (
     PEER_DIRECTORY_NAME,
+    PEER_TIMEOUT_SECONDS,
     REVISIONS_PATH,
     UNCONFIRMED_FILE_NAME,
+    Announcement,
+    MachineIdentity,
     Revisions,
+    accept_revision,
     add_revision,
     read_revisions,
-    write_peer_revision,
+    record_announcement,
 )
 from scatterfit.errors import EmulatorError
 
 EXCHANGE_INTERVAL_SECONDS = 0.5
-FETCH_TIMEOUT_SECONDS = 4.0
 
 
 class RevisionCheck:
@@ -40,20 +43,30 @@ class RevisionCheck:
         self._buckets = buckets
         self._peer_endpoints = peer_endpoints
         self._credentials = credentials
-        self._start_id = secrets.token_hex(8)
+        urls = tuple(sorted(set(peer_endpoints.values())))
+        self.identity = MachineIdentity(secrets.token_hex(8), buckets, urls)
+        self._confirmations: dict[str, Revisions] = {}
+        """By URL, the last answer in which a peer has confirmed the directory."""
         self._modification_times: list[int] | None = None
         self.pending_urls = set(peer_endpoints.values())
         """The peers that have not answered since this machine started."""
 
     async def check_directory(self) -> dict[str, Revisions]:
         """Return the revisions of the reachable peers by URL, or raise `EmulatorError`."""
-        urls = sorted(set(self._peer_endpoints.values()))
+        urls = self.identity.peer_urls
         responses = await asyncio.gather(*(asyncio.to_thread(self._fetch_peer, u) for u in urls))
         peers = {url: peer for url, peer in zip(urls, responses, strict=True) if peer is not None}
         own = await asyncio.to_thread(read_revisions, self._directory)
         for url, peer in peers.items():
             for bucket in sorted(peer.peers.keys() & self._buckets):
-                if not own.has_revision(peer.peers[bucket]):
+                if own.has_revision(peer.peers[bucket]):
+                    continue
+                if self._is_restored_since_confirmation(url, peer):
+                    with suppress(OSError):
+                        await asyncio.to_thread(
+                            accept_revision, self._directory, peer.peers[bucket]
+                        )
+                else:
                     raise EmulatorError(
                         f"{self._directory} lacks writes to bucket {bucket} that {url} has seen: "
                         "restore the current directory, or accept the loss by deleting "
@@ -61,6 +74,7 @@ class RevisionCheck:
                         "store machines"
                     )
         self.pending_urls -= peers.keys()
+        self._confirmations |= peers
         return peers
 
     async def exchange_revisions(self, stop_event: asyncio.Event) -> None:
@@ -76,10 +90,19 @@ class RevisionCheck:
             with suppress(TimeoutError):
                 await asyncio.wait_for(stop_event.wait(), EXCHANGE_INTERVAL_SECONDS)
 
+    def _is_restored_since_confirmation(self, url: str, peer: Revisions) -> bool:
+        """Return whether a later state of the directory of `peer` has confirmed this start.
+
+        A revision that only the earlier state names was deleted there, to accept its loss.
+        """
+        later = self._confirmations.get(url)
+        restored = (revision for revision in peer.history if revision.start_id != peer.start_id)
+        return later is not None and all(map(later.has_revision, restored))
+
     def _fetch_peer(self, url: str) -> Revisions | None:
         try:
             return fetch_report(
-                url + REVISIONS_PATH, self._credentials, None, Revisions, FETCH_TIMEOUT_SECONDS
+                url + REVISIONS_PATH, self._credentials, None, Revisions, PEER_TIMEOUT_SECONDS
             )
         except EmulatorError:
             return None
@@ -93,14 +116,11 @@ class RevisionCheck:
         else:
             has_changed = times != self._modification_times
         if has_changed:
-            add_revision(self._directory, self._start_id)
+            add_revision(self._directory, self.identity.start_id)
         self._modification_times = times
 
     def _record_peers(self, peers: dict[str, Revisions]) -> None:
-        known = read_revisions(self._directory).peers
-        for bucket, url in self._peer_endpoints.items():
-            peer = peers.get(url)
-            if peer is None or not peer.history or peer.history[-1] == known.get(bucket):
-                continue
-            if bucket not in known or peer.has_revision(known[bucket]):
-                write_peer_revision(self._directory, bucket, peer.history[-1])
+        for url, peer in peers.items():
+            if peer.history:
+                buckets = tuple(name for name, u in self._peer_endpoints.items() if u == url)
+                record_announcement(self._directory, Announcement(buckets, peer.history))

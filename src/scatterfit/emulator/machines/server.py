@@ -120,6 +120,7 @@ async def _serve_until_stopped(
                     address,
                     stop_event.set,
                     is_confirmed=not revision_check.pending_urls,
+                    identity=revision_check.identity,
                 )
             )
             coroutines.append(_sync_counters_periodically(directory / STORE_DIRECTORY_NAME))

@@ -84,8 +84,14 @@ def _run_server_process(
         for number in _HANDLED_SIGNALS:
             signal.signal(number, signal.SIG_DFL)
         directory = Path(arguments.directory)
-        credentials = arguments.credentials
-        service = StoreService(directory, credentials, arguments.settings, process_index, offset)
+        service = StoreService(
+            directory,
+            arguments.credentials,
+            arguments.settings,
+            process_index,
+            offset,
+            arguments.identity,
+        )
         uvloop.run(_serve_until_closed(service, listener, pipe))
     finally:
         traceback.print_exc()

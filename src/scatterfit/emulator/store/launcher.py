@@ -10,6 +10,7 @@ import msgspec
 
 from scatterfit.config.platform import Credentials
 from scatterfit.core.concurrency import get_core_count
+from scatterfit.emulator.store.revisions import MachineIdentity
 from scatterfit.emulator.store.settings import StoreSettings
 from scatterfit.errors import EmulatorError
 
@@ -25,6 +26,7 @@ class ServerArguments(msgspec.Struct):
     host: str
     port: int
     process_count: int
+    identity: MachineIdentity | None = None
 
 
 @dataclass
@@ -54,6 +56,7 @@ def start_store_server(
     host: str = "127.0.0.1",
     port: int = 0,
     process_count: int | None = None,
+    identity: MachineIdentity | None = None,
 ) -> StoreServer:
     """Start a server on the data `directory`, and return once it accepts connections.
 
@@ -62,7 +65,9 @@ def start_store_server(
     """
     if process_count is None:
         process_count = max(get_core_count() // 4, 1)
-    arguments = ServerArguments(str(directory), credentials, settings, host, port, process_count)
+    arguments = ServerArguments(
+        str(directory), credentials, settings, host, port, process_count, identity
+    )
     process = subprocess.Popen(
         [sys.executable, "-P", "-m", "scatterfit.emulator.store"],
         stdin=subprocess.PIPE,

@@ -4,6 +4,8 @@ import os
 import random
 import re
 import time
+from collections.abc import Awaitable
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 from scatterfit.config.platform import Credentials
@@ -21,11 +23,13 @@ from scatterfit.emulator.store.report import REPORT_PATH, RUN_ID_PATTERN, serve_
 from scatterfit.emulator.store.revisions import (
     REVISIONS_PATH,
     UNCONFIRMED_FILE_NAME,
+    MachineIdentity,
     serve_revisions,
 )
 from scatterfit.emulator.store.routes import Operation, count_tokens, create_bucket, find_operation
 from scatterfit.emulator.store.settings import StoreSettings
 from scatterfit.emulator.store.wire import S3Error
+from scatterfit.emulator.store.witnesses import Witnesses
 
 _RUN_TOKEN = re.compile(rf"scatterfit-run/({RUN_ID_PATTERN})")
 
@@ -40,7 +44,12 @@ class StoreService:
         settings: StoreSettings,
         process_index: int,
         fault_log_offset: int,
+        identity: MachineIdentity | None = None,
     ) -> None:
+        self._start_id = None if identity is None else identity.start_id
+        self._witnesses = None
+        if identity is not None and identity.peer_urls:
+            self._witnesses = Witnesses(directory, identity, credentials)
         self._directory = directory
         self._credentials = credentials
         self._settings = settings
@@ -69,7 +78,7 @@ class StoreService:
             if request.path == REPORT_PATH:
                 return await serve_report(request, worker, self._directory)
             if request.path == REVISIONS_PATH:
-                return await serve_revisions(self._directory)
+                return await serve_revisions(request, worker, self._directory, self._start_id)
             self._check_confirmation()
             operation, call = self._parse_call(request, worker)
         except AuthenticationError as error:
@@ -104,7 +113,9 @@ class StoreService:
             raise S3Error(404, "NoSuchBucket", f"bucket {bucket.name!r} does not exist")
         call.counters[operation.counter] += 1
         try:
-            return await operation.serve(call)
+            if self._witnesses is None or _is_read(call.request):
+                return await operation.serve(call)
+            return await _serve_witnessed_write(self._witnesses, operation, call)
         except OSError as error:
             call.counters[operation.counter] -= 1
             is_read_only = bucket.path.is_dir() and not os.access(bucket.path, os.W_OK)
@@ -149,6 +160,28 @@ class StoreService:
             if bucket.path.is_dir():
                 self._existing_buckets[name] = bucket
         return bucket
+
+
+async def _serve_witnessed_write(
+    witnesses: Witnesses, operation: Operation, call: Call
+) -> Response:
+    async def wait_for_witness(request: Awaitable[None]) -> None:
+        # A deletion must work on a full disk, which cannot store a revision.
+        with suppress(OSError) if operation.counter is Counter.DELETE else nullcontext():
+            try:
+                await request
+            except S3Error:
+                call.counters[operation.counter] -= 1  # A response with status 503 is free.
+                raise
+
+    await wait_for_witness(witnesses.check_availability())
+    try:
+        response = await operation.serve(call)
+    except S3Error:  # A 412 or a 404 also confirms a write, of an earlier attempt.
+        await wait_for_witness(witnesses.record_writes())
+        raise
+    await wait_for_witness(witnesses.record_writes())
+    return response
 
 
 def _is_read(request: Request) -> bool:
