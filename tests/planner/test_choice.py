@@ -162,6 +162,7 @@ def test_large_compressed_files_add_the_time_of_four_files():
 def test_text_gets_the_smallest_memory_that_keeps_the_margin():
     plan = plan_logs(describe_logs(CALDER_ROW_COUNT, 4200), model=CALDER_MODEL)
     assert plan.peak_memory_mb + 60 < plan.memory_mb < plan.peak_memory_mb + 140
+    assert plan.memory_mb > 922  # The highest measured peak of this job: journal/worker-memory.md.
 
 
 def test_job_of_negligible_cost_gets_a_whole_vcpu():

@@ -69,7 +69,9 @@ def test_a_blocked_step_stalls_the_run_on_time(step):
     changes = {"exchange_shard_count": 4, "max_one_level_shard_count": 1}
     world = simulate_stall(block_writes(f"{step}-0003"), **changes)
     assert world.history.final_reason.startswith("round 0: ")
-    assert ("missing shards: 3;" in world.history.final_reason) == (step == "keys")
+    assert (
+        f"missing shards: {'2, 3' if step == 'relayed-keys' else 3};" in world.history.final_reason
+    )
 
 
 def test_no_worker_has_a_replica_during_the_exchange():

@@ -5,13 +5,17 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from scatterfit.fleet.memory_growth import grow_fleet_memory
+from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.failures import create_invocation_failure
+from scatterfit.service.runs.lifecycle import RunChanges, resume_run
 from simulation import clients
 from simulation.checker import check_history
 from simulation.faults import WRITES, Fault, FaultInjector
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
+from tests.simulation import test_repair
 
 PLANNED_MB = 768
 LARGER_SIZES_MB = (1024, 1769, 3008)
@@ -90,8 +94,42 @@ def test_other_deaths_keep_the_planned_size(simulate_kills):
     assert list_memory_sizes(world) == [PLANNED_MB]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watchdog watches for only 30 s")
-def test_detached_fleet_that_is_killed_late_in_its_task_gets_more_memory(simulate_kills):
-    settings = {"shard_count": 1, "round_count": 2, "workload": Workload(train_seconds=25)}
+@pytest.mark.parametrize("worker_count", [1, 2])
+@pytest.mark.parametrize(
+    "workload",
+    [
+        Workload(train_seconds=25),
+        Workload(train_seconds=75, input_bytes=100 * 128),
+        pytest.param(
+            Workload(train_seconds=150, input_bytes=100 * 128),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the task outlasts the watchdog"
+            ),
+        ),
+    ],
+)
+def test_detached_fleet_that_is_killed_late_in_its_task_gets_more_memory(
+    simulate_kills, worker_count, workload
+):
+    """With `PLANNED_MB`, a task takes 2.3 times `train_seconds`."""
+    settings = {"shard_count": worker_count, "round_count": 2, "workload": workload}
     world = simulate_kills(800, "0001/*/contribution-*", is_client_attached=False, **settings)
     assert world.history.final_state == "succeeded"
+    assert list_memory_sizes(world) == [768, 1769]
+
+
+@pytest.mark.parametrize(("memory_mb", "expected_mb"), [(None, 1769), (768, 768), (1024, 1024)])
+def test_size_that_a_resume_sets_does_not_grow(monkeypatch, memory_mb, expected_mb):
+    def create_growing_spec(*arguments):
+        return replace(clients.create_spec(*arguments), larger_memory_sizes_mb=LARGER_SIZES_MB)
+
+    async def report_kill(agent, run):
+        for changes in (RunChanges(memory_mb=memory_mb), RunChanges(worker_count=1)):
+            control = await resume_run(agent, run, changes, is_fleet_alive=False)
+        failure = create_invocation_failure(OUT_OF_MEMORY, control.fleet.memory_mb)
+        await grow_fleet_memory(agent, run, failure)
+        return (await find_latest_control(run)).fleet.memory_mb
+
+    monkeypatch.setattr(test_repair, "create_spec", create_growing_spec)
+    run = test_repair.SimulatedRun(Scenario(model="sum", memory_mb=PLANNED_MB))
+    assert run.operate(report_kill) == expected_mb

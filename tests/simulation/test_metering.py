@@ -1,6 +1,7 @@
 """The bill of a run whose workers end without a final usage entry."""
 
 import asyncio
+import itertools
 import math
 from dataclasses import replace
 
@@ -10,6 +11,7 @@ from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import USD_PER_GB_DAY, Prices, compute_cost
 from scatterfit.errors import InvalidJobError
 from scatterfit.fleet import watchdog
+from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.platforms.interface import Platform
 from scatterfit.protocol.run import open_run
 from scatterfit.service.runs import follow
@@ -159,15 +161,17 @@ def test_the_cost_limit_holds_with_a_frozen_worker():
     assert compute_cost_ratio(replace(ONE_WORKER, faults=(pause,), limits=limits)) <= 1.2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write is metered after its end")
 def test_a_small_cost_limit_holds_with_large_checkpoints(monkeypatch):
     """At 1,000 times the price of storage, a checkpoint of 600 kB costs as much as 600 MB."""
     prices = Prices(usd_per_gb_day=1000 * USD_PER_GB_DAY)
     monkeypatch.setattr(compute_cost, "__defaults__", (prices,))
     workload = Workload(slice_bytes=600e3)
     scenario = replace(ONE_WORKER, model="sized", workload=workload, memory_mb=1769)
-    limits = [LimitsConfig(max_cost_usd=step / 10_000) for step in range(10, 16)]
-    assert max(compute_cost_ratio(replace(scenario, limits=limit)) for limit in limits) <= 1.2
+    amounts = (step / 10_000 for step in itertools.count(10))
+    accepted = (usd for usd in amounts if not find_limit_refusal(usd, 1769, 600_000))
+    for max_cost_usd in itertools.islice(accepted, 12):
+        limits = LimitsConfig(max_cost_usd=max_cost_usd)
+        assert 0.8 <= compute_cost_ratio(replace(scenario, limits=limits)) <= 1.2
 
 
 def test_a_pause_far_from_the_cost_limit_ends_no_worker():

@@ -45,8 +45,9 @@ def test_client_that_loses_the_epoch_of_its_stall_appends_nothing(state, monkeyp
 
 
 @pytest.mark.parametrize("checkpoint_interval", [1, 4])
-def test_stall_names_only_the_shard_whose_contribution_is_missing(checkpoint_interval):
-    fault = block_writes("0003/*/contribution-0001")
+@pytest.mark.parametrize("step", ["contribution", "slice"])
+def test_stall_names_only_the_shard_whose_contribution_is_missing(checkpoint_interval, step):
+    fault = block_writes(f"0003/*/{step}-0001")
     world = simulate_stall(fault, round_count=6, checkpoint_interval=checkpoint_interval)
     assert "missing shards: 1;" in world.history.final_reason
 

@@ -9,7 +9,7 @@ from scatterfit.protocol.control import Control
 from scatterfit.protocol.failures import Failure, list_latest_messages, read_failures, write_failure
 from scatterfit.protocol.progress import list_round_outputs, read_round_start_time
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.topology import Task
+from scatterfit.protocol.topology import Step
 
 MAX_LISTED_SHARD_COUNT = 20
 FAILURE_INTERVAL_SECONDS = 4.0
@@ -21,13 +21,17 @@ async def describe_stall(run: Run, control: Control, cause: str) -> str:
     listings = await list_round_outputs(run, round_index)
     present = {info.key for listing in listings.values() for info in listing}
     stage = run.topology.get_stage(round_index)
-    tasks = (Task(round_index, graph.first_step, index) for index in graph.shards)
-    missing = [
-        str(task.shard_index)
-        for task in tasks
-        if run.keys.get_output(task, control.generation, stage.is_retained_input(task)).key
+    missing_tasks = [
+        task
+        for index in graph.shards
+        for task in graph.list_tasks(round_index, index)
+        if task.step is not Step.MANIFEST
+        and run.keys.get_output(task, control.generation, stage.is_retained_input(task)).key
         not in present
     ]
+    # The tasks of later steps only wait for those of the earliest incomplete one.
+    step = min((task.step for task in missing_tasks), key=list(Step).index, default=None)
+    missing = [str(task.shard_index) for task in missing_tasks if task.step is step]
     if len(missing) > MAX_LISTED_SHARD_COUNT:
         missing[MAX_LISTED_SHARD_COUNT:] = [f"and {len(missing) - MAX_LISTED_SHARD_COUNT} more"]
     return (

@@ -24,12 +24,15 @@ async def grow_fleet_memory(
     Returns whether the control log has advanced. Otherwise the death counts like any other.
     """
     exceeded_mb = failure.exceeded_memory_mb
-    sizes = [size for size in run.spec.larger_memory_sizes_mb if exceeded_mb and size > exceeded_mb]
-    if exceeded_mb is None or not sizes:
+    if exceeded_mb is None or exceeded_mb >= max(run.spec.larger_memory_sizes_mb, default=0):
         return False
     control = await find_latest_control(run)
     await run.find_latest_commit()
-    sizes = [size for size in sizes if not find_limit_refusal(control.limits.max_cost_usd, size)]
+    sizes = [
+        size
+        for size in control.list_larger_memory_sizes(run)
+        if size > exceeded_mb and not find_limit_refusal(control.limits.max_cost_usd, size)
+    ]
     is_running = control.state == "running" and not run.is_finished()
     if not (is_running and sizes and control.fleet.memory_mb == exceeded_mb):
         return False

@@ -15,7 +15,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_PUT, compute_cost
+from scatterfit.core.billing import USD_PER_GB_SECOND, USD_PER_PUT, Usage, compute_cost
 from scatterfit.core.concurrency import TaskScope, map_concurrently
 from scatterfit.errors import StoreError, StoreUnavailableError
 from scatterfit.protocol.claims import ClaimLog
@@ -63,6 +63,9 @@ OUTAGE_TICK_SECONDS = 0.25
 MIN_LIMIT_USD = 0.001
 MIN_LIMIT_SECONDS = 30.0
 """Below this cost, or this time of one worker, a single restart exceeds a limit's tolerance."""
+MIN_LIMIT_CHECKPOINT_COUNT = 10
+"""A fleet just below its limit may store a checkpoint and begin the next. Both must fit
+into the tolerance."""
 
 
 class UsageMeter:
@@ -295,14 +298,20 @@ async def add_unrecorded_cost(run: Run, control: Control) -> Control:
     return replace(control, spent_usd=control.spent_usd + failed_usd)
 
 
-def find_limit_refusal(max_cost_usd: float, memory_mb: int) -> str | None:
+def find_limit_refusal(
+    max_cost_usd: float, memory_mb: int, checkpoint_bytes: int = 0
+) -> str | None:
     """Return why `max_cost_usd` is too small to be enforced, if it is."""
-    min_usd = max(MIN_LIMIT_USD, MIN_LIMIT_SECONDS * memory_mb / 1024 * USD_PER_GB_SECOND)
+    worker_usd = max(MIN_LIMIT_USD, MIN_LIMIT_SECONDS * memory_mb / 1024 * USD_PER_GB_SECOND)
+    storage = Usage(stored_bytes=MIN_LIMIT_CHECKPOINT_COUNT * checkpoint_bytes)
+    min_usd = max(worker_usd, compute_cost(storage).total)
     if max_cost_usd >= min_usd:
         return None
+    cause = f"workers.memory_mb = {memory_mb}"
+    if min_usd > worker_usd:
+        cause = f"checkpoints of up to {checkpoint_bytes / 2**20:.0f} MB"
     return (
-        f"limits.max_cost_usd is {max_cost_usd:g}, which is too small to be enforced with "
-        f"workers.memory_mb = {memory_mb}: "
+        f"limits.max_cost_usd is {max_cost_usd:g}, which is too small to be enforced with {cause}: "
         f"set limits.max_cost_usd = {math.ceil(min_usd * 10_000) / 10_000:g}"
     )
 

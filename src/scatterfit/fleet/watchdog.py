@@ -6,8 +6,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-from scatterfit.core.concurrency import get_monotonic_time, map_concurrently
-from scatterfit.errors import FunctionError, ScatterfitError
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time, map_concurrently
+from scatterfit.errors import FunctionError, ScatterfitError, StoreError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.launch import Invoke, create_successor, relaunch_fleet
@@ -35,6 +35,9 @@ from scatterfit.storage.interface import Location
 MAX_RESTART_COUNT = 3
 MAX_REPLACEMENT_SECONDS = 150.0
 """With three inactivity timeouts, this fits into `MAX_WATCHDOG_SECONDS`."""
+MAX_MEMORY_WATCH_SECONDS = 240.0
+"""From the start of a check. This leaves a minute of `MAX_WATCHDOG_SECONDS` for a larger fleet."""
+MEMORY_WATCH_POLL_SECONDS = 5.0
 QUEUE_GRACE_SECONDS = 15.0
 MIN_OBSERVATION_SECONDS = 12.0
 """Workers that could not write during an outage show a sign of life within this time after it."""
@@ -86,6 +89,8 @@ async def check_run(
     queued behind the observer's own invocation. `has_worker` means that the caller knows of a
     running worker, which may be frozen and have stored nothing.
     """
+    # An attached client watches its own invocations, and must go on following the run.
+    watch_end_time = get_monotonic_time() + uses_quota * MAX_MEMORY_WATCH_SECONDS
     activity = await read_activity(run)
     if activity.control.replay is not None:
         run = await read_replay_view(run, activity.control.replay)
@@ -128,7 +133,7 @@ async def check_run(
         if invocation.worker_index > 0:
             with suppress(FunctionError):  # The other workers take over its index.
                 await launcher.invoke(invocation)
-        elif await _watch_for_death(launcher, run, control, invocation):
+        elif await _watch_for_death(launcher, run, control, invocation, watch_end_time):
             dead.append(invocation)
 
     await restart_or_stall(launcher, run, control, invoke_worker)
@@ -207,25 +212,50 @@ async def _find_stall_cause(run: Run, control: Control, restart_count: int) -> s
 
 
 async def _watch_for_death(
-    launcher: WorkerLauncher, run: Run, control: Control, invocation: Invocation
+    launcher: WorkerLauncher,
+    run: Run,
+    control: Control,
+    invocation: Invocation,
+    end_time: float = 0.0,
 ) -> bool:
     """Start `invocation`, and return whether it dies within the inactivity timeout.
 
     Only a synchronous caller learns why an invocation failed, so this stores the failure. A worker
     whose fleet is replaced by a larger one needs no successor, and does not count as dead.
+
+    A kill for memory can come late in a task, so the watch goes on until the monotonic `end_time`
+    while the round is open.
     """
+    round_index = run.get_open_round_index()
+    death_end_time = get_monotonic_time() + control.get_inactivity_timeout()
+
+    async def wait_for_commit() -> None:
+        while True:
+            with suppress(StoreError):
+                await run.find_latest_commit()
+            if run.get_open_round_index() > round_index:
+                return
+            await asyncio.sleep(MEMORY_WATCH_POLL_SECONDS)
+
     try:
-        async with asyncio.timeout(control.get_inactivity_timeout()):
-            failure = await launcher.invoke_and_watch(invocation)
-    except TimeoutError:
-        return False
+        async with TaskScope() as scope:
+            watch = scope.start(launcher.invoke_and_watch(invocation))
+            await asyncio.wait([watch], timeout=control.get_inactivity_timeout())
+            if not watch.done() and (seconds := end_time - get_monotonic_time()) > 0:
+                tasks = [watch, scope.start(wait_for_commit())]
+                await asyncio.wait(tasks, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+            if not watch.done():
+                return False
+            failure = watch.result()
     except FunctionError as error:
         await write_failure(run.client, run.keys, Failure("invocation", str(error)))
         return False
     if failure is None:
         return False
     await write_failure(run.client, run.keys, failure)
-    return failure.kind == "invocation" and not await grow_fleet_memory(launcher, run, failure)
+    if failure.kind != "invocation" or await grow_fleet_memory(launcher, run, failure):
+        return False
+    return get_monotonic_time() <= death_end_time
 
 
 async def _replace_until_survival(launcher: WorkerLauncher, run: Run, dead: Invocation) -> None:

@@ -15,6 +15,7 @@ from scatterfit.planner.environment import Environment
 from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
+from scatterfit.worker.budget import estimate_checkpoint_bytes
 
 CERTAINTY_FACTOR = 0.8
 """A job is refused only if this fraction of the prediction exceeds its limit."""
@@ -93,7 +94,9 @@ def list_limit_violations(
             f"limits.max_cost_usd is {job.limits.max_cost_usd:g}, but the run costs about "
             f"${cost.total:.3g}: set limits.max_cost_usd = {math.ceil(bound * 100) / 100:.2f}"
         )
-    elif refusal := find_limit_refusal(job.limits.max_cost_usd, workers.memory_mb):
+    elif refusal := find_limit_refusal(
+        job.limits.max_cost_usd, workers.memory_mb, estimate_checkpoint_bytes(job)
+    ):
         messages.append(refusal)
     return messages
 

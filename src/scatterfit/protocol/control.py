@@ -60,6 +60,8 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     """Consecutive restarts by the watchdog in `launch_round_index` with no new task output."""
     spent_usd: float = 0.0
     """The part of the bill that no usage entry covers, such as the submission."""
+    is_memory_declared: bool = False
+    """Whether a resume has set `fleet.memory_mb`, which then stays like a size in the job."""
 
     @property
     def follows_success(self) -> bool:
@@ -69,6 +71,9 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     def get_budget_usd(self) -> float:
         """Return the limit on the sum of the run's usage entries."""
         return self.limits.max_cost_usd - self.spent_usd
+
+    def list_larger_memory_sizes(self, run: Run) -> tuple[int, ...]:
+        return () if self.is_memory_declared else run.spec.larger_memory_sizes_mb
 
     def get_restart_count(self, round_index: int) -> int:
         return self.restart_count if round_index == self.launch_round_index else 0

@@ -91,6 +91,11 @@ def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> Me
     )
 
 
+def estimate_checkpoint_bytes(job: ResolvedJob) -> int:
+    """Return the bytes of all slices of a version, before packing."""
+    return estimate_model_sizes(job)[1] * job.training.shard_count
+
+
 def estimate_model_sizes(job: ResolvedJob) -> tuple[int, int, int]:
     """Return the bytes of the replica, of a slice, and of the rest of a merge."""
     sizes = load_family(job.model).estimate_sizes(job.model, job.training)

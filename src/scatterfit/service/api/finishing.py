@@ -3,12 +3,12 @@
 import asyncio
 import logging
 import math
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 
 from msgspec.structs import replace
 
-from scatterfit.core.concurrency import TaskScope, get_monotonic_time
+from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.core.output_paths import OutputPath
 from scatterfit.errors import StoreError
 from scatterfit.fleet.deaths import DeathWatcher
@@ -33,6 +33,7 @@ OUTAGE_EXIT_MARGIN_SECONDS = 22.0
 """How long after the stall timeout a client awaits its workers. The stall is due after 30 s."""
 OUTAGE_BILL_TIMEOUT_SECONDS = 3.0
 """The bill may come from the store, whose outage must not delay the report of a stall."""
+SPEC_TIMEOUT_SECONDS = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -73,17 +74,17 @@ async def finish_run(
         exits = scope.start(wait_for_workers(connection.platform, run, deadline))
         if result.state == "succeeded" and run.spec.job.registry is not None:
             await exits
-            with _add_run_note(run, "its gate"):
+            async with _add_run_note(run, "its gate"):
                 outcome = await repair_and_promote(launcher, run, platform=connection.platform)
                 result = replace(result, promotion=outcome)
             # The gate may have started a replay, whose invocations belong to the bill.
             exits = scope.start(wait_for_workers(connection.platform, run))
         if result.state == "succeeded" and run.spec.scoring is not None:
-            with _add_run_note(run, "the download of its output"):
+            async with _add_run_note(run, "the download of its output"):
                 await finish_output(run, run.spec.scoring, output_directory)
         elif result.state == "succeeded" and output_directory is not None:
             if result.promotion is None or result.promotion.is_promoted:  # It may be served.
-                with _add_run_note(run, "its export"):
+                async with _add_run_note(run, "its export"):
                     async with open_output(connection, output_directory) as directory:
                         await export_run(run, directory, await preload)
             else:
@@ -101,12 +102,25 @@ async def finish_run(
     return result
 
 
-@contextmanager
-def _add_run_note(run: Run, step: str) -> Iterator[None]:
+@asynccontextmanager
+async def _add_run_note(run: Run, step: str) -> AsyncIterator[None]:
     """Name the run in an error that replaces its result."""
     try:
         yield
     except Exception as error:
         run_id = run.spec.run_id
-        error.add_note(f"run {run_id} has succeeded: resume it to repeat only {step}")
+        if await _is_deleted(run):
+            error.add_note(
+                f"run {run_id} was deleted from the store before {step}: submit it again"
+            )
+        else:
+            error.add_note(f"run {run_id} has succeeded: resume it to repeat only {step}")
         raise
+
+
+async def _is_deleted(run: Run) -> bool:
+    """The result is False if the store does not answer promptly."""
+    with suppress(StoreError, TimeoutError):
+        async with asyncio.timeout(SPEC_TIMEOUT_SECONDS):
+            return not any(await gather(map(run.client.head, run.keys.spec_copies)))
+    return False

@@ -29,6 +29,7 @@ from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.service.maintenance.repair import prepare_repair
 from scatterfit.service.runs.usage_margins import reduce_usage_margins
+from scatterfit.worker.budget import estimate_checkpoint_bytes
 
 ACTIVITY_POLL_COUNT = 12
 
@@ -123,6 +124,8 @@ async def resume_run(
             return control
     if restore_inputs is not None:
         await restore_inputs(run, replay)
+    if changes.memory_mb is not None:
+        control = replace(control, is_memory_declared=True)
     control = await _relaunch_run(launcher, view, control, fleet, limits, replay, invoke)
     if control.author == launcher.launcher_id or control.state == "cancelled":
         return control
@@ -211,7 +214,9 @@ async def _relaunch_run(
     requested = replace(control, limits=limits)
     if await is_budget_spent(run, requested):
         return await stall_run(requested, describe_cost_limit(run, requested))
-    refusal = find_limit_refusal(limits.max_cost_usd, fleet.memory_mb)
+    is_lowered = limits.max_cost_usd < control.limits.max_cost_usd and not run.spec.scoring
+    checkpoint_bytes = estimate_checkpoint_bytes(run.spec.job) if is_lowered else 0
+    refusal = find_limit_refusal(limits.max_cost_usd, fleet.memory_mb, checkpoint_bytes)
     if refusal and (fleet, limits) != (control.fleet, control.limits):
         raise InvalidJobError(refusal)
     # The marker comes first, so that the watchdog knows of every run whose record says running.

@@ -92,7 +92,7 @@ class Supervisor:
 
     async def raise_memory(self, error: MemoryLimitError) -> NoReturn:
         """Replace the fleet by one with enough memory, or stall if the spec allows no such size."""
-        sizes = self._run.spec.larger_memory_sizes_mb
+        sizes = self.control.list_larger_memory_sizes(self._run)
         memory_mb = next((size for size in sizes if size >= error.required_memory_mb), None)
         if memory_mb is None:
             await self.end_run("stalled", str(error))
