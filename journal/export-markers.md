@@ -25,9 +25,10 @@ upload markers, and then reads the tensor file. So the deletion spares the files
 and names the marker, which needs a deletion of that same model to be paused or killed. Markers expire after a day on the store's
 clock, and an upload checks its own marker before it commits.
 
-`model.json` is created, never overwritten, from the description in the stored tensor file, until both agree. A delayed write of
-`model.json` is therefore refused. The paused commit of a tensor file is not, so the two can differ until that export's next
-requests, or until the next export if it is killed just then. No order of unconditional writes to two keys avoids that.
+`model.json` is replaced with the description in the stored tensor file, until both agree. It was first deleted and created, but
+[a delayed deletion removed a later one](bugs/delayed-deletion-removes-description.md). A paused export can still complete either
+upload late, so the two can differ until that export's next requests, or until the next export if it is killed just then. No order
+of unconditional writes to two keys avoids that.
 
 ## Cost
 

@@ -36,5 +36,19 @@ missing object. Workers do not repair what they read from the mirror, since all 
 
 For 50 million parameters, the mirror adds 353 MB, or $0.008 a month, and 310 PUTs, or $0.0016 (computed at list prices).
 
+## Runs
+
+A prototype wrote every object under `versions/` and `backups/` a second time, to another bucket (simulated, one seed each):
+
+| Job of `benchmarks.simulate_fleet` | Without | With the second writes |
+| --- | --- | --- |
+| `parquet-64` | 19.0 s, $0.084 | 19.8 s, $0.090 |
+| `working-sets` | 127.6 s, $0.265 | 138.2 s, $0.303 |
+
+It was not completed, and the price alone would not rule it out. Those writes are not enough: the first bucket decides every race,
+so after it is emptied a late worker wins a key whose mirror has other bytes. Each create-only write and each listing would have to
+consult two buckets, and `prune` and the sweep would have to delete in both without reviving an object. A store with one bucket
+has no fix at all. Until then, `resume` computes the versions again after the loss of any bucket but the first.
+
 Schedules are not mirrored. They are overwritten and deleted, so the union of two buckets could revive a removed one.
 `schedules --check` fails if none is left.

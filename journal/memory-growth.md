@@ -23,10 +23,17 @@ of several observers wins, and the kills of the old size are then ignored. The n
 `RunSpec.larger_memory_sizes_mb` that is at least 1.5 times the old one, because a worker's buffers take part of any increase.
 That list is empty if the job sets `workers.memory_mb`. The cost limit applies as to any restart.
 
-## Limit
+A size that `resume` sets counts like one in the job: `Control.is_memory_declared` stops the growth.
 
-The watchdog watches a restarted worker only for the inactivity timeout, which is at most 30 s. Without an attached client, a
-fleet that always dies later than that, and all at once, reports no cause. It stalls, and the reason suggests the memory.
+## Late kills
+
+The watchdog used to watch a restarted worker only for the inactivity timeout of at most 30 s, so a detached fleet that died later
+reported no cause, and stalled. It now watches until the round commits, for up to 240 s of its lifetime. Tasks of 58 to 184 s then
+got larger workers, and those of 230 s did not (simulated). The cost is the watchdog's time and its unit of the quota for the
+first round after a restart.
+
+A kill later than that still has no observer. Growing after any second restart without output would be a guess, and comes after
+the stall timeout.
 
 ## Tests
 

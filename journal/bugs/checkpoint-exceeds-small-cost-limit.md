@@ -8,8 +8,11 @@ simulator gives up to 1.42 there, and at most 1.04 from $0.0015 (simulated, one 
 **Cause:** `StoreClient.create` meters the bytes after the write, and the fleet stops at 96% of the limit whatever the
 size of a checkpoint.
 
-**Status:** open, and no fix was tried. Reserving a write's price before it starts could stop a run below 0.8 times such
-a limit, so the smallest accepted limit probably has to grow with the checkpoint.
+**Fix:** `plan`, a submission and a `resume` that lowers the limit refuse a limit below the storage price of ten checkpoints, as they
+refuse one below 30 s of a worker. Six were tried first, and gave 1.31 times the limit when a second checkpoint began before the
+fleet had stopped (simulated). Reserving a write's price was rejected, because it stops a run below 0.8 times such a limit.
 
-**Test:** `test_a_small_cost_limit_holds_with_large_checkpoints` in `tests/simulation/test_metering.py`, which is expected
-to fail.
+**Cost:** The smallest limit is $0.0043 for a checkpoint of 600 MB, and $0.05 for 7 GB (computed).
+
+**Test:** `test_a_small_cost_limit_holds_with_large_checkpoints` in `tests/simulation/test_metering.py`. It now takes the 12 smallest
+accepted limits, and checks the lower bound too.

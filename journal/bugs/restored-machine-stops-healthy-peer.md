@@ -7,7 +7,12 @@ the running A exited with "lacks writes".
 
 **Cause:** A trusts the `peers/` records of B's restored directory, and nothing records that its loss was accepted.
 
-**Fix:** None yet. Ordering the starts of a machine by its clock was rejected without an implementation, because a clock
-that steps back would hide a real loss. Deleting A's record under `peers/` on B again lets A start.
+**Fix:** A running machine remembers the history with which each peer has confirmed it. If an earlier state of that directory
+names a revision that the machine lacks, the record was deleted in between, so the machine adds the revision to its own history.
+The peer then records its revisions again. A later or unrelated state still stops the machine, because an empty or old directory
+may have given the confirmation.
 
-**Test:** `tests/emulator/test_accepted_losses.py`, which is expected to fail.
+Ordering the starts by a clock was rejected, because a clock that steps back would hide a real loss. So was storing the confirmation:
+a restored machine would then dismiss a true objection. A machine that is itself restarted therefore needs the acceptance again.
+
+**Test:** `tests/emulator/test_accepted_losses.py`.

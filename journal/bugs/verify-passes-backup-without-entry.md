@@ -26,6 +26,8 @@ run from scratch has none.
 **Test:** `tests/nightly/test_missing_entries.py`,
 and the two tests of a run `promoted_during_the_copy` in `tests/service/test_copied_store.py`.
 
-**Still open:** A run that an earlier release promoted stores no preceding entries.
+**Still open:** A run that an earlier release promoted stores no preceding entries. No fix is possible: after a
+rollback to model 1 and one to model 2, the two backups were equal byte for byte, except for a retention pin under `models/`
+(measured on the store in memory). A copy in key order reads that pin before the entry, and a pin does not prove a rollback.
 `tests/nightly/test_missing_entries.py::test_rollback_entry_is_restored_if_an_earlier_release_promoted_the_next_run` is
 expected to fail.

@@ -12,8 +12,10 @@ listing when it opens an unfinished run. Workers pay nothing. A client without w
 
 **Test:** `tests/simulation/test_lost_records.py::test_deleted_newest_manifest_is_reported_and_computed_again`
 
-**Still open:** A version that no client has read has no marker, and a run without an intact spec cannot be opened. No
-fix was tried for either.
-`tests/simulation/test_lost_records.py::test_deleted_newest_manifest_that_no_client_has_read_does_not_lower_the_version`
-and `tests/simulation/test_lost_records.py::test_committed_version_is_readable_without_an_intact_spec` are expected to
-fail.
+**Later:** A version that no client had read had no marker. The committing worker now creates it, concurrently with the backup, which
+costs one PUT per version and no further wait. The test is
+`test_deleted_newest_manifest_that_no_client_has_read_does_not_lower_the_version`.
+
+**Still open:** A run whose spec has lost both copies cannot be opened, which is an error and no wrong answer. No fix is possible:
+manifests have only the spec's digest, and its features, bins and file list follow from nothing else. A further copy only raises
+the number of deletions that it takes. `test_committed_version_is_readable_without_an_intact_spec` is expected to fail.

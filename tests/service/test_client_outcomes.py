@@ -175,6 +175,17 @@ def test_error_of_the_export_names_the_run(job, platform, monkeypatch):
     assert f"run {results[-1].run_id} has succeeded" in error.value.__notes__[0]
 
 
+def test_error_of_a_deleted_run_does_not_advise_a_resume(job, platform, monkeypatch):
+    async def empty_bucket(run, *_):
+        await run.client.delete(run.keys.spec_copies)
+        raise StoreError("the result is missing")
+
+    monkeypatch.setattr("scatterfit.service.runs.export.export_run", empty_bucket)
+    with pytest.raises(StoreError) as error:
+        scatterfit.train(job, "model", platform=platform)
+    assert "was deleted from the store before its export" in error.value.__notes__[0]
+
+
 def test_store_client_of_the_parent_process_names_the_fork(platform, monkeypatch):
     connection = Connection(platform)
     child_id = os.getpid() + 1

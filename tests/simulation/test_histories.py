@@ -173,7 +173,7 @@ def test_the_checker_imports_nothing_from_the_product():
     assert not [name for name in modules if name.startswith("scatterfit")]
 
 
-@pytest.mark.parametrize("seed", [9031059, 9031807])
+@pytest.mark.parametrize("seed", [9031059, 9031807, 64000730])
 def test_history_that_once_had_a_late_stall(seed):
     check_seed(seed)
 

@@ -9,6 +9,7 @@ import msgspec
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import USD_PER_GB_SECOND
+from scatterfit.core.concurrency import gather
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.backups import create_both_copies, read_either_copy
 from scatterfit.protocol.records import find_last_record, wait_until_visible
@@ -178,6 +179,10 @@ async def find_last_control_record(
         if await _has_had_workers(run):
             reason = f"{run.keys.get_control(first_epoch).key} is missing"
             return await _derive_lost_control(run, first_epoch, reason)
+        markers = (run.keys.index_marker, run.keys.get_active_marker(0))
+        if first_epoch == 0 and any(await gather(map(run.client.head, markers))):
+            # The submission was interrupted among its first writes, so this fleet is dead.
+            return create_first_control(run, author="", time=run.spec.submit_time)
     return await wait_until_visible(run.client, find_record, run.keys.control_prefix.key)
 
 
@@ -191,6 +196,10 @@ async def append_control(
     run: Run, previous: Control, author: str, time: float, **changes: object
 ) -> Control:
     """Try to create the epoch after `previous`, and return the record that it holds."""
+    if (previous.epoch, previous.author, previous.state) == (0, "", "running"):
+        # Complete the records of an interrupted submission.
+        await create_control(run, previous)
+        await run.client.create(run.keys.index_marker, b"")
     epoch = previous.epoch + 1
     record = msgspec.structs.replace(
         previous, epoch=epoch, author=author, time=time, decides_outcome=True, **changes

@@ -3,6 +3,7 @@
 A user may empty the prefix at any time and give it to another run, so every write checks the owner.
 """
 
+import asyncio
 from contextlib import suppress
 
 import msgspec
@@ -22,6 +23,7 @@ from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 
 MAX_OWNER_SIZE = 1024
+CHECK_TIMEOUT_SECONDS = 3.0
 
 
 async def reserve_output(client: StoreClient, scoring: ScoringSpec, run_id: str) -> None:
@@ -58,18 +60,44 @@ async def create_output_file(
 ) -> None:
     """Create a part or the index, or raise `InvalidJobError` and leave nothing in the output."""
     await reserve_output(client, scoring, run_id)
+    if name != SUCCESS_NAME:
+        return await _create_checked_file(client, scoring, run_id, name, content)
+    write = asyncio.create_task(_create_checked_file(client, scoring, run_id, name, content))
+    try:
+        await asyncio.shield(write)
+    except asyncio.CancelledError:
+        # The run may have ended during a pause, and the check removes a late index.
+        with suppress(InvalidJobError, StoreError, TimeoutError):
+            await asyncio.wait_for(write, CHECK_TIMEOUT_SECONDS)
+        raise
+
+
+async def _create_checked_file(
+    client: StoreClient, scoring: ScoringSpec, run_id: str, name: str, content: Buffer
+) -> None:
     location = scoring.locate_file(name)
     if not await client.create(location, content) and name == SUCCESS_NAME:
         index = await wait_briefly(lambda: read_own_index(client, scoring, run_id))
         if index is None:
             raise _describe_foreign_file(scoring, name)
-    try:
-        await reserve_output(client, scoring, run_id)  # The write may have been delayed.
+    try:  # The write may have been delayed.
+        if name == SUCCESS_NAME:
+            await _check_indexed_parts(client, scoring, run_id)
+        await reserve_output(client, scoring, run_id)
     except InvalidJobError:
         with suppress(StoreError):
             if name != SUCCESS_NAME or await read_own_index(client, scoring, run_id):
                 await client.delete([location])
         raise
+
+
+async def _check_indexed_parts(client: StoreClient, scoring: ScoringSpec, run_id: str) -> None:
+    """Raise `InvalidJobError` if the output lacks a part that the index of `run_id` names."""
+    index = await read_own_index(client, scoring, run_id)
+    if index and not index.files.keys() <= (await list_output(client, scoring.prefix)).keys():
+        if await client.head(scoring.locate_file(OWNER_NAME)):
+            await reserve_output(client, scoring, run_id)  # A new owner is the better reason.
+        raise InvalidJobError(f"a part of {scoring.output} was deleted during run {run_id}")
 
 
 async def read_own_index(

@@ -11,6 +11,8 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidJobError, StoreError
+from scatterfit.service.connection import Connection
+from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.storage.interface import Location
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.serving.logs import generate_rows
@@ -115,6 +117,35 @@ def test_run_that_loses_its_output_at_any_request_leaves_nothing_there(platform,
             assert_whole_output(current, other.run_id)
             assert result is None or "must be empty" in result.reason
     assert_whole_output(current, result.run_id)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_late_index_does_not_mark_an_emptied_output_complete(
+    platform, model_directory, monkeypatch, is_cancelled
+):
+    create_object = platform.store.create
+    start_task = platform.start_task
+
+    async def run_worker(coroutine):
+        workers.append(asyncio.current_task())
+        await coroutine
+
+    async def delay_index(location, data):
+        if location.key == "scores/_SUCCESS":
+            await platform.store.delete("outputs", list(read_bucket(platform, "outputs")))
+        await create_object(location, data)
+        if location.key == "scores/_SUCCESS" and is_cancelled:
+            run_id = json.loads(data)["run_id"]
+            run = await Connection(platform).open_run(run_id)
+            await cancel_run(platform.create_launcher(), run)
+            workers[0].cancel()
+
+    workers = []
+    monkeypatch.setattr(platform, "start_task", lambda coroutine: start_task(run_worker(coroutine)))
+    monkeypatch.setattr(platform.store, "create", delay_index)
+    result = scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
+    assert result.state == ("cancelled" if is_cancelled else "stalled")
+    assert read_bucket(platform, "outputs") == {}
 
 
 def copy_store(platform):

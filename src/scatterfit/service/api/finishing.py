@@ -84,9 +84,11 @@ async def finish_run(
                 await finish_output(run, run.spec.scoring, output_directory)
         elif result.state == "succeeded" and output_directory is not None:
             if result.promotion is None or result.promotion.is_promoted:  # It may be served.
-                async with _add_run_note(run, "its export"):
-                    async with open_output(connection, output_directory) as directory:
-                        await export_run(run, directory, await preload)
+                async with (
+                    _add_run_note(run, "its export"),
+                    open_output(connection, output_directory) as directory,
+                ):
+                    await export_run(run, directory, await preload)
             else:
                 _logger.warning(
                     f"note: {output_directory} is unchanged, because the model is not promoted; "

@@ -177,15 +177,17 @@ async def _accept_result(launcher: WorkerLauncher, run: Run, control: Control) -
 async def _observe_fleet(launcher: WorkerLauncher, run: Run) -> bool:
     """Return whether any worker shows a sign of life, and the run is not overdue."""
     activity = await read_activity(run)
-    now = launcher.get_wall_time()
-    now += await read_clock_offset(run, now)
+    offset_seconds = await read_clock_offset(run, launcher.get_wall_time())
+    now = launcher.get_wall_time() + offset_seconds
     if activity.is_abandoned(now):
         return False
     if await read_stall_time(run, activity.control, now, OBSERVER_MARGIN_SECONDS) <= now:
         return False
     for _ in range(ACTIVITY_POLL_COUNT):
         await asyncio.sleep(activity.control.get_inactivity_timeout() / ACTIVITY_POLL_COUNT)
-        if await read_activity(run) != activity:
+        # An old object that only becomes visible now changes the ETags too, but not the time.
+        latest = await read_activity(run)
+        if latest._replace(liveness_etags=activity.liveness_etags) != activity:
             return True
     return False
 

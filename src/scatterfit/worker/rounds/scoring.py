@@ -1,5 +1,6 @@
 """The only round of a scoring run. Its model is an export, so it has no replica."""
 
+import asyncio
 from collections.abc import Iterable
 from functools import partial
 from typing import TYPE_CHECKING
@@ -106,7 +107,11 @@ class ScoringRound(EvaluationRound):
         index = OutputIndex(self._worker.run.spec.run_id, digest, sum(files.values()), files)
         if not await wait_briefly(lambda: self._find_all_parts(index)):
             raise RoundCorrupted(f"a part of {self._scoring.output} was deleted")
-        await self._create_file(SUCCESS_NAME, msgspec.json.encode(index))
+        # An exiting worker waits only for the tasks of its own scope.
+        write = self._worker.scope.start(
+            self._create_file(SUCCESS_NAME, msgspec.json.encode(index))
+        )
+        await asyncio.shield(write)
         result = Evaluation(digest, Metrics(), profile={ROW_COUNT_KEY: index.row_count})
         await operations.write_manifest(operations.create_manifest(0, evaluation=result))
 

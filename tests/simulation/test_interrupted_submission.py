@@ -1,0 +1,40 @@
+"""A submission that ends after a marker, but before its first control record."""
+
+import pytest
+
+from scatterfit.protocol.control import create_first_control
+from scatterfit.service.runs.lifecycle import cancel_run
+from scatterfit.service.submission import start
+from tests.simulation.test_repair import ONE_LEVEL, SimulatedRun
+
+
+@pytest.fixture
+def run(monkeypatch):
+    async def lose_record(opened_run, _):
+        return create_first_control(opened_run, "nobody", 0.0)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(start, "create_control", lose_record)
+        return SimulatedRun(ONE_LEVEL)
+
+
+def test_watchdog_starts_the_run_that_has_only_its_active_marker(run):
+    run.damage("delete", "index/", "manifests/0000", "backups/commit-0000")
+    run.world.loop.run_until(lambda: False, 300)
+    run.assert_reference_result(run.get_status())
+    assert any(location.key.startswith("index/") for location in run.objects)
+    assert run.list_problems() == []
+    assert run.world.history.errors == []
+
+
+def test_resume_starts_the_run_that_only_the_index_lists(run):
+    run.damage("delete", "active/")
+    run.assert_reference_result(run.resume())
+    assert run.list_problems() == []
+
+
+def test_run_can_be_cancelled(run):
+    run.operate(cancel_run)
+    run.world.loop.run_until(lambda: False, 300)
+    assert run.get_status().state == "cancelled"
+    assert not any(location.key.startswith("active/") for location in run.objects)
