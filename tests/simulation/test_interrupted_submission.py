@@ -1,8 +1,10 @@
 """A submission that ends after a marker, but before its first control record."""
 
+import asyncio
+
 import pytest
 
-from scatterfit.protocol.control import create_first_control
+from scatterfit.protocol.control import create_control, create_first_control
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.service.submission import start
 from tests.simulation.test_repair import ONE_LEVEL, SimulatedRun
@@ -38,3 +40,17 @@ def test_run_can_be_cancelled(run):
     run.world.loop.run_until(lambda: False, 300)
     assert run.get_status().state == "cancelled"
     assert not any(location.key.startswith("active/") for location in run.objects)
+
+
+@pytest.mark.parametrize("delay_seconds", range(10, 130, 10))
+def test_slow_submission_and_the_watchdog_run_one_fleet(monkeypatch, delay_seconds):
+    async def create_late(*arguments):
+        await asyncio.sleep(delay_seconds)
+        return await create_control(*arguments)
+
+    monkeypatch.setattr(start, "create_control", create_late)
+    run = SimulatedRun(ONE_LEVEL)
+    run.assert_reference_result(run.follow())
+    claims = [location.key for location in run.objects if "/claim-" in location.key]
+    assert len({key.split("/")[3] for key in claims}) == 1
+    assert run.list_problems() == []

@@ -10,12 +10,12 @@ from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import MAX_SHARD_COUNT, ModelConfig
 from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.models.interface.family import load_family
+from scatterfit.planner.checkpoints import estimate_checkpoint_bytes
 from scatterfit.planner.choice import SHARD_COUNTS, predict_memory_sizes
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
-from scatterfit.worker.budget import estimate_checkpoint_bytes
 
 CERTAINTY_FACTOR = 0.8
 """A job is refused only if this fraction of the prediction exceeds its limit."""

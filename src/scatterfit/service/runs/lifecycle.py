@@ -15,6 +15,7 @@ from scatterfit.fleet.meter import describe_cost_limit, find_limit_refusal, is_b
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS
 from scatterfit.fleet.watchdog import read_activity
 from scatterfit.nightly.verdicts import read_latest_verdict
+from scatterfit.planner.checkpoints import estimate_checkpoint_bytes
 from scatterfit.protocol.changed_readers import may_mix_readings
 from scatterfit.protocol.control import (
     Control,
@@ -29,7 +30,6 @@ from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
 from scatterfit.service.maintenance.repair import prepare_repair
 from scatterfit.service.runs.usage_margins import reduce_usage_margins
-from scatterfit.worker.budget import estimate_checkpoint_bytes
 
 ACTIVITY_POLL_COUNT = 12
 
