@@ -175,3 +175,14 @@ def test_planner_never_refuses_its_own_choice(
         limits={"deadline_seconds": deadline_seconds},
     )
     assert not plan.refusals
+
+
+def test_cost_limit_must_pay_for_the_storage_of_ten_checkpoints():
+    def list_refusals(max_cost_usd):
+        tables = {"model": {"parameter_count": 200_000_000}, "training": {"round_count": 1}}
+        logs = describe_logs(10_000, 1)
+        return plan_logs(logs, limits={"max_cost_usd": max_cost_usd}, **tables).refusals
+
+    (refusal,) = list_refusals(0.006)
+    assert "too small to be enforced with checkpoints" in refusal
+    assert not list_refusals(float(refusal.rpartition(" = ")[2]))

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from scatterfit.config.job import ResolvedJob
 from scatterfit.core.grid import Grid
 from scatterfit.fleet.handover import get_max_repeat_seconds
+from scatterfit.models.interface.family import load_family
 from scatterfit.planner.sizes import Payloads
 from scatterfit.planner.steps import FleetModel, Step
 from scatterfit.protocol.restoration import READ_AHEAD_ROUND_COUNT
@@ -24,7 +25,9 @@ class CheckpointPlan(NamedTuple):
 
 
 def estimate_checkpoint_bytes(job: ResolvedJob) -> int:
-    """Return the bytes of all slices of a version, before packing."""
+    """Return the bytes of all slices of a version, before packing, or 0 if they are unknown."""
+    if not load_family(job.model).has_known_size:
+        return 0
     return estimate_model_sizes(job)[1] * job.training.shard_count
 
 
