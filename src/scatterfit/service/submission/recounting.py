@@ -1,8 +1,9 @@
 """Counts the rows that listed files have at trained times, and compares them with the chain's."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
+from copy import copy
 from functools import cache, cached_property
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -12,19 +13,41 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.input_files import FileSource, InputFile
-from scatterfit.core.row_counts import RowCount, merge_counts, subtract_count, sum_counts
+from scatterfit.core.row_counts import (
+    HashSample,
+    RowCount,
+    merge_counts,
+    merge_samples,
+    subtract_count,
+    sum_counts,
+)
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
     Intervals,
     intersect_intervals,
     subtract_intervals,
 )
-from scatterfit.errors import InvalidInputError
-from scatterfit.nightly.chain import Chain, describe_row_filter, get_comparable_counts
+from scatterfit.data.order.times import merge_intervals
+from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.nightly.chain import Chain, RowFilter, describe_row_filter, get_comparable_counts
 from scatterfit.nightly.chain_counts import convert_hours, widen_to_hours
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.service.submission.file_scans import FileScanner, FileTimes, replace_filter
+from scatterfit.service.submission.changed_filters import compare_rows
+from scatterfit.service.submission.file_scans import (
+    FileScanner,
+    FileTimes,
+    intersect_file_times,
+    is_filter_shadowed,
+    replace_filter,
+)
+from scatterfit.service.submission.sampled_rows import (
+    FileSamples,
+    Overlap,
+    find_sampled_copies,
+    measure_overlap,
+    select_copies,
+)
 
 if TYPE_CHECKING:
     from scatterfit.nightly.chain_subsets import SubsetIndex
@@ -88,8 +111,15 @@ class Recounter:
         source: FileSource,
     ) -> None:
         self._job_config = config
+        self._files = files
+        self._period_hour_count = 1 if config.time else 24
         self._base = msgspec.json.decode(base.inputs, type=Inputs).train
-        self._counts = counts = get_comparable_counts(chain, config)
+        self._source = source
+        self._row_filter = describe_row_filter(replace(config, weight=None))
+        counts = get_comparable_counts(chain, config)
+        if is_filter_shadowed(self._base.config, self._row_filter):  # See `_config`.
+            counts = replace(counts, rehashed_times=ALL_TIMES, samples={})
+        self._counts = counts
         self._counted_times = subtract_intervals(ALL_TIMES, widen_to_hours(counts.uncounted_times))
         self._scanner = FileScanner(files, source, self._base.options)
 
@@ -111,8 +141,16 @@ class Recounter:
         }
         value_counts = self._count_files({i: times[i] for i in sorted(indices)}, has_values=True)
         copied_hours = self._find_copied_hours(value_counts, has_values=True)
-        copies = Copies({}, {}, frozenset(moved - copied_hours.keys()))
-        for index in sorted(moved | copied_hours.keys()):
+        # The join drops the copy of a row that is still listed, by its id.
+        searched = (moved if self._job_config.row_id else counts.keys()) - copied_hours.keys()
+        sampled = find_sampled_copies(
+            self._get_identifying_samples(),
+            self._files,
+            {index: counts[index] for index in sorted(searched)},
+            lambda indices: self._sample_files({index: times[index] for index in indices}),
+        )
+        copies = Copies({}, {}, frozenset(moved - copied_hours.keys() - sampled))
+        for index in sorted(moved | copied_hours.keys() | sampled):
             exact = {h for h in copied_hours.get(index, ()) if value_counts[index][h].has_checksum}
             others = {
                 h for h in counts[index].keys() - exact if self._get_trained_count(h, False)[0]
@@ -123,38 +161,113 @@ class Recounter:
         return copies
 
     def find_untimed_copies(self, indices: Collection[int]) -> list[int]:
-        """Return the files that have exactly the rows of trained files, alone or together."""
+        """Return the files that have the rows of trained files, or mostly sampled trained rows."""
         if not (indices and self._counts.files):
             return []
         try:
-            counts = self._scanner.count_untimed_rows(indices, self._config)
+            times = dict.fromkeys(indices, ALL_TIMES)
+            results = self._scanner.count_rows(times, self._config, has_times=False)
         except InvalidInputError:  # A file that lacks the base's columns is no copy.
             return []
+        counts = {i: sum_counts(result.hours.values()) for i, result in results.items()}
+        samples = {i: result.samples for i, result in results.items()}
+        sampled = (select_copies({0: s}, samples) for s in self._get_identifying_samples().values())
         index = _index_subsets(dict(enumerate(self._counts.files)))
         groups = [*([i] for i in counts), list(counts)]
         totals = (sum_counts(counts[i] for i in group) for group in groups)
         copies = (
             g for g, total in zip(groups, totals, strict=True) if any(index.find_subsets(total))
         )
-        return sorted(set().union(*copies))
+        return sorted(set().union(*copies, *sampled))
 
     def find_late_rows(
-        self, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool, foreign: set[int]
+        self,
+        rewritten: FileTimes,
+        unchanged: FileTimes,
+        is_skipping: bool,
+        foreign: set[int],
+        other_filters: Mapping[RowFilter | None, Intervals],
+        mixed_times: Intervals,
     ) -> LateRows:
         """Compare the rows at the trained times of `rewritten` files with the trained rows.
 
         With `is_skipping`, the rows of mixed files count as trained from now on. `foreign` has
-        the indices of the files under a path that has lost no file of their times.
+        the indices of the files under a path that has lost no file of their times. At its times,
+        each of `other_filters` may have selected the trained rows. The hours of `mixed_times` are
+        mixed whatever their counts.
         """
+        differences = self._compare_files(rewritten, unchanged)
+        narrowed_hours: set[int] = set()
+        for row_filter, times in other_filters.items():
+            confirmed = self._confirm_with_filter(
+                row_filter, times, differences, rewritten, unchanged
+            )
+            differences |= confirmed
+            narrowed_hours.update(confirmed)
+        for hour, part in differences.items():
+            if intersect_intervals(convert_hours([hour]), mixed_times):
+                differences[hour] = part._replace(subsets=[])
+        foreign_times = {index: times for index, times in rewritten.items() if index in foreign}
+        late_rows = self._describe_late_rows(differences, is_skipping, foreign_times)
+        times = subtract_intervals(late_rows.confirmed_times, convert_hours(narrowed_hours))
+        return late_rows._replace(confirmed_times=times)
+
+    def _confirm_with_filter(
+        self,
+        row_filter: RowFilter | None,
+        times: Intervals,
+        differences: Mapping[int, _Difference],
+        rewritten: FileTimes,
+        unchanged: FileTimes,
+    ) -> dict[int, _Difference]:
+        """Return the mixed hours or days at `times` that `row_filter` makes equal to the record."""
+        length = self._period_hour_count
+        periods = {hour // length for hour, part in differences.items() if not part.subsets}
+        hours = [length * period + offset for period in periods for offset in range(length)]
+        hours = [hour for hour in hours if not subtract_intervals(convert_hours([hour]), times)]
+        if not hours or is_filter_shadowed(self._base.config, row_filter):
+            return {}
+        recounter = copy(self)
+        try:
+            recounter._config = self._create_config(row_filter)
+            results = recounter._compare_files(_select_hours(rewritten, hours), unchanged)
+        except (InvalidInputError, InvalidJobError):  # A rewrite may lack that filter's columns.
+            return {}
+        periods -= {hour // length for hour, part in results.items() if not part.subsets}
+        trained = {hour: set().union(*part.subsets) for hour, part in results.items()}
+        if row_filter:
+            trained_times = intersect_file_times(self.convert_file_hours(trained), rewritten)
+            config = self._job_config
+            added = compare_rows(config, self._files, (row_filter,), trained_times, self._source)
+            periods -= {
+                hour // length
+                for hour, indices in trained.items()
+                for index in indices & added.keys()
+                if intersect_intervals(merge_intervals(*added[index]), convert_hours([hour]))
+            }
+        # A file of which only the job's filter keeps rows is in no subset, so it is new.
+        empty_counts: dict[int, dict[int, RowCount]] = defaultdict(dict)
+        for hour, part in differences.items():
+            first_hour = hour - hour % length
+            empty_counts[first_hour] |= dict.fromkeys(part.counts, RowCount())
+        for hour, part in results.items():
+            for index in part.counts:
+                empty_counts[hour - hour % length].pop(index, None)
+        return {
+            hour: part._replace(counts=part.counts | empty_counts[hour])
+            for hour, part in results.items()
+            if hour // length in periods
+        }
+
+    def _compare_files(self, rewritten: FileTimes, unchanged: FileTimes) -> dict[int, _Difference]:
         if self._job_config.time is None:
-            by_day = self._compare_days(rewritten, unchanged)
-            return self._describe_late_rows(by_day, is_skipping, foreign)
+            return self._compare_days(rewritten, unchanged)
         differences: dict[int, _Difference] = {}
         for has_values in (False, True):  # Dates identify no row, so the values must agree too.
             differences |= self._compare_hours(rewritten, unchanged, has_values)
             hours = [hour for hour, difference in differences.items() if difference.is_coarse]
             rewritten = _select_hours(rewritten, hours)
-        return self._describe_late_rows(differences, is_skipping, foreign)
+        return differences
 
     def select_uncounted_times(self, times: FileTimes) -> FileTimes:
         """Return the parts of `times` that have no comparable counts, but rows of the job."""
@@ -163,6 +276,35 @@ class Recounter:
             return times
         counts = self._scanner.count_hours(times, self._scanner.inspect_config(self._job_config))
         return {index: part for index, part in times.items() if counts.get(index)}
+
+    def find_postponed_times(self, times: FileTimes, trained: FileTimes) -> FileTimes:
+        """Return where the job's filter drops all rows of a file, and they are no trained ones.
+
+        That is so if the files have as many selected rows at their `trained` times as the chain.
+        """
+        length = self._period_hour_count
+        unfiltered = replace(self._config, filter=None)
+        try:
+            listed = self._scanner.count_hours(
+                _select_times(times, self._counted_times), unfiltered
+            )
+        except InvalidInputError:  # The filter may drop malformed rows.
+            return {}
+        selected = self._count_files(times, has_values=False)
+        periods = {
+            index: {h // length for h in hours} - {h // length for h in selected.get(index, ())}
+            for index, hours in listed.items()
+        }
+        hours = {
+            length * p + offset for p in set().union(*periods.values()) for offset in range(length)
+        }
+        counts = merge_counts(self._count_files(_select_hours(trained, hours), False).values())
+        missing_counts: Counter[int] = Counter()
+        for hour in hours:
+            listed_count = counts.get(hour, RowCount()).row_count
+            missing_counts[hour // length] += self._get_trained_count(hour, False)[0] - listed_count
+        postponed = {i: [p for p in part if missing_counts[p] <= 0] for i, part in periods.items()}
+        return {index: self._convert_hours(part) for index, part in postponed.items() if part}
 
     def find_empty_files(self, times: FileTimes) -> set[int]:
         """Return the indices of the files that have no row at their `times`."""
@@ -181,10 +323,16 @@ class Recounter:
     @cached_property
     def _config(self) -> DataConfig:
         """The table of the base, with the format and the filter of the job."""
+        if is_filter_shadowed(self._base.config, self._row_filter):  # No values are comparable.
+            return self._scanner.inspect_config(self._job_config)
+        return self._create_config(self._row_filter)
+
+    def _create_config(self, row_filter: RowFilter | None) -> DataConfig:
         job = self._job_config
         config = replace(self._base.config, **{key: getattr(job, key) for key in FORMAT_KEYS})
-        old, new = (describe_row_filter(replace(table, weight=None)) for table in (config, job))
-        return config if old == new else self._scanner.inspect_types(replace_filter(config, new))
+        if row_filter in map(describe_row_filter, (config, replace(config, weight=None))):
+            return config
+        return self._scanner.inspect_types(replace_filter(config, row_filter))
 
     def _convert_hours(self, hours: Collection[int]) -> Intervals:
         """Without `data.time`, all rows of a file count in the first hour that its path states."""
@@ -218,13 +366,13 @@ class Recounter:
         return copied_hours
 
     def _describe_late_rows(
-        self, differences: Mapping[int, _Difference], is_skipping: bool, foreign: set[int]
+        self, differences: Mapping[int, _Difference], is_skipping: bool, foreign: FileTimes
     ) -> LateRows:
         new_indices = {}
         mixed_indices = {}
         trained_counts = {}
         row_count_change = 0
-        independent = _find_independent_files(differences, foreign)
+        independent = self._find_independent_files(differences, foreign)
         for hour, (counts, expected, subsets) in differences.items():
             if subsets:
                 new_indices[hour] = counts.keys() - set().union(*subsets)
@@ -241,6 +389,41 @@ class Recounter:
         return LateRows(
             new_indices, mixed_indices, row_count_change, trained_counts, confirmed_times
         )
+
+    def _find_independent_files(
+        self, differences: Mapping[int, _Difference], foreign: FileTimes
+    ) -> dict[int, set[int]]:
+        """Return by day the `foreign` files of mixed hours that replace no trained rows."""
+        days: dict[int, dict[int, _Difference]] = defaultdict(dict)
+        for hour, difference in differences.items():
+            days[hour // 24][hour] = difference
+        independent = {}
+        for day, parts in days.items():
+            indices = set(foreign).difference(*(s for part in parts.values() for s in part.subsets))
+            mixed = [part for part in parts.values() if not part.subsets]
+            counts = [(i, count.row_count) for part in mixed for i, count in part.counts.items()]
+            indices &= {index for index, _ in counts}
+            row_counts = (
+                sum(part.expected.row_count for part in mixed),
+                sum(count for index, count in counts if index not in indices),
+                sum(count for index, count in counts if index in indices),
+            )
+            overlap = None
+            if indices and (trained := self._counts.get_complete_sample(day)):
+                samples = self._sample_files(_select_hours({i: foreign[i] for i in indices}, parts))
+                overlap = measure_overlap(trained, merge_samples(samples.values())[day])
+            if _is_independent(overlap, *row_counts):
+                independent[day] = indices
+        return independent
+
+    def _get_identifying_samples(self) -> Mapping[int, HashSample]:
+        """Aggregated logs have no duplicates, and yet the same rows as independent ones."""
+        return {} if self._job_config.weight else self._counts.samples
+
+    def _sample_files(self, times: FileTimes) -> FileSamples:
+        if not (times := _select_times(times, self._counted_times)):
+            return {}
+        return {i: c.samples for i, c in self._scanner.count_rows(times, self._config).items()}
 
     def _compare_hours(
         self, rewritten: FileTimes, unchanged: FileTimes, has_values: bool
@@ -316,27 +499,20 @@ class Recounter:
         }
 
 
-def _find_independent_files(
-    differences: Mapping[int, _Difference], foreign: set[int]
-) -> dict[int, set[int]]:
-    """Return by day the `foreign` files, if the others have replaced the trained rows without them.
+def _is_independent(
+    overlap: Overlap | None, expected_count: int, own_count: int, foreign_count: int
+) -> bool:
+    """Return whether files are new, although other paths have lost trained rows of their day.
 
-    The others must lack at most `MAX_DELETED_SHARE` of those rows, and be closer to their count.
+    Those paths have replaced `expected_count` rows by `own_count`. The files have `foreign_count`
+    rows, which `overlap` compares with the day's sample. Where that is silent, the counts decide.
     """
-    days = defaultdict(list)
-    for hour, difference in differences.items():
-        days[hour // 24].append(difference)
-    independent = {}
-    for day, parts in days.items():
-        indices = foreign.difference(*(subset for part in parts for subset in part.subsets))
-        mixed = [part for part in parts if not part.subsets]
-        counts = [(i in indices, c.row_count) for part in mixed for i, c in part.counts.items()]
-        foreign_count = sum(count for is_foreign, count in counts if is_foreign)
-        expected_count = sum(part.expected.row_count for part in mixed)
-        missing_count = expected_count + foreign_count - sum(count for _, count in counts)
-        if missing_count < min(MAX_DELETED_SHARE * expected_count, foreign_count / 2):
-            independent[day] = indices
-    return independent
+    missing_count = expected_count - own_count
+    if overlap and overlap.excludes_rows(missing_count):
+        return True
+    if overlap and overlap.has_trained_rows():
+        return False
+    return missing_count < min(MAX_DELETED_SHARE * expected_count, foreign_count / 2)
 
 
 def _index_subsets(counts: Mapping[int, RowCount]) -> "SubsetIndex":
