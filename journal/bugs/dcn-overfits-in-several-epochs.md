@@ -44,8 +44,9 @@ and 16 were compared on other seeds. With 3 / 8 epochs on one shard (measured on
 | An interaction of new, frequent values | 0.895 | 0.885 / 0.883 | 0.885 / 0.880 |
 | Aggregated rows | 0.862 | 0.853 / 0.850 | 0.854 / 0.852 |
 
-**A user's module** with a hidden layer and a binary task is damped like a warm start, since shrinking would erase a pretrained
-table. A hidden layer is a trainable matrix with several rows and columns. With 3 / 8 epochs of a small network on one shard
+**A user's table** that feeds a hidden layer in a binary task is damped like a warm start, since shrinking would erase pretrained
+rows. It feeds one if changing it changes the gradient of a trainable matrix with several rows and columns. A first version damped all
+tables of such a module. A model that reviewed it found that a linear table beside a numeric tower then had 0.893 for 0.817. With 3 / 8 epochs of a small network on one shard
 (measured once each, and none of these changed the rule):
 
 | Rows | One epoch | Before | Damped |
@@ -58,7 +59,7 @@ table. A hidden layer is a trainable matrix with several rows and columns. With 
 The [check of the holdout](late-label-is-worse-than-constant.md) had excused every module that was better than before its training,
 which an overfitted one usually is. It now excuses only one that does not beat a constant on its training rows either.
 
-**Status:** open for a module without a hidden layer, which lost the whole gain of its epochs when damped (0.985 for 0.961). It,
+**Status:** open for a table that feeds no hidden layer, which lost the whole gain of its epochs when damped (0.985 for 0.961). It,
 and `dcn` on a weak signal, can still end above a constant. The run fails if its holdout clearly shows that.
 
 **Labels without a signal** stay open too. On 3,000 rows with 300 ids, default `fm` is 0.9% above a constant, and up to 1.1% (measured,

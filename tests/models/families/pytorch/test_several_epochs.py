@@ -6,6 +6,8 @@ import pytest
 
 import scatterfit
 from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.model import ModelConfig
+from scatterfit.core.rows import InputSummary
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.synthetic.logs import generate_text
 from scatterfit.synthetic.workload import Workload
@@ -92,3 +94,31 @@ def test_module_is_not_worse_than_a_constant(tmp_path, is_linear):
     job["model"]["arguments"] = {"is_linear": is_linear}
     job["training"]["divergence_check_fraction"] = 0
     assert scatterfit.train_reference(job).metrics.normalized_entropy < 1.05
+
+
+@pytest.mark.parametrize("is_combined", [False, True])
+def test_only_a_table_that_feeds_a_hidden_layer_is_damped(is_combined):
+    import torch
+    from torch import nn
+
+    from scatterfit.models.families.pytorch.network import Network
+    from scatterfit.models.families.pytorch.probe import find_deep_tables
+    from scatterfit.models.families.pytorch.tensor_groups import prepare_module
+
+    class WideAndDeep(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.wide = nn.EmbeddingBag(100, 1, mode="sum")
+            self.deep = nn.Embedding(100, 4)
+            self.hidden = nn.Sequential(nn.LayerNorm(8), nn.Linear(8, 8), nn.ReLU(), nn.Dropout())
+            self.output = nn.Linear(8 + is_combined, 1)
+
+        def forward(self, numeric, hashes):
+            wide, hidden = self.wide(hashes % 100), self.hidden(self.deep(hashes % 100).flatten(1))
+            if is_combined:
+                return self.output(torch.cat([wide, hidden], 1))
+            return wide + self.output(hidden)
+
+    network = Network(WideAndDeep(), nn.BCEWithLogitsLoss(), ModelConfig(), {})
+    groups = prepare_module(network.module, is_sorted=True)
+    assert find_deep_tables(network, groups, InputSummary(2, 0, 100, 0.1)) == {"deep.weight"}

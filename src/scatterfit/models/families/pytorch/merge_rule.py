@@ -115,7 +115,7 @@ class ShrinkingRule(ModuleRule):
 
 
 class DampedModuleRule(ShrinkingRule):
-    """The rule of a user's module with hidden layers. Shrinking would erase a pretrained table."""
+    """For a user's table that feeds a hidden layer. Shrinking would erase pretrained rows."""
 
     collinearity_per_input = ModuleRule.collinearity_per_input
     min_fraction = ModuleRule.min_fraction

@@ -20,11 +20,11 @@ from scatterfit.models.families.pytorch.network import Network, create_network_f
 from scatterfit.models.families.pytorch.probe import (
     check_probe_outputs,
     compute_probe_outputs,
+    find_deep_tables,
     find_intercept_name,
 )
 from scatterfit.models.families.pytorch.tasks import TASKS
 from scatterfit.models.families.pytorch.tensor_groups import (
-    TensorGroups,
     get_tensor,
     prepare_module,
     read_tensors,
@@ -89,8 +89,16 @@ def _create_composite_model(
             (name, read_tensors(module, names)) for name, names in tensor_groups.list_dense_groups()
         ]
     encoding = EncodingSettings(training.is_quantized)
-    rule_type = _choose_rule_type(source, model, summary, tensor_groups)
-    rules = (rule_type(values.shape, training, summary) for values in weights)
+    rule_type = ModuleRule if source.is_user_code else ShrinkingRule
+    deep_tables: set[str] = set()
+    # The damping assumes the gradients of a log loss. A run of kernel version 6 has no overlap.
+    is_damped = training.epoch_count > 1 and model.task == "binary" and summary.overlap is not None
+    if source.is_user_code and is_damped:
+        deep_tables = find_deep_tables(build_network(), tensor_groups, summary)
+    rules = (
+        (DampedModuleRule if name in deep_tables else rule_type)(values.shape, training, summary)
+        for name, values in zip(tensor_groups.tables, weights, strict=True)
+    )
     tables = [
         EmbeddingExchange(values, rule, encoding, grid, source.has_portable_tables)
         for values, rule in zip(weights, rules, strict=True)
@@ -124,16 +132,3 @@ def _create_composite_model(
         combine_bins=compute_reliability if model.task == "binary" else lambda _: (),
         intercept_name=intercept_name,
     )
-
-
-def _choose_rule_type(
-    source: ModuleSource, model: ModelConfig, summary: InputSummary, tensor_groups: TensorGroups
-) -> type[ModuleRule]:
-    """Only hidden layers learn to read labels from embeddings. A linear module needs its epochs."""
-    if not source.is_user_code:
-        return ShrinkingRule
-    matrices = tensor_groups.list_matrices()
-    has_hidden_layer = any(min(item.row_count, item.column_count) > 1 for item in matrices)
-    # The damping assumes the gradients of a log loss. A run of kernel version 6 has no overlap.
-    is_damped = has_hidden_layer and model.task == "binary" and summary.overlap is not None
-    return DampedModuleRule if is_damped else ModuleRule

@@ -18,9 +18,13 @@ from scatterfit.config.model import ModelConfig
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.batches import select_rows
 from scatterfit.errors import ModelError, WorkerImageError
-from scatterfit.models.families.pytorch.global_state import seed_random_state
+from scatterfit.models.families.pytorch.global_state import (
+    apply_settings,
+    seed_random_state,
+    use_one_thread,
+)
 from scatterfit.models.families.pytorch.network import Network
-from scatterfit.models.families.pytorch.tensor_groups import list_tensors
+from scatterfit.models.families.pytorch.tensor_groups import TensorGroups, get_tensor, list_tensors
 from scatterfit.models.families.pytorch.user_code import translate_errors
 
 PROBE_ROW_COUNT = 16
@@ -117,6 +121,29 @@ def _find_added_parameter(
                     return name
             tensor.data -= 1
     return None
+
+
+def find_deep_tables(network: Network, groups: TensorGroups, summary: InputSummary) -> set[str]:
+    """Return the tables that feed a hidden layer, and so change its gradient. Alters `network`."""
+    shapes = {name: groups.shapes[name] for name in groups.parameters}
+    names = [name for name, shape in shapes.items() if len(shape) > 1 and min(shape[:2]) > 1]
+    matrices = [get_tensor(network.module, name) for name in names]
+
+    def compute_gradients() -> list[Tensor]:
+        with seed_random_state(0), apply_settings(network.settings), torch.enable_grad():
+            total = network.compute_outputs(generate_probe_rows(summary)).sum()
+            gradients = torch.autograd.grad(total, matrices, allow_unused=True)
+        return [gradient.to_dense() for gradient in gradients if gradient is not None]
+
+    tables = set()
+    if matrices and _replace_and_probe(network, summary, _perturb_tensor):
+        with suppress(ModelError), translate_errors("probing the module"), use_one_thread():
+            for name in groups.tables:
+                gradients = compute_gradients()
+                get_tensor(network.module, name).data.mul_(-2)
+                if not all(map(torch.equal, gradients, compute_gradients())):
+                    tables.add(name)
+    return tables
 
 
 def _has_log_loss(network: Network) -> bool:
