@@ -92,6 +92,13 @@ that one worker trains up to 40% of a job of under 500,000 rows.
 With both changes, 38 further random workloads of up to 440,000 rows and 300 shards ended within 0.04 of one shard's share. None
 diverged with two epochs, or with 24 rounds and no pilot.
 
+A model that reviewed this found that several epochs, which have no pilot round, now grew an interaction too slowly. On 200,000 rows and
+32 shards, with the 2 epochs that tuning chose, the normalized entropy was 0.879, against 0.813 at 785eb06d and 0.800 on one shard. It was
+0.849 without the factors' minimum, and with it 0.820, 0.825 and 0.801 in 24, 36 and 48 rounds instead of 12 (measured). Such jobs now have
+at least 48 rounds, and pay for up to four times the requests. With one epoch, the pilot round gives 0.850 where 785eb06d has 0.930.
+At the untuned factor rate, 16 shards still learn a pure interaction of 50,000 rows more slowly: 0.68 of the possible gain for 0.86. Criteo, whose
+tuning chooses 2 epochs, gains up to 0.0009 on the figures below.
+
 ## Verdict of the later check
 
 `deepfm` without tuning, on 300,000 rows of the tanh network and three seeds that decided nothing except for the first (measured). A cell

@@ -27,6 +27,9 @@ The runs that then succeeded had a calibration of 0.09 to 0.6, as those of one s
 all rows. If the first half of the rows or more has no positive one, it is now fitted to the others, for every model type. That gave
 0.93 to 1.13 (measured on 200,000 rows, four seeds).
 
+The holdout of `data.holdout_fraction` still has its share of the unlabeled rows, so its calibration is far above 1, and the gate refuses
+the model. Release 785eb06d promoted it with predictions that were 60% too low. `data.train_range` excludes those rows.
+
 **Status:** open for a start at 70% or later on many small shards. Such a run still fails as diverged: 12 of 12 on 32 shards, and 3 of 12
 on 8. The few remaining rounds overshoot a step of the rate by a factor of 13 or more.
 

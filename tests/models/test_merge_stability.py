@@ -83,11 +83,21 @@ def generate_strong_signal(row_count, value_counts, mean_logit):
     return rows, logits, known_truth.draw_labels(random, logits)
 
 
-@pytest.mark.parametrize("training", [{}, {"epoch_count": 2}], ids=str)
+@pytest.mark.parametrize("training", [{}, {"epoch_count": 2, "round_count": 12}], ids=str)
 def test_small_shards_of_deepfm_retain_the_gain_of_one_shard(training):
     data = generate_strong_signal(100_000, [3, 8, 30, 200, 3000] * 4, -2.3)
     expected = measure_share(*data, shard_count=1, **training)
     assert measure_share(*data, shard_count=64, **training) > 0.95 * expected > 0.7
+
+
+def test_several_epochs_on_small_shards_learn_an_interaction():
+    random = np.random.default_rng(0)
+    rows = known_truth.generate_table(random, 50_000 + HOLDOUT_ROW_COUNT, [100, 60], 0)
+    logits = 1.2 * known_truth.multiply_factors(random, *rows.to_numpy().T) - 1.5
+    data = rows, logits, known_truth.draw_labels(random, logits)
+    training = {"epoch_count": 2, "factor_learning_rate": 0.4}  # Tuning raises the rate too.
+    expected = measure_share(*data, shard_count=1, **training)
+    assert measure_share(*data, shard_count=16, **training) > 0.9 * expected > 0.6
 
 
 def test_small_tasks_of_deepfm_keep_the_sampled_fraction_of_negative_rows():

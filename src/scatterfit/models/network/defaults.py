@@ -15,6 +15,8 @@ from scatterfit.models.interface.schedule_defaults import (
 ROUNDS_PER_ROOT_OF_SHARD_COUNT = 16
 MAX_EPOCH_ROUND_COUNT = 128
 MIN_ROWS_PER_CONTRIBUTION = 1000
+MIN_UNPILOTED_ROUND_COUNT = 48
+"""Several epochs exclude a pilot round. Stable merges need this many to grow the factors."""
 LARGE_SHARD_ROW_COUNT = 1_000_000
 PILOT_ROWS_PER_SHARD = 10_000
 MAX_EXTENDED_PILOT_FRACTION = 0.4
@@ -33,7 +35,10 @@ def apply_schedule_defaults(
         round(ROUNDS_PER_ROOT_OF_SHARD_COUNT * math.sqrt(shard_count)),
         MAX_EPOCH_ROUND_COUNT,
     )
-    round_count = max(round_count, MIN_DEFAULT_ROUND_COUNT) * (training.epoch_count or 1)
+    epoch_count = training.epoch_count or 1
+    if needs_pilot and epoch_count > 1:
+        round_count = max(round_count, math.ceil(MIN_UNPILOTED_ROUND_COUNT / epoch_count))
+    round_count = max(round_count, MIN_DEFAULT_ROUND_COUNT) * epoch_count
     is_large = has_large_shards(summary, shard_count)
     return replace(
         training,
