@@ -71,6 +71,7 @@ def format_section(title, section):
             "table_schemas",
             "path_templates",
             "tuned",
+            "undated_event_filters",
             "undelayed_labels",
         ):  # Preparation sets them, and a job file must not.
             continue

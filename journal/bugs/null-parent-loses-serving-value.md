@@ -6,7 +6,7 @@
 
 **Cause:** A null parent made the member missing, but a table cannot tell null from absence.
 
-**Fix:** A table or data frame without the field has the value in every row. Giving it to every null parent was
+**Fix:** A column whose struct type lacks the field has the value in every row. Giving it to every null parent was
 [tried and undone](../rows-from-objects.md).
 
 **Test:** `test_typed_file_without_a_field_has_its_serving_value_in_every_row` in

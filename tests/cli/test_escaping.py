@@ -76,3 +76,9 @@ main()
                 output += chunk
     assert rf"{ESCAPED_NAME}\u000aforged".encode() in output
     assert b"\x1b[?25l" in output, "the bar did not hide the cursor"
+
+
+def test_characters_that_the_locale_lacks_are_escaped():
+    stream = io.TextIOWrapper(io.BytesIO(), encoding="ascii")
+    print('"café 🙂"', file=escape_stream(stream), flush=True)
+    assert json.loads(stream.buffer.getvalue()) == "café 🙂"

@@ -51,6 +51,32 @@ def test_job_has_the_features_and_learns(name):
     assert scatterfit.train_reference(job).metrics.auc > 0.7
 
 
+@pytest.mark.parametrize("name", WRITERS)
+def test_serialized_lists_are_left_out(name):
+    rows = generate_rows()
+    rows["tags"] = [str(["a", "b", "c"][: count % 4]) for count in rows.visit_count]
+    rows["ids"] = [f"{{{ad},7}}" if ad else None for ad in rows.adId]
+    rows["title"] = [f"[sale] {ad}" if ad else "[1, 2]" for ad in rows.adId]
+    expected = {"adId", "site", "title"}
+    if "csv" not in name:
+        rows["user"] = [{"country": "a", "tags": tags} for tags in rows.tags]
+        expected.add("user.country")
+    WRITERS[name](rows, name)
+    job = tomllib.loads(text := scatterfit.init(name, "clicked"))
+    assert set(job["data"]["categorical"]) == expected
+    assert "serialized lists (split them in data.derived): 'tags', 'ids'" in text
+    assert scatterfit.train_reference(job | {"training": {"tune": False}}).metrics.auc > 0.7
+
+
+@pytest.mark.parametrize("text", ["n/a", "#N/A", "<NA>", "inf", "-Infinity"])
+def test_numbers_with_a_null_marker_or_infinity_are_numeric(text):
+    rows = generate_rows()
+    rows.assign(price=[text, *rows.price[1:]]).to_csv("rows.csv", index=False)
+    job = tomllib.loads(scatterfit.init("rows.csv", "clicked"))
+    assert job["data"]["numeric"] == ["visit_count", "price"]
+    assert scatterfit.train_reference(job | {"training": {"tune": False}}).metrics.auc > 0.7
+
+
 def test_printed_job_trains_on_workers(tmp_path):
     generate_rows().rename(columns={"adId": ODD_NAME}).to_csv(tmp_path / "a.csv", index=False)
     text = run_command(tmp_path, "init", "a.csv", "--label", "Clicked").stdout

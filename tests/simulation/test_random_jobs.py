@@ -31,6 +31,7 @@ EXCLUDED_KEYS = {
     "data.is_holdout": "inspection sets it",
     "data.undelayed_labels": "inspection sets it",
     "data.path_templates": "load_job sets it",
+    "data.undated_event_filters": "load_job sets it",
     "data.table_schemas": "inspection sets it",
 }
 UNSIMULATED_KEYS = {

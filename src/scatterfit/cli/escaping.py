@@ -1,5 +1,6 @@
 """Keeps control characters in file names, rows and stored records away from the terminal."""
 
+import json
 import logging
 import re
 import sys
@@ -18,6 +19,7 @@ _CONTROL_CODES = chain(
 # In this notation, the output of `--json` decodes to the original text.
 _ESCAPES = {code: f"\\u{code:04x}" for code in _CONTROL_CODES}
 _LINE_ESCAPES = {ord(character): f"\\u{ord(character):04x}" for character in "\t\n"}
+_NON_ASCII = re.compile(r"[^\0-\x7f]+")
 _TRACEBACK_START = re.compile(r" raised \w+(\n)")
 """Where the traceback of a user's PyTorch code begins in an error message."""
 
@@ -27,7 +29,11 @@ class _EscapingStream:
         self._stream = stream
 
     def write(self, text: str) -> int:
-        self._stream.write(text.translate(_ESCAPES))
+        escaped = text.translate(_ESCAPES)
+        try:
+            self._stream.write(escaped)
+        except UnicodeEncodeError:  # The locale lacks a character.
+            self._stream.write(_NON_ASCII.sub(lambda match: json.dumps(match[0])[1:-1], escaped))
         return len(text)
 
     def __getattr__(self, name: str) -> Any:

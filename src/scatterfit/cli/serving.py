@@ -73,7 +73,10 @@ def evaluate_model(
         str | None, typer.Option(metavar="TIME", help="The instant up to which labels are known.")
     ] = None,
     skips_filter: Annotated[
-        bool, typer.Option("--no-filter", help="Include the rows that `data.filter` drops.")
+        bool,
+        typer.Option(
+            "--no-filter", help="Ignore `data.filter`, and the conditions on events with `{date}`."
+        ),
     ] = False,
     trust_code: TrustOption = False,
     quoting: QuotingOption = None,

@@ -171,6 +171,7 @@ def describe_settings(job: Job) -> dict[str, Any]:
     settings["data"].pop("features", None)
     settings["data"].pop("table_schemas", None)
     settings["data"].pop("path_templates", None)
+    settings["data"].pop("undated_event_filters", None)
     settings["data"].pop("undelayed_labels", None)
     # As a job, these settings must give the same model.
     if tuned := job.training.tuned:
@@ -351,8 +352,9 @@ def load_job_template(
             "values of the result's settings that had it: remove it from the job. Each value of "
             "[training] then applies to every head"
         )
-    if job.data.path_templates and not isinstance(source, Job):
-        raise InvalidJobError("data.path_templates is set by load_job: remove it from the job")
+    for key in ("path_templates", "undated_event_filters"):
+        if getattr(job.data, key) and not isinstance(source, Job):
+            raise InvalidJobError(f"data.{key} is set by load_job: remove it from the job")
     for key in ("features", "is_holdout", "undelayed_labels", "table_schemas"):
         if getattr(job.data, key):
             raise InvalidJobError(f"data.{key} is set by inspection: remove it from the job")

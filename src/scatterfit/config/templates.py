@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig, EventsConfig, TimeRange
 from scatterfit.config.nightly import expand_date_ranges, has_date_template, index_expanded_days
+from scatterfit.config.sql.program import list_steps
 from scatterfit.config.times import parse_instant, parse_time_range
 from scatterfit.errors import InvalidJobError
 
@@ -16,6 +17,9 @@ Table = TypeVar("Table", DataConfig, EventsConfig)
 
 INSTANT_KEYS = ("train_range", "holdout_range", "label_cutoff")
 """The keys of `[data]` that take TOML's dates and instants as well as text."""
+
+_OTHER_DATE_OFFSET = datetime.timedelta(days=411, hours=1)
+"""Changes every calendar part of a date."""
 
 
 def uses_date(config: DataConfig) -> bool:
@@ -33,9 +37,15 @@ def expand_dates(config: DataConfig, date: datetime.date) -> DataConfig:
         for pattern in filter(has_date_template, (*config.train, *config.holdout))
         for path, day in index_expanded_days(pattern, date).items()
     }
+    undated_filters = {
+        name: text
+        for name in config.events
+        if (text := _remove_dated_conditions(config.create_stream_config(name), date))
+    }
     config = expand_value_dates(config, date)
     return replace(
         config,
+        undated_event_filters=config.undated_event_filters | undated_filters,
         events={
             name: replace(events, input=expand_date_ranges(events.input, date))
             for name, events in config.events.items()
@@ -71,6 +81,31 @@ def expand_value_dates(config: DataConfig, date: datetime.date) -> DataConfig:
     )
     _check_instants(config)
     return config
+
+
+def _remove_dated_conditions(stream: DataConfig, date: datetime.date) -> str | None:
+    """Return `stream.filter` without the operands of AND that depend on `{date}`, if any does."""
+    texts = [stream.filter, *stream.derived.values()] if stream.filter else []
+    if not any(map(has_date_template, texts)):
+        return None
+    conditions = _describe_conditions(expand_value_dates(stream, date))
+    others = _describe_conditions(expand_value_dates(stream, date + _OTHER_DATE_OFFSET))
+    kept = [f"({text})" for text in conditions if conditions[text] == others.get(text)]
+    return None if len(kept) == len(conditions) else " AND ".join(kept) or "true"
+
+
+def _describe_conditions(config: DataConfig) -> dict[str, list[str]]:
+    """Return for each operand of the filter's AND the derived expressions that it reads."""
+    from scatterfit.config.sql.analysis import list_conjuncts, split_conditions  # Loads DuckDB.
+
+    step = list_steps(config, (), has_filter=True)[-1]
+    conjuncts = list_conjuncts(step.expression.sql)
+    conditions = {}
+    for text, conjunct in zip(split_conditions(str(config.filter)), conjuncts, strict=True):
+        names = filter(None, (step.derived_names[i] for i in sorted(conjunct.column_indices)))
+        steps = list_steps(config, names, has_filter=False)
+        conditions[text] = [config.derived[str(other.name)] for other in steps]
+    return conditions
 
 
 def _check_instants(config: DataConfig) -> None:

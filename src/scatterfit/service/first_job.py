@@ -9,6 +9,7 @@ import tomli_w
 
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, MAX_FIELD_COUNT
 from scatterfit.data.date_notations import find_time_unit, is_time_name
+from scatterfit.data.formats.stored_schema import SERIALIZED_LIST_TYPE
 from scatterfit.data.schema import fold_name, format_names, parse_partitions
 from scatterfit.errors import InvalidInputError
 
@@ -27,6 +28,8 @@ _QUANTITY = re.compile(
 
 def format_first_job(pattern: str, label: str, file_name: str, schema: pa.Schema) -> str:
     """Return the TOML of a job on `pattern`, whose file `file_name` has `schema`."""
+    if not schema:
+        raise InvalidInputError(f"{file_name}: the input is empty (no columns)")
     partitions = [pa.field(key, pa.string()) for key in parse_partitions(file_name)]
     fields = {fold_name(field.name): field for field in [*partitions, *_flatten_fields(schema)]}
     data: dict[str, object] = {"train": pattern, "holdout_fraction": 0.1}
@@ -63,6 +66,8 @@ def _choose_role(field: pa.Field) -> str:
     """An integer is categorical by default, because binning an identifier loses all of it."""
     words = " ".join(_WORD.findall(field.name)).lower() or field.name
     kind = field.type
+    if kind == SERIALIZED_LIST_TYPE:
+        return "serialized lists (split them in data.derived)"
     if pa.types.is_nested(kind):
         is_plain_list = hasattr(kind, "value_type") and not pa.types.is_nested(kind.value_type)
         is_category_list = is_plain_list and not _is_fraction_type(kind.value_type)

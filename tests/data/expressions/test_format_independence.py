@@ -190,6 +190,66 @@ def test_training_and_prediction_read_the_values_of_duckdb(seed, name):
         assert model.predict(frame).tolist() == expected
 
 
+SUBSCRIPTS = [
+    "checks['fraud']['verdict']",
+    "checks['spam']['score'] + 1",
+    "experiments['web']['color']",
+    "device['os']",
+]
+JSON_PATHS = ["checks->>'$.fraud.verdict'", "checks IS NULL"]
+NESTED_JSON_PATHS = ["experiments->>'$.web.color'"]
+
+
+@pytest.mark.parametrize("expressions", [SUBSCRIPTS, JSON_PATHS, NESTED_JSON_PATHS])
+def test_model_of_json_objects_reads_maps(expressions):
+    table = generate_table(0)
+    write_json_lines(table, Path("logs"))
+    derived = describe_values([*expressions, "upper(query)"])
+    scatterfit.train_reference(create_job("logs", derived, derived=derived), "model")
+    model = scatterfit.load_model("model")
+    table = table[:300]
+    pq.write_table(table, "maps.parquet")
+    write_entry_lists(table, "entries.parquet")
+    frame = pl.from_arrow(table)
+    sources = {
+        "maps": "maps.parquet",
+        "entries": "entries.parquet",
+        "entry rows": pq.read_table("entries.parquet").to_pylist(),
+        "Arrow": table,
+        "pairs": table.to_pylist(),
+        "pandas": table.to_pandas(),
+        "Polars": frame,
+        "Polars columns": frame.to_dict(),
+        "Polars rows": frame.to_dicts(),
+        "masked arrays": duckdb.sql("FROM 'maps.parquet'").fetchnumpy(),
+    }
+    expected = model.predict("logs")[:300].tolist()
+    # Nested lists of entries may be maps or arrays, unless the expression has a type for them.
+    ambiguous_forms = ["entry rows"] * (expressions != JSON_PATHS)
+    ambiguous_forms += ["entries"] * (expressions == NESTED_JSON_PATHS)
+    for form in ambiguous_forms:
+        with pytest.raises(scatterfit.InvalidInputError):
+            model.predict(sources.pop(form))
+    for form, source in sources.items():
+        assert model.predict(source).tolist() == expected, form
+
+
+@pytest.mark.parametrize("empty_value", [None, [], [None]])
+def test_nested_parent_of_the_null_type_has_missing_fields(empty_value):
+    value = {"country": "a"} if empty_value is None else [{"country": "a"}]
+    rows = [
+        {"label": i % 2, "id": i, "device": {"os": "b", "geo": value if i < 60 else empty_value}}
+        for i in range(90)
+    ]
+    Path("logs").mkdir()
+    pq.write_table(pa.Table.from_pylist(rows[:60]), "logs/0.parquet")
+    pq.write_table(pa.Table.from_pylist(rows[60:]), "logs/1.parquet")
+    pq.write_table(pa.Table.from_pylist(rows), "typed.parquet")
+    names = ["device.os", "device.geo.country"]
+    expected = read_hashed_rows(create_job("typed.parquet", names))
+    assert read_hashed_rows(create_job("logs", names)) == expected
+
+
 @pytest.mark.parametrize("name", WRITERS)
 def test_job_of_init_trains(name):
     WRITERS[name](generate_table(0, ["checks", "items"] * (name == "iceberg")))

@@ -1,8 +1,10 @@
 """`evaluate` reads rows like `predict`, and like the holdout of the model's run."""
 
 import csv
+import datetime
 import gzip
 import json
+from functools import partial
 from pathlib import Path
 
 import pandas as pd
@@ -11,6 +13,7 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from tests import streams
 from tests.service.serving.logs import DATA, export_model, generate_rows
 from tests.service.serving.test_evaluation import check_metrics
 
@@ -187,3 +190,79 @@ def test_labelled_dicts_have_a_serving_value_only_if_all_lack_its_key(name):
     ):
         expected = model.predict({"price": rows.price, name: positions})
         check_metrics(scatterfit.evaluate(model, source).metrics, rows.label, expected)
+
+
+def test_label_cutoff_may_be_a_date_or_a_timestamp():
+    rows = generate_timed_rows(1)
+    model = export_model("model", {"train": rows} | DELAY)
+    for cutoff in (
+        datetime.date(2026, 3, 3),
+        datetime.datetime.fromisoformat("2026-03-03T02:00+02:00"),
+        pd.Timestamp(CUTOFF),
+    ):
+        result = scatterfit.evaluate(model, rows, label_cutoff=cutoff)
+        assert result.row_count == (rows.ts <= "2026-03-02").sum()
+
+
+def test_integer_segments_with_nulls_have_their_names_in_a_pandas_frame():
+    rows = generate_rows(1500).assign(slot=[0, 10, None] * 500, bid=[0.5, 2, -3] * 500)
+    result = scatterfit.evaluate(export_model("model"), rows, segments=["slot", "bid"])
+    assert {item.value for item in result.segment_metrics} == {
+        "0",
+        "10",
+        None,
+        "0.5",
+        "2",
+        "-3",
+    }
+
+
+def export_stream_model(rows, events, **keys):
+    data = streams.create_data(streams.split_streams(rows)[0], {"clicked": events})
+    data["events"]["clicked"] |= keys
+    job = {"date": datetime.date(2026, 3, 9), "data": data, "training": {"tune": False}}
+    scatterfit.train_reference(job | {"model": {"parameter_count": 8000}}, "model")
+    return scatterfit.load_model("model")
+
+
+@pytest.mark.parametrize(
+    ("keys", "name"),
+    [
+        ({"format": "jsonl"}, "json"),
+        ({"format": "parquet"}, "parquet"),
+        ({"delimiter": ";", "column_names": ["id", "ts"], "quoting": "none"}, "headerless"),
+    ],
+)
+def test_events_may_have_any_format(keys, name):
+    rows = streams.generate_rows(3000)
+    impressions, events = streams.split_streams(rows)
+    clicks = events["clicked"]
+    clicks.to_json("json", orient="records", lines=True, date_format="iso")
+    clicks.to_parquet("parquet")
+    clicks.to_csv("headerless", sep=";", header=False, index=False)
+    write_quoted_rows(clicks[["ts", "id"]], "csv")
+    model = export_stream_model(rows, name, **keys)
+    for path in (name, "json", "parquet", "csv"):
+        result = scatterfit.evaluate(model, impressions, events={"clicked": path})
+        assert result.positive_count == rows.clicked[: result.row_count].sum() > 700
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {"filter": "ts < '{date}' AND kind = ANY(['click']) AND ts > '2020-01-01'"},
+        {"filter": "kind = 'click' AND day < {date:%Y%m%d}"},
+        {"filter": "is_known AND kind = 'click'", "derived": {"is_known": "ts < '{date}'"}},
+    ],
+)
+def test_later_rows_are_evaluated_without_the_dated_conditions_on_events(keys):
+    rows = streams.generate_rows(6000)
+    clicks = streams.split_streams(rows)[1]["clicked"].assign(kind="click")
+    events = pd.concat([clicks, rows[["id", "ts"]].assign(kind="view")]).sort_values("ts")
+    events.assign(day=events.ts.dt.strftime("%Y%m%d").astype(int)).to_parquet("events")
+    model = export_stream_model(rows[rows.ts < "2026-03-09"], "events", **keys)
+    rows = rows[rows.ts.between("2026-03-10", "2026-03-14")]
+    evaluate = partial(scatterfit.evaluate, model, rows, events={"clicked": "events"})
+    check_metrics(evaluate(apply_filter=False).metrics, rows.clicked, model.predict(rows))
+    with pytest.raises(InvalidInputError, match="--no-filter"):
+        evaluate()

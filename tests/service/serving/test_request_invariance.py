@@ -5,6 +5,7 @@ The oracle is a Parquet file in which plain Python has resolved each absent key.
 
 import json
 import random
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -151,7 +152,13 @@ def list_sources(rng, records, table):
         "Arrow columns": columns,
         "Polars columns": pl.from_arrow(table).to_dict(),
         "pandas": pd.DataFrame(table.to_pydict(), dtype=object),
+        "masked arrays": {name: mask_nulls(values) for name, values in table.to_pydict().items()},
     }
+
+
+def mask_nulls(values):
+    """Return a column as DuckDB's `fetchnumpy` does."""
+    return np.ma.array(np.fromiter(values, object), mask=[value is None for value in values])
 
 
 COMPLETE_RECORD = {
@@ -185,6 +192,8 @@ def test_row_has_the_prediction_of_the_file_in_any_request(file_format, seed):
             nested = {key: [row[key] for row in part] for key in ("page", "tags")}
             nested |= {key: columns[key] for key in columns if key.split(".")[0] not in nested}
             np.testing.assert_array_equal(serve_columns(model, rng, nested), expected[indices])
+            frame = pd.DataFrame(nested, dtype=object)
+            np.testing.assert_array_equal(model.predict(frame), expected[indices], str(part))
     labels = np.array([row["label"] for row in records])
     loss = -np.log(np.where(labels, expected, 1 - expected)).mean()
     labelled = table.append_column("label", pa.array(labels))
@@ -215,7 +224,9 @@ def test_typed_file_without_a_field_has_its_serving_value_in_every_row():
 
 
 @pytest.mark.parametrize("key", ["position", "other"])
-def test_data_frame_with_null_parents_has_the_predictions_of_its_file(key):
+def test_data_frame_with_null_parents_has_the_predictions_of_its_rows(key):
+    """Only a struct type declares that no row has a field. A column of objects has no type."""
+
     def write_rows(path, key):
         rows.assign(page=[{key: ad % 3} if ad % 2 else None for ad in rows.ad]).to_parquet(path)
         return path
@@ -224,7 +235,62 @@ def test_data_frame_with_null_parents_has_the_predictions_of_its_file(key):
     data = {"categorical": ["page.position"], "serving_values": {"page.position": 1}}
     model = export_model("model", data | {"train": write_rows("train.parquet", "position")})
     path = write_rows("rows.parquet", key)
-    np.testing.assert_array_equal(model.predict(pd.read_parquet(path)), model.predict(path))
+    typed_frame = pd.read_parquet(path, dtype_backend="pyarrow")
+    np.testing.assert_array_equal(model.predict(typed_frame), model.predict(path))
+    positions = [(ad % 3 if key == "position" else 1) if ad % 2 else None for ad in rows.ad]
+    expected = model.predict({"price": rows.price, "page.position": positions})
+    frame = pd.read_parquet(path)
+    np.testing.assert_array_equal(model.predict(frame), expected)
+    loss = -np.log(np.where(rows.label, expected, 1 - expected)).mean()
+    for source in (frame, frame.to_dict("records")):
+        assert scatterfit.evaluate(model, source).metrics.log_loss == pytest.approx(loss)
+    is_null = frame.page.isna()
+    nulls = frame[is_null]
+    nulls.to_parquet("nulls.parquet")
+    for source in (nulls, nulls.assign(page=np.nan), pa.table(nulls), "nulls.parquet"):
+        np.testing.assert_array_equal(model.predict(source), expected[is_null])
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "jsonl"])
+@pytest.mark.parametrize(
+    "expression", ["page['site']['kind']", "page->>'$.site.kind'", "page.site IS NULL"]
+)
+def test_flattened_members_of_an_object_that_an_expression_reads_are_refused(
+    file_format, expression
+):
+    rng = random.Random(0)
+    pages = [None, {"site": None}, *({"site": {"kind": kind}} for kind in "abc")]
+    records = [{"label": rng.randrange(2), "ad": 1, "page": page} for page in pages * 60]
+    write_records("train.jsonl", records)
+    pq.write_table(pa.Table.from_pylist(records), "train.parquet")
+    data = {"train": f"train.{file_format}", "numeric": [], "categorical": ["ad", "x"]}
+    data["categorical"] += ["page.site.kind"] * (file_format == "parquet")
+    model = export_model("model", data | {"derived": {"x": expression}})
+    records = records[:5]
+    frame = pd.json_normalize(records)
+    frame.to_parquet("flat.parquet")
+    frame.to_csv("flat.csv", index=False)
+    frame.to_json("flat.jsonl", orient="records", lines=True)
+    rows = [row.dropna().to_dict() for _, row in frame.iterrows()]
+    sources = [frame, frame.to_dict("list"), pa.table(frame), pl.from_pandas(frame)]
+    sources += ["flat.parquet", "flat.csv", "flat.jsonl"]
+    for source in (*sources, frame.to_dict("records"), rows, [*records, *rows]):
+        for read_rows in (model.predict, partial(scatterfit.evaluate, model)):
+            with pytest.raises(InvalidInputError, match=r"'page(\.site)?'"):
+                read_rows(source)
+    # A request may have the members both in their object and in flat columns.
+    frame = pd.DataFrame(records).join(frame["page.site.kind"])
+    expected = model.predict(records)
+    frame.to_json("both.jsonl", orient="records", lines=True)
+    frame.to_parquet("both.parquet")
+    texts = frame.page.map(json.dumps, na_action="ignore")
+    frame.assign(page=texts).to_csv("both.csv", index=False)
+    for path in ["both.jsonl", "both.parquet"] + ["both.csv"] * ("page.site" not in expression):
+        np.testing.assert_array_equal(model.predict(path), expected)
+    for source in (frame, frame.to_dict("records")):
+        np.testing.assert_array_equal(model.predict(source), expected)
+        predictions = [model.predict(source[index : index + 1])[0] for index in range(5)]
+        np.testing.assert_array_equal(predictions, expected)
 
 
 SPARSE_KEY = pytest.mark.xfail(
@@ -275,6 +341,19 @@ def test_feature_is_not_the_parent_of_a_flat_column_with_its_prefix():
     expected = model.predict({"ad": [1, 2], "ad.size": ["a.com", None]})
     records = [{"ad": 1, "ad.size": "a.com"}, {"ad": 2}]
     np.testing.assert_array_equal(model.predict(records), expected)
+
+
+def test_flat_column_with_the_prefix_of_an_expression_input_is_no_member():
+    rows = generate_rows(1000)
+    pages = [
+        {"kind": site} if ad % 2 else None for ad, site in zip(rows.ad, rows.site, strict=True)
+    ]
+    rows = rows.assign(page=pages, site=rows.site[500:], **{"page.id": 7, "site.id": 8})
+    data = {"categorical": ["x", "page.id"], "derived": {"x": "concat(page['kind'], site)"}}
+    rows.to_json("rows.jsonl", orient="records", lines=True)
+    for train in (rows, "rows.jsonl"):
+        model = export_model("model", data | {"train": train})
+        np.testing.assert_array_equal(model.predict(rows), model.predict(train))
 
 
 def nest_value(rng, keys, value):

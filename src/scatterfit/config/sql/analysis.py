@@ -63,6 +63,11 @@ def list_conjuncts(sql: str) -> list[Conjunct]:
     ]
 
 
+def split_conditions(text: str) -> list[str]:
+    """Return the operands of the outermost AND of a job's filter, with its own column names."""
+    return list(map(format_tree, _split_conjunction(parse_tree(text))))
+
+
 @lru_cache(maxsize=64)
 def list_nullable_columns(sql: str) -> frozenset[int]:
     """Return the columns that `sql` itself tests for null, or gives a constant default."""

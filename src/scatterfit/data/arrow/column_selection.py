@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.columns import replace_views
+from scatterfit.data.arrow.flattened_members import check_flattened_member, find_flattened_members
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
 from scatterfit.data.arrow.maps import (
     find_lacking_maps,
@@ -45,6 +46,8 @@ class _Reading(NamedTuple):
     is_complete: bool
     error: str | None = None
     """Describes the required field that the type lacks."""
+    has_no_fields: bool = False
+    """Whether the type at the end of `path` was inferred from only null or empty values."""
 
 
 class ColumnSelector:
@@ -66,6 +69,11 @@ class ColumnSelector:
         indices = {path.column_index for path in self._paths.values()}
         self.column_names = [names[index] for index in sorted(indices)]
         """The top-level columns that `select_columns` needs."""
+        features = get_features(config)
+        self.flattened_members = find_flattened_members(
+            names if features.accepts_any_format else (), features
+        )
+        """In rows to score, by object that an expression reads, the flat columns of its members."""
 
     def select_columns(self, batch: pa.RecordBatch) -> dict[str, pa.Array]:
         """Return an array for each selected name. A missing optional column has the null type."""
@@ -81,13 +89,16 @@ class ColumnSelector:
                 default = get_serving_values(self._config).get(name)
                 array = self._extract_field(array, path, is_complete, default)
             arrays[name] = array
+        for name in filter(arrays.__contains__, self.flattened_members):
+            for member_name in self.flattened_members[name]:
+                check_flattened_member(arrays[name], name, member_name, batch, self._file_name)
         return arrays
 
     def list_field_paths(self, schema: pa.Schema) -> list[tuple[int, FieldPath | None]]:
         """Return the column index and the struct fields below it, for each name that is stored.
 
-        A path ends at a map, because any key needs all of it. It is None for an optional field
-        that its column lacks.
+        A path ends at a map, because any key needs all of it, and at a parent without fields. It
+        is None for an optional field that its column lacks.
         """
         paths: list[tuple[int, FieldPath | None]] = []
         for name, (index, field_name) in self._paths.items():
@@ -95,7 +106,8 @@ class ColumnSelector:
             path, is_complete = _require_path(reading)
             fields = tuple(takewhile(lambda part: not isinstance(part, _MapKey), path))
             # A serving value needs the lengths of the lists above it.
-            is_read = is_complete or (bool(path) and name in get_serving_values(self._config))
+            is_read = is_complete or reading.has_no_fields
+            is_read |= bool(path) and name in get_serving_values(self._config)
             paths.append((index, fields if is_read or fields != path else None))
         return paths
 
@@ -116,8 +128,8 @@ class ColumnSelector:
                 for key, rest in self._list_splits(name, field_name, kind):
                     yield from self._iterate_readings(name, kind, rest, (*path, _MapKey(key)))
                 return
-            if kind in (pa.null(), pa.struct([])):  # Inferred from only null or empty values.
-                yield _Reading(path, False)
+            if kind in (pa.null(), pa.struct([])):
+                yield _Reading(path, False, has_no_fields=True)
                 return
             names = [field.name for field in kind] if pa.types.is_struct(kind) else []
             found = ColumnFinder(names, self._file_name).find_path(field_name)
@@ -182,8 +194,10 @@ class ColumnSelector:
     ) -> pa.Array:
         """A field is null where a parent is null. The field of a list of structs is a list.
 
-        A map that lacks the key has the serving value `default`, as do all rows of such a type.
+        A map that lacks the key has the serving value `default`, as do all rows of such a struct.
         """
+        if default and not (path or is_complete) and _lacks_objects(array.type):
+            default = None
         if path and _has_key(array.type, path[0]):
             members = look_up_key(array, path[0])
             values = self._extract_field(members, path[1:], is_complete, default)
@@ -212,6 +226,13 @@ def _require_path(reading: _Reading) -> tuple[FieldPath, bool]:
     if reading.error:
         raise InvalidInputError(reading.error)
     return reading.path, reading.is_complete
+
+
+def _lacks_objects(kind: pa.DataType) -> bool:
+    """Return whether `kind` is what a reader infers from parents that are all null."""
+    while is_list_type(kind):
+        kind = kind.value_type
+    return bool(pa.types.is_null(kind) or pa.types.is_floating(kind))  # pandas has NaN.
 
 
 def _fill_rows(array: pa.Array, mask: pa.Array, text: str) -> pa.Array:

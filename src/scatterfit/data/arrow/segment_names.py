@@ -117,4 +117,7 @@ def _format_value(scalar: pa.Scalar) -> str:
     # A string can be invalid UTF-8 in a row that is skipped as malformed.
     if scalar.is_valid and isinstance(scalar, pa.BinaryScalar):
         return bytes(scalar.as_buffer()).decode(errors="backslashreplace")
-    return str(scalar.as_py())
+    value = scalar.as_py()
+    # pandas has floats for integers with a null.
+    is_whole = isinstance(value, float) and value.is_integer() and abs(value) <= 2**53
+    return str(int(value) if is_whole else value)

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from scatterfit.config.features import InputType
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError, convert_numbers
 from scatterfit.data.arrow.lists import flatten_lists, is_list_type
-from scatterfit.data.arrow.maps import flatten_map
+from scatterfit.data.arrow.maps import flatten_map, get_map_value_type, is_map_type, look_up_key
 from scatterfit.data.expressions.queries import TypedArray, parse_type, run_query
 from scatterfit.data.features.notations import NULL_MARKERS
 
@@ -134,6 +134,8 @@ class _Converter:
             _check_type(array, not self._input_type.is_verbatim)
             if self._is_exact and pa.types.is_struct(array.type):
                 return _format_json(array)
+            if is_map_type(array.type):
+                return _format_maps(array)
         if self._is_exact and target.id == "decimal":
             _check_scale(array, target)
         if self._is_exact and target.id == "interval" and is_string:
@@ -185,11 +187,13 @@ class _Converter:
                 ).array
             keys, values = map(self._convert_child, entries, children.values())
             return pa.MapArray.from_arrays(offsets.astype(np.int32), keys, values, mask=mask)
-        _check_type(array, pa.types.is_struct(array.type))
-        stored = dict(
-            zip((field.name.casefold() for field in array.type), array.flatten(), strict=True)
-        )
-        fields = [stored.get(name.casefold(), pa.nulls(len(array))) for name in children]
+        if is_map_type(array.type):  # As in JSON, the letter case of a key matters.
+            fields = [look_up_key(array, name) for name in children]
+        else:
+            _check_type(array, pa.types.is_struct(array.type))
+            names = (field.name.casefold() for field in array.type)
+            stored = dict(zip(names, array.flatten(), strict=True))
+            fields = [stored.get(name.casefold(), pa.nulls(len(array))) for name in children]
         converted = list(map(self._convert_child, fields, children.values()))
         return pa.StructArray.from_arrays(converted, list(children), mask=mask)
 
@@ -219,6 +223,20 @@ def _format_json(array: pa.Array) -> pa.Array:
     """Omit null members, because a struct also has the keys of the other rows of its source."""
     sql = "if(c0 IS NULL, NULL, json_merge_patch('{}', to_json(c0)))"
     return run_query(sql, [TypedArray(array)], len(array)).array
+
+
+def _format_maps(array: pa.Array) -> pa.Array:
+    """Unlike a struct, a map has only the keys of its own row."""
+    is_map = pa.types.is_map(array.type)
+    _check_type(array, is_map or not _has_entry_lists(get_map_value_type(array.type)))
+    sql = "to_json(c0)" if is_map else "to_json(map_from_entries(c0))"
+    return run_query(sql, [TypedArray(array)], len(array)).array
+
+
+def _has_entry_lists(kind: pa.DataType) -> bool:
+    """Inside an object, a list of entries may stand for a map or for an array."""
+    children = (kind.field(index).type for index in range(kind.num_fields))
+    return is_map_type(kind) or any(map(_has_entry_lists, children))
 
 
 def _decode_dictionary(array: pa.Array) -> pa.Array:

@@ -14,6 +14,8 @@ from scatterfit.errors import InvalidInputError
 LIST_PATH = "LIST"
 MISSING_PATH = "MISSING"
 """In `FeatureSpec.object_paths`, these follow a column that crosses or expressions read."""
+JSON_OBJECT_PATH = "JSON.object"
+"""This follows a column of JSON lines whose objects an expression reads."""
 
 
 class ListColumnError(InvalidInputError):

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from scatterfit.config.features import FeatureSpec, ValueKind, ValueRules
+from scatterfit.core.rows import ValueSample
 
 # Letter case matters, as it does in pandas and Arrow: `none`, `na` and `nat` are ordinary values.
 # The markers that are least likely to be real values come first.
@@ -77,6 +78,12 @@ REFUSED_CLASSES: dict[ValueKind, int] = {
 def name_notations(masks: Iterable[int]) -> set[str]:
     """Return the names of the notations in any of `masks`."""
     return {name for mask in set(masks) - {0} for name, flag in NOTATIONS.items() if flag & mask}
+
+
+def has_mostly(sample: ValueSample, flag: int) -> bool:
+    """Return whether most values that are not missing have `flag`."""
+    present_count = (sample.flags & MISSING == 0).sum()
+    return bool(2 * (sample.flags & flag != 0).sum() > present_count)
 
 
 def get_categorical_rules(features: FeatureSpec, name: str) -> ValueRules:

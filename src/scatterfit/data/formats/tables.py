@@ -15,6 +15,7 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import ColumnTypeError, replace_views
 from scatterfit.data.arrow.entry_hashes import EntryCache
+from scatterfit.data.arrow.flattened_members import find_flattened_members
 from scatterfit.data.arrow.half_floats import has_half_floats, widen_half_floats
 from scatterfit.data.arrow.observations import (
     observe_categories,
@@ -324,7 +325,8 @@ def check_frame_batches(
     if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
         batches = check_lossy_types(batches, config, library)
     for batch in batches:
-        if has_readings(features):
+        # Selecting the columns refuses flattened members.
+        if has_readings(features) or find_flattened_members(batch.schema.names, features):
             arrays = create_converter(batch).selector.select_columns(batch)
             check_readings(arrays, features, library, convert_rows)
         yield batch

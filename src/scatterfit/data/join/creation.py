@@ -19,7 +19,12 @@ from scatterfit.data.join.record_kernels import PADDING_SIZE
 from scatterfit.data.join.source import RecordWriter, convert_times
 from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.sampling.features import sample_types
-from scatterfit.data.schema import copy_format_rules, list_job_steps, name_criteo_columns
+from scatterfit.data.schema import (
+    accepts_any_format,
+    copy_format_rules,
+    list_job_steps,
+    name_criteo_columns,
+)
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
 
@@ -63,7 +68,7 @@ def create_join(
             row_config = _isolate_keys(name_criteo_columns(config))
             return _create_input(row_config, row_files, bool(config.events), source)
         files = [replace(file, time_kind="instant", time_range=None) for file in event_files[name]]
-        stream_config = _isolate_keys(config.create_stream_config(name))
+        stream_config = _isolate_keys(_create_events_config(config, name))
         try:
             return _create_input(stream_config, files, True, source)
         except InvalidInputError as error:
@@ -71,6 +76,17 @@ def create_join(
 
     rows, *events = map_ahead(create_stream, [None, *config.events], 3)
     return LabelJoin(rows, dict(zip(config.events, events, strict=True)), has_details=True)
+
+
+def _create_events_config(config: DataConfig, name: str) -> DataConfig:
+    """In `evaluate`, the events may have another format than in training, as the rows may."""
+    stream = config.create_stream_config(name)
+    if not accepts_any_format(config, is_prediction=False):
+        return stream
+    delimiter = stream.delimiter or ("\t" if stream.format in ("criteo", "tsv") else None)
+    delimiters = (delimiter,) if delimiter else ()
+    features = FeatureSpec(fields=(), accepts_any_format=True, delimiters=delimiters)
+    return replace(stream, features=features)
 
 
 def _isolate_keys(config: DataConfig) -> DataConfig:

@@ -155,12 +155,6 @@ def _combine_flags(flags: NDArray[np.int64]) -> int:
     return int(np.bitwise_or.reduce(flags))
 
 
-def _has_mostly(sample: ValueSample, flag: int) -> bool:
-    """Return whether most values that are not missing have `flag`."""
-    present_count = np.count_nonzero(sample.flags & notations.MISSING == 0)
-    return bool(2 * np.count_nonzero(sample.flags & flag) > present_count)
-
-
 def _find_merged_versions(writers: Sequence[ValueSample]) -> int:
     """Return `FRACTION` if values such as `2.1` and `2.10` of different files are distinct.
 
@@ -190,7 +184,7 @@ def _list_lossy_types(writers: Sequence[ValueSample], kept_notations: Sequence[s
 
 def _check_not_serialized(writers: Sequence[ValueSample]) -> None:
     for writer in writers:
-        if _has_mostly(writer, notations.LIST):
+        if notations.has_mostly(writer, notations.LIST):
             raise InvalidInputError(
                 f"{writer.file_name or 'a partition directory'}: column {writer.name!r} has "
                 "serialized lists, each of which would be one value. Store them as lists in "
@@ -210,18 +204,19 @@ def _choose_kind(
         return "text"
     kind: ValueKind = "text" if flags & notations.PHRASE else "word"
     if any(
-        _has_mostly(writer, notations.INSTANT) and not (writer.flags & notations.LONG_INTEGER).any()
+        notations.has_mostly(writer, notations.INSTANT)
+        and not (writer.flags & notations.LONG_INTEGER).any()
         for writer in writers
     ):
         kind = "zoned_instant" if flags & notations.NAMED_ZONE else "instant"
-    elif any(_has_mostly(writer, notations.INTEGER) for writer in writers):
+    elif any(notations.has_mostly(writer, notations.INTEGER) for writer in writers):
         kind = "integer"
     return kind if may_refuse or not flags & notations.REFUSED_CLASSES[kind] else "text"
 
 
 def _choose_time_unit(writers: Sequence[ValueSample], values: NDArray[np.float64]) -> int:
     """Return 1 for instants, the units per second of recent epoch times, and otherwise 0."""
-    if any(_has_mostly(writer, notations.INSTANT) for writer in writers):
+    if any(notations.has_mostly(writer, notations.INSTANT) for writer in writers):
         return 1
     positive = values[values > 0]
     low, high = (positive.min(), positive.max()) if len(positive) else (0, 0)

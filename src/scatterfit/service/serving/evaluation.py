@@ -1,5 +1,6 @@
 """Evaluates an export on labelled rows, which are read like the holdout of its job."""
 
+import datetime
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
@@ -56,7 +57,7 @@ def evaluate(
     *,
     segments: Sequence[str] | None = None,
     events: Mapping[str, PathLike | Sequence[PathLike]] | None = None,
-    label_cutoff: str | None = None,
+    label_cutoff: str | datetime.date | None = None,
     apply_filter: bool = True,
     quoting: Quoting | None = None,
     trust_code: bool = False,
@@ -66,13 +67,14 @@ def evaluate(
 
     The job's labels, weight, filter and label delay apply, and `segments` replaces `data.segments`.
     Each label is a column of `source`, unless `events` has its event stream, which is then joined
-    as in training. `label_cutoff` is the instant up to which labels are known.
+    as in training. `label_cutoff` is the instant up to which labels are known. Without
+    `apply_filter`, neither `data.filter` nor a condition on events that has `{date}` applies.
     """
     if not isinstance(model, TrainedModel):
         model = load_model(model, trust_code=trust_code, platform=platform)
     config = _select_labels(model.description.data, events or {}, label_cutoff)
     config = _select_segments(apply_quoting(config, quoting), segments)
-    config = config if apply_filter else replace(config, filter=None)
+    config = config if apply_filter else _remove_filters(config)
     with tempfile.TemporaryDirectory(prefix="scatterfit-table-") as directory:
         if is_table(source := convert_rows(source, config, has_label=True)):
             path = f"{directory}/table"
@@ -99,7 +101,7 @@ def _write_table(table: object, path: str, config: DataConfig, options: RowOptio
 def _select_labels(
     config: DataConfig,
     events: Mapping[str, PathLike | Sequence[PathLike]],
-    label_cutoff: str | None,
+    label_cutoff: str | datetime.date | None,
 ) -> DataConfig:
     """Return the table of an export without what applies only to the rows of its training."""
     if unknown_names := events.keys() - config.events.keys():
@@ -108,12 +110,12 @@ def _select_labels(
             f"{list(config.events)}"
         )
     try:
-        label_cutoff = label_cutoff and format_time(parse_instant(label_cutoff))
+        cutoff = format_time(parse_instant(str(label_cutoff))) if label_cutoff else None
     except ValueError as error:
         raise InvalidJobError(f"label_cutoff is {label_cutoff!r}: {error}") from None
     return replace(
         prepare_config(config),
-        time=config.time if events or config.label_delay_seconds or label_cutoff else None,
+        time=config.time if events or config.label_delay_seconds or cutoff else None,
         train_range=None,
         holdout_range=None,
         row_id=config.row_id if events else None,
@@ -123,10 +125,19 @@ def _select_labels(
             if name in events
         },
         undelayed_labels=tuple(config.events),
-        label_cutoff=label_cutoff,
+        label_cutoff=cutoff,
         max_skipped_row_count=config.max_skipped_row_count,
         shuffle=False,
     )
+
+
+def _remove_filters(config: DataConfig) -> DataConfig:
+    """The conditions on events define their label, except for those that depend on `{date}`."""
+    events = {
+        name: replace(table, filter=config.undated_event_filters.get(name, table.filter))
+        for name, table in config.events.items()
+    }
+    return replace(config, filter=None, events=events, undated_event_filters={})
 
 
 def _select_segments(config: DataConfig, segments: Sequence[str] | None) -> DataConfig:
@@ -215,7 +226,16 @@ def _join_events(
     if not config.events:
         return source, 0
     join = create_join(config, selection.listed_rows, selection.events, source)
-    joined = run_join(join, config, selection.train, source)
+    try:
+        joined = run_join(join, config, selection.train, source)
+    except InvalidInputError as error:
+        for name in config.undated_event_filters:
+            if f"data.events.{name}" in str(error):
+                raise InvalidInputError(
+                    f"{error}. data.events.{name}.filter has the {{date}} of training: "
+                    f"{config.events[name].filter!r}; --no-filter omits the conditions with it"
+                ) from None
+        raise
     return joined, joined.counts.duplicate_row_count
 
 

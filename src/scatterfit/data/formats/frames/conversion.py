@@ -18,7 +18,7 @@ from scatterfit.config.sql.program import list_input_names
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import replace_view_types
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.formats.frames.json_objects import format_objects
+from scatterfit.data.formats.frames.json_objects import convert_map_entries, format_objects
 from scatterfit.data.formats.frames.members import ABSENT, get_member, is_json_text, is_missing
 from scatterfit.data.formats.frames.object_columns import (
     JSON_TEXT,
@@ -66,8 +66,10 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
 
     def select_names(names: list[str]) -> list[str]:
         selected_names = list_source_names(config, has_label)
+        selector = ColumnSelector(names, name, config, selected_names)
+        flat_names = chain.from_iterable(selector.flattened_members.values())
         # If no column is needed, one still gives the number of rows.
-        return ColumnSelector(names, name, config, selected_names).column_names or names[:1]
+        return list(dict.fromkeys([*selector.column_names, *flat_names])) or names[:1]
 
     paths = get_features(config).object_paths
     if is_data_frame(frame, "polars"):
@@ -116,15 +118,16 @@ def _convert_member(
     values: Any, name: str, path: str | None, config: DataConfig, has_label: bool
 ) -> pa.Array:
     features = get_features(config)
+    values = values.tolist() if np.ma.isMaskedArray(values) else values
     if path is not None:
-        values = values.tolist() if np.ma.isMaskedArray(values) else values
         default = get_serving_values(config).get(name)
         values = select_members(values, name, path, config, default, has_label)
     is_untyped = has_label and name not in features.column_types
     if is_untyped and name in list_input_names(list_job_steps(config, has_label)):
         return _convert_column(values, [])  # For a segment whose expression training has not used.
     if name in features.column_types and is_json_column(features, name):
-        values = list(map(format_objects, values))
+        is_list = features.column_types[name].endswith("]")
+        values = [format_objects(v if is_list else convert_map_entries(v)) for v in values]
     return convert_named_column(values, name, config)
 
 

@@ -6,18 +6,46 @@ from typing import Any
 
 import numpy as np
 
-from scatterfit.data.formats.frames.members import is_pair_list
+from scatterfit.data.formats.frames.members import is_map_entry, is_pair_list
 from scatterfit.data.json_paths import list_paths
 
 
 def format_objects(value: Any) -> Any:
     """Return `value` with JSON text for its objects, as the decoder of JSON lines reads them."""
+    value = value.tolist() if np.ma.isMaskedArray(value) else value
     value = dict(value) if is_pair_list(value) else value
     if isinstance(value, list | tuple | np.ndarray):
         return list(map(format_objects, value))
     if not isinstance(value, Mapping):
         return value
+    value = _convert_pair_lists(value)
     return json.dumps(value, ensure_ascii=False, separators=(",", ":"), default=_convert_value)
+
+
+def convert_map_entries(value: Any) -> Any:
+    """Return a dict for the list of entries that Polars has for a map, and for an empty list.
+
+    With further entries inside, which may be a map or an array in JSON, it stays a list.
+    """
+    if not (isinstance(value, list) and all(map(is_map_entry, value))):
+        return value
+    members = {entry["key"]: entry["value"] for entry in value}
+    return value if any(map(_has_entries, members.values())) else members
+
+
+def _has_entries(value: Any) -> bool:
+    if isinstance(value, Mapping):
+        return any(map(_has_entries, value.values()))
+    return isinstance(value, list) and any(is_map_entry(v) or _has_entries(v) for v in value)
+
+
+def _convert_pair_lists(value: Any) -> Any:
+    """Return `value` with a dict for each map that pandas has as a list of pairs."""
+    value = dict(value) if is_pair_list(value) else value
+    if isinstance(value, Mapping):
+        return {key: _convert_pair_lists(member) for key, member in value.items()}
+    value = value.tolist() if isinstance(value, np.ndarray) else value
+    return list(map(_convert_pair_lists, value)) if isinstance(value, list) else value
 
 
 def list_object_keys(values: Collection[Any]) -> list[set[str]]:
@@ -25,7 +53,7 @@ def list_object_keys(values: Collection[Any]) -> list[set[str]]:
     objects = {id(value): value for value in values if isinstance(value, Mapping | list | tuple)}
     try:
         texts = {format_objects({"": value}) for value in objects.values()}
-    except (TypeError, ValueError):  # Members that the job does not read may be any object.
+    except (TypeError, ValueError, RecursionError):  # An unread member may be any object.
         return []
     return [set(list_paths(json.loads(text)[""])) for text in texts]
 

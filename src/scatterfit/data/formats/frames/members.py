@@ -28,8 +28,6 @@ class MemberSelector:
     ignores_case: bool = True
     ends_with_map_key: bool = False
     """Whether the rest of the name is one key at the first map."""
-    fills_null_parents: bool = False
-    """Whether a missing parent gives `default` too."""
     has_key: bool = False
     """Whether any object had the key, even with None."""
     has_value: bool = False
@@ -51,9 +49,7 @@ class MemberSelector:
         if isinstance(value, dict | Mapping):
             return self._select_from_object(value, path, is_list)
         if is_missing(value):
-            if not self.fills_null_parents:
-                return None
-            return [self.default] if is_list else self.default
+            return None
         is_blank = isinstance(value, str | bytes) and not value
         if not is_blank and (self.scalar_parent is None or is_json_text(value)):
             self.scalar_parent = value
@@ -83,7 +79,7 @@ class MemberSelector:
             return dict(items)
         if self.is_json or path.lower() in _ENTRY_KEYS or not (items or path in self.map_paths):
             return None
-        if all(isinstance(item, Mapping) and item.keys() == {*_ENTRY_KEYS} for item in items):
+        if all(map(is_map_entry, items)):
             return {_format_key(item["key"]): item["value"] for item in items}
         return None
 
@@ -105,6 +101,11 @@ def _format_key(key: Any) -> str:
     if isinstance(key, bytes):
         return key.decode(errors="replace")
     return json.dumps(key) if key is None or isinstance(key, bool) else str(key)
+
+
+def is_map_entry(value: Any) -> bool:
+    """Return whether `value` is an element of the list that Polars has for a map."""
+    return isinstance(value, Mapping) and value.keys() == {*_ENTRY_KEYS}
 
 
 def is_pair_list(value: Any) -> bool:

@@ -104,11 +104,6 @@ def select_members(
         members = [selector.select_member(value, path, is_list) for value in values]
     if has_label and default is not None and selector.has_key:
         return select_members(values, name, path, config, None, has_label)
-    # Like a table whose type lacks the field, such an input has no such column in any row.
-    is_whole_input = has_label or type(values).__module__.startswith("pandas")
-    if is_whole_input and default is not None and not selector.has_key:
-        selector.fills_null_parents = True
-        members = [selector.select_member(value, path, is_list) for value in values]
     may_lack_key = default is not None or is_optional(name, config)
     is_required = not may_lack_key and _is_required(config, name, is_json)
     _check_parents(selector, name, is_required, accepts_scalars=is_json or may_lack_key)

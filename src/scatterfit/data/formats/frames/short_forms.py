@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.features.columns import is_rarely_missing, is_sparse_column
+from scatterfit.data.features.columns import get_features, is_rarely_missing, is_sparse_column
 from scatterfit.data.formats.frames.object_columns import TABLE_NAME, select_members
 from scatterfit.data.schema import ColumnFinder, fold_name, format_names, list_source_names
 from scatterfit.errors import InvalidInputError
@@ -50,7 +50,8 @@ def _transpose_rows(
     keys = list(islice(dict.fromkeys(chain.from_iterable(rows)), _MAX_LISTED_KEY_COUNT))
     names = list_source_names(config, has_label=True)
     defaults = {name: str(value) for name, value in config.serving_values.items()}
-    rows = _select_keys(rows, dict.fromkeys(chain.from_iterable(map(_list_prefixes, names))))
+    read_keys = [*map(_list_prefixes, names), *_list_flattened_keys(keys, config)]
+    rows = _select_keys(rows, dict.fromkeys(chain.from_iterable(read_keys)))
     columns: dict[Any, Sequence[Any]] = {
         key: [row.get(key, None if has_label else defaults.get(key)) for row in rows]
         for key in dict.fromkeys(chain.from_iterable(rows))
@@ -69,6 +70,15 @@ def _transpose_rows(
     folded_keys = set(map(fold_name, columns))
     other_keys = [key for key in keys if fold_name(str(key)) not in folded_keys]
     return dict.fromkeys(other_keys, [None] * len(rows)) | columns or {"": [None] * len(rows)}
+
+
+def _list_flattened_keys(keys: Sequence[Any], config: DataConfig) -> Iterable[list[str]]:
+    dotted_keys = [key for key in keys if isinstance(key, str) and "." in key]
+    if not (dotted_keys and get_features(config).column_types):
+        return ()
+    from scatterfit.data.arrow.flattened_members import find_flattened_members  # Loads pyarrow.
+
+    return find_flattened_members(dotted_keys, get_features(config)).values()
 
 
 def _is_leaf(value: Any) -> bool:
@@ -154,4 +164,5 @@ def _is_scalar(value: Any) -> bool:
 
 def _is_one_list(column: Any) -> bool:
     is_sequence = isinstance(column, list | tuple | np.ndarray)
-    return is_sequence and len(column) == 1 and isinstance(column[0], _LIST_TYPES)
+    is_one_list = is_sequence and len(column) == 1 and isinstance(column[0], _LIST_TYPES)
+    return is_one_list and not _is_scalar(column[0])  # NumPy's masked value is an array too.

@@ -14,6 +14,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.entry_hashes import EntryCache
+from scatterfit.data.arrow.flattened_members import find_flattened_members
 from scatterfit.data.arrow.row_hashing import HashingContext
 from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.features.list_kernels import Hashes
@@ -245,6 +246,8 @@ class RequestEncoder:
         names = list_source_names(config, has_label=False)
         sources = resolve_sources(keys, names, config, TABLE_NAME, has_structs=True)
         if any(features.get_value_rules(name).kind == "zoned_instant" for name in self._names):
+            return None
+        if find_flattened_members(keys, features):
             return None
         indices = {}
         constants: list[str | None] = []

@@ -4,6 +4,7 @@ import dataclasses
 import sys
 from collections.abc import Callable, Mapping
 from functools import cache, partial
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -207,6 +208,10 @@ def _create_stages(
 
     column_names = get_converter(frozenset()).column_names
     if not is_json:
+        flat_names = chain.from_iterable(
+            get_converter(frozenset()).selector.flattened_members.values()
+        )
+        column_names = list(dict.fromkeys([*column_names, *flat_names]))
         sources = resolve_columns(names, plain_names, config, name)
         parser = _create_plain_parser(schema, columns, sources) or create_tokenizer(schema)
         indices = {key: names.index(key) for key in column_names}

@@ -1,0 +1,18 @@
+# A null parent's value depended on the other rows of its frame
+
+**Found by:** a model that tested the fixes after release 785eb06d.
+
+**Symptom:** A pandas row with a null `page` had the serving value of `page.position` alone, and a missing value beside
+a row with that key.
+
+**Cause:** A column of objects in which no row had the key was treated like a struct type without the field. So were
+labelled dicts, and a column of the null type.
+
+**Fix:** Only a struct type gives the value to a null parent. No rule by row also fits a Parquet file whose struct lacks
+the field, so its null parents now differ from those of `pandas.read_parquet`, unless that has
+`dtype_backend="pyarrow"`. They already differed from JSON lines.
+
+**Test:** `test_data_frame_with_null_parents_has_the_predictions_of_its_rows` in
+`tests/service/serving/test_request_invariance.py`.
+
+**Cost:** None measured.
