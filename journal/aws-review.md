@@ -101,3 +101,8 @@ allow, so no deletion ever finished. The first guess was a race with the emulato
 16. Third-party copies of S3's list of error codes
 17. Known behavior of S3, for which no page was opened
 18. Excerpts of the AWS Knowledge Center: `cloudwatch-configure-alarm-sns`, `s3-large-file-encryption-kms-key` and `lambda-ecr-image`
+
+Three suspicions were checked later, and led to no change. The watchdog has 512 MB on AWS and 1,024 MB in the emulator: its
+imports and its client peak at 77 MB (measured), without the specs that it reads. A submission's local join wrote 14.7 bytes
+per record to `/tmp` (measured on 2.6 million), which is 235 MB at its limit of 16 million. The emulator already limits
+functions to 1,024 descriptors. The copy of a Delta log has no bound, and was not tested near 512 MB.

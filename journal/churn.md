@@ -76,6 +76,9 @@ after each reported death, for up to 150 s and within the run's limits on attemp
 | 2 workers, after | 10 (57) | 10 (218) | 6 (577) |
 
 Three of four attempts do not survive a task of 14 s, so some tasks reach `max_attempt_count` or the stall timeout, as documented.
+A later count of two workers gave 29 and 22 successes in 100 seeds, before and after unrelated changes. Of 20 seeds, 3 finished with the default limits, 8 with
+40 attempts, 9 with a stall timeout of 900 s, and all 20 with both. So every such stall is a declared limit. Ignoring those limits under
+churn would remove the only bound on a task that always kills its worker, which looks the same.
 
 ## Standbys
 

@@ -215,7 +215,9 @@ step. The figures are measured, one run each. The gzip job has 64M rows, 50M par
 | **64 MB** | 1,142 MB | 15 to 23 | 0.11 to 0.17 s | 0.8 to 1.0 GB |
 
 The model had predicted 1,111 MB. It now counts the step, a tenth more for buffered rows, and a hedge of a whole download. Text then
-needs no margin of its own, so the Calder job on text gets 960 MB instead of 1,024 (projected).
+needs no margin of its own, so the Calder job on text gets 960 MB instead of 1,024 (projected). That is above its highest
+measured peak of 922 MB, which had 1,024 MB and no trimming. The planner's test therefore expects a margin of 60 to 140 MB over
+the higher prediction, where it had 200 to 280 MB over the lower one, and also a size above that peak.
 
 ### The fortnight job
 

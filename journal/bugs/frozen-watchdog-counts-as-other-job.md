@@ -24,3 +24,7 @@ account. The run then waits, for the watchdog's lifetime of 300 s at most.
 (simulated).
 `tests/simulation/test_queued_runs.py::test_a_run_behind_a_watchdog_that_froze_before_listing_runs_stalls_on_time` is
 expected to fail.
+
+Never waiting while no other run is active was tried. It passes that test, but a healthy run behind other functions of the
+account then stalls, and `test_an_attached_run_waits_for_the_quota_beyond_its_stall_timeout` fails. The two cases have the
+same store and the same throttled probe, so no rule can pass both.

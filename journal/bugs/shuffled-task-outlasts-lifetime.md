@@ -19,3 +19,8 @@ refused, and the job succeeded with the advised 51 s. Loaded cores can still mak
 (simulated).
 `tests/simulation/test_short_lifetimes.py::test_accepted_lifetime_suffices_for_a_shuffled_task_at_half_the_predicted_speed`
 is expected to fail.
+
+A larger margin was evaluated, and only moves the boundary (simulated): 35 to 45 s suffice at half the speed but stall at a
+third, and the refused 30 s succeed at the predicted speed. With the longest lifetime it would also refuse working jobs that
+have no remedy, such as one large gzip file. A fix needs a task that continues in the next invocation, and so a stored
+replica in the middle of a task. The stall names the lifetime to resume with.

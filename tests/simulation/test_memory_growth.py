@@ -15,6 +15,7 @@ from simulation.faults import WRITES, Fault, FaultInjector
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
+from tests.planner.datasets import describe_logs, plan_logs
 from tests.simulation import test_repair
 
 PLANNED_MB = 768
@@ -87,6 +88,19 @@ def test_run_stalls_with_its_size_if_no_larger_one_is_allowed(simulate_kills, si
     world = simulate_kills(4000, "0002/*/contribution-*", sizes)
     assert world.history.final_state == "stalled"
     assert f"raise workers.memory_mb = {expected_mb}" in world.history.final_reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a doubtful size is not refused")
+def test_accepted_declared_size_suffices_for_the_predicted_peak(simulate_kills):
+    plan = plan_logs(
+        describe_logs(40_000_000, 40),
+        model={"parameter_count": 50_000_000},
+        training={"shard_count": 8},
+        workers={"memory_mb": PLANNED_MB},
+    )
+    if not plan.refusals:
+        world = simulate_kills(plan.peak_memory_mb, "0002/*/contribution-*", sizes=())
+        assert world.history.final_state == "succeeded"
 
 
 def test_other_deaths_keep_the_planned_size(simulate_kills):

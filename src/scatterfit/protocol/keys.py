@@ -80,6 +80,7 @@ class KeyLayout:
         self.clock = self._get_record("clock")
         self.silent_worker_marker = self._get_record("silent-worker")
         self.queue_marker = self._get_record("queued")
+        self.delivery_marker = self._get_record("delivered")
         self.promotion = self._get_record("promotion/outcome.json")
         self.promotion_copies = RecordCopies(self.promotion, self._get_record("backups/promotion"))
         self.manual_promotion = self._get_record("promotion/manual.json")

@@ -3,7 +3,6 @@
 A user may empty the prefix at any time and give it to another run, so every write checks the owner.
 """
 
-import asyncio
 from contextlib import suppress
 
 import msgspec
@@ -23,7 +22,6 @@ from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
 
 MAX_OWNER_SIZE = 1024
-CHECK_TIMEOUT_SECONDS = 3.0
 
 
 async def reserve_output(client: StoreClient, scoring: ScoringSpec, run_id: str) -> None:
@@ -60,22 +58,12 @@ async def create_output_file(
 ) -> None:
     """Create a part or the index, or raise `InvalidJobError` and leave nothing in the output."""
     await reserve_output(client, scoring, run_id)
-    if name != SUCCESS_NAME:
-        return await _create_checked_file(client, scoring, run_id, name, content)
-    write = asyncio.create_task(_create_checked_file(client, scoring, run_id, name, content))
-    try:
-        await asyncio.shield(write)
-    except asyncio.CancelledError:
-        # The run may have ended during a pause, and the check removes a late index.
-        with suppress(InvalidJobError, StoreError, TimeoutError):
-            await asyncio.wait_for(write, CHECK_TIMEOUT_SECONDS)
-        raise
-
-
-async def _create_checked_file(
-    client: StoreClient, scoring: ScoringSpec, run_id: str, name: str, content: Buffer
-) -> None:
     location = scoring.locate_file(name)
+
+    async def delete_file() -> None:
+        if name != SUCCESS_NAME or await read_own_index(client, scoring, run_id):
+            await client.delete([location])
+
     if not await client.create(location, content) and name == SUCCESS_NAME:
         index = await wait_briefly(lambda: read_own_index(client, scoring, run_id))
         if index is None:
@@ -86,8 +74,7 @@ async def _create_checked_file(
         await reserve_output(client, scoring, run_id)
     except InvalidJobError:
         with suppress(StoreError):
-            if name != SUCCESS_NAME or await read_own_index(client, scoring, run_id):
-                await client.delete([location])
+            await wait_briefly(delete_file)  # After a pause, an earlier attempt is still in flight.
         raise
 
 

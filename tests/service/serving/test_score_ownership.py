@@ -15,6 +15,7 @@ from scatterfit.service.connection import Connection
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.storage.interface import Location
 from tests.platforms.test_toy_platform import ToyPlatform
+from tests.service.idle_runs import run_other_tasks
 from tests.service.serving.logs import generate_rows
 
 ROW_COUNT = 500
@@ -146,6 +147,107 @@ def test_late_index_does_not_mark_an_emptied_output_complete(
     result = scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
     assert result.state == ("cancelled" if is_cancelled else "stalled")
     assert read_bucket(platform, "outputs") == {}
+
+
+def test_exiting_worker_removes_its_late_part_from_the_next_output(
+    platform, model_directory, monkeypatch
+):
+    other = scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
+    other_objects = {k: v for k, v in platform.store.objects.items() if k.bucket == "outputs"}
+    empty_output(platform)
+    create_object = platform.store.create
+    start_task = platform.start_task
+
+    async def run_worker(coroutine):
+        workers.append(asyncio.current_task())
+        await coroutine
+
+    async def delay_part(location, data):
+        await create_object(location, data)
+        if location.key.startswith("scores/part-"):
+            run_id = read_bucket(platform, "outputs")["scores/_RUN"].decode()
+            run = await Connection(platform).open_run(run_id)
+            await cancel_run(platform.create_launcher(), run)
+            platform.store.objects.update(other_objects)
+            workers[0].cancel()
+            await run_other_tasks(100)
+            late_writes.append(asyncio.create_task(repeat_write(location, bytes(data))))
+
+    async def repeat_write(location, data):
+        while location in platform.store.objects:
+            await asyncio.sleep(0)
+        await create_object(location, data)
+
+    workers, late_writes = [], []
+    monkeypatch.setattr(platform, "start_task", lambda coroutine: start_task(run_worker(coroutine)))
+    monkeypatch.setattr(platform.store, "create", delay_part)
+    scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
+    assert_whole_output(platform, other.run_id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its writer removes a part")
+def test_request_of_a_dead_worker_adds_no_part_to_the_next_output(platform, model_directory):
+    scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
+    parts = {k: v for k, v in read_bucket(platform, "outputs").items() if "/part-" in k}
+    empty_output(platform)
+    run_id = scatterfit.score(model_directory, "rows.parquet", URL, platform=platform).run_id
+    for key, data in parts.items():
+        asyncio.run(platform.store.create(Location("outputs", key), data))
+    assert_whole_output(platform, run_id)
+
+
+def test_verify_reports_a_part_of_another_run_at_the_url(platform, model_directory):
+    run_id = scatterfit.score(model_directory, "rows.parquet", URL, platform=platform).run_id
+    for name in ("notes.txt", "part-0000-00000-other.parquet"):
+        assert scatterfit.verify(run_id, platform=platform).is_valid
+        asyncio.run(platform.store.put(Location("outputs", f"scores/{name}"), b"content"))
+    assert "part-0000-00000-other" in scatterfit.verify(run_id, platform=platform).problems[0]
+    empty_output(platform)
+    scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
+    assert scatterfit.verify(run_id, platform=platform).is_valid
+
+
+def test_late_duplicate_of_a_delivered_file_is_no_damage(platform, model_directory, monkeypatch):
+    async def record_write(location, data):
+        if "/staged/" in location.key:
+            writes.append((location, bytes(data)))
+        await create_object(location, data)
+
+    writes = []
+    create_object = platform.store.create
+    monkeypatch.setattr(platform.store, "create", record_write)
+    run_id = scatterfit.score(model_directory, "rows.parquet", "scores", platform=platform).run_id
+    assert len(writes) > 1
+    for location, data in writes:
+        asyncio.run(create_object(location, data))
+        assert scatterfit.verify(run_id, platform=platform).is_valid
+        del platform.store.objects[location]
+
+
+def test_run_that_is_killed_at_any_write_of_its_output_resumes_to_a_whole_one(
+    platform, model_directory
+):
+    def score_until_killed(write_index):
+        current = ToyPlatform()
+        create_object, indices = current.store.create, itertools.count()
+
+        async def create_and_fail(location, data):
+            await create_object(location, data)
+            if location.bucket == "outputs" and next(indices) == write_index:
+                raise StoreError("the process is killed")
+
+        current.store.create = create_and_fail
+        try:
+            result = scatterfit.score(model_directory, "rows.parquet", URL, platform=current)
+        except (InvalidJobError, StoreError):  # The submission has written only the owner.
+            assert set(read_bucket(current, "outputs")) == {"scores/_RUN"}
+            return True
+        if is_killed := result.state != "succeeded":
+            assert scatterfit.resume(result.run_id, platform=current).state == "succeeded"
+        assert_whole_output(current, result.run_id)
+        return is_killed
+
+    assert len(list(itertools.takewhile(score_until_killed, itertools.count()))) >= 3
 
 
 def copy_store(platform):

@@ -211,6 +211,16 @@ def test_submission_that_ends_after_its_spec_is_pruned_or_listed(bucket, monkeyp
     assert bucket.list_keys() == [f"index/b{ID_SUFFIX}", *kept_keys]
 
 
+@pytest.mark.parametrize("other_keys", [(), ("inputs/train-0",), ("inputs/train-0", "spec.json")])
+def test_submission_that_ends_after_its_chain_record_is_pruned(bucket, monkeypatch, other_keys):
+    keys = ("chain.json", "backups/chain", *other_keys)
+    bucket.write_objects(*(f"runs/a{ID_SUFFIX}/{key}" for key in keys))
+    assert asyncio.run(prune_orphans(bucket.connection)) == []
+    monkeypatch.setattr(orphans, "UNLEASED_TIMEOUT_SECONDS", -60)
+    asyncio.run(prune_orphans(bucket.connection))
+    assert bucket.list_keys() == []
+
+
 def test_prune_keeps_a_run_whose_records_are_unlisted(bucket, monkeypatch):
     async def list_inputs(client, prefix, list_objects=StoreClient.list_objects):
         return [info for info in await list_objects(client, prefix) if ".json" not in info.key]

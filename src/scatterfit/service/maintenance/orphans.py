@@ -32,7 +32,9 @@ UNLEASED_TIMEOUT_SECONDS = 24 * 3600
 """Applies once an upload is complete, and to those of a repair or version 0.1.0, with no lease."""
 
 _RUN_KEY = re.compile(rf"runs/({RUN_ID_PATTERN})/(.+)")
-_SUBMISSION_KEY = re.compile(r"runs/[^/]+/(inputs/[^/]+|rounds/write-probe)")
+_SUBMISSION_KEY = re.compile(
+    r"runs/[^/]+/(inputs/[^/]+|rounds/write-probe|chain\.json|backups/chain)"
+)
 """All that a submission writes before its spec."""
 _FIRST_RECORD_KEY = re.compile(
     r"runs/[^/]+/(spec\.json|manifests/0000\.json|backups/(run|commit-0000))"

@@ -8,16 +8,18 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.output_paths import parse_output_url
-from scatterfit.errors import InvalidJobError
+from scatterfit.errors import InvalidJobError, StoreError, StoreUnavailableError
 from scatterfit.models.serving.part_checksums import is_part_intact
 from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.outcome import read_evaluation, read_success
+from scatterfit.protocol.output_owner import read_own_index
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.scoring import (
     ROW_COUNT_KEY,
     SUCCESS_NAME,
     OutputIndex,
     ScoringSpec,
+    list_foreign_names,
     list_output,
 )
 from scatterfit.protocol.visibility import wait_briefly
@@ -27,9 +29,16 @@ DOWNLOAD_CONCURRENCY = 8
 
 
 async def verify_staged_output(run: Run) -> list[str]:
-    """Return the problems of the parts that a finished run has yet to move to its directory."""
+    """Return the problems of the parts that a finished run has yet to move to its directory.
+
+    At a URL, which is the user's, the only problem is another run's part in this run's output.
+    """
     scoring = run.spec.scoring
-    if scoring is None or parse_output_url(scoring.output) or not await read_success(run):
+    if scoring is None or not await read_success(run):
+        return []
+    if parse_output_url(scoring.output):
+        return await _list_foreign_parts(run, scoring)
+    if await run.client.head(run.keys.delivery_marker):  # Anything that is left is garbage.
         return []
     if not await list_output(run.client, scoring.prefix):
         return []
@@ -47,6 +56,27 @@ async def verify_staged_output(run: Run) -> list[str]:
         return [str(error)]
     problems = await map_concurrently(verify_part, index.files, DOWNLOAD_CONCURRENCY)
     return list(filter(None, problems))
+
+
+async def _list_foreign_parts(run: Run, scoring: ScoringSpec) -> list[str]:
+    if scoring.is_outside_copy:
+        return []
+    try:
+        index = await read_own_index(run.client, scoring, run.spec.run_id)
+        names = (
+            list_foreign_names(await list_output(run.client, scoring.prefix), index)
+            if index
+            else []
+        )
+    except StoreUnavailableError:
+        raise
+    except StoreError:  # The bucket may be deleted, or belong to other credentials.
+        return []
+    return [
+        f"{scoring.output} has {name}, which this run did not write: delete it"
+        for name in names
+        if name.startswith("part-")
+    ]
 
 
 async def read_staged_index(run: Run, scoring: ScoringSpec) -> OutputIndex:

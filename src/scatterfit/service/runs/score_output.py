@@ -88,6 +88,7 @@ async def finish_output(run: Run, scoring: ScoringSpec, directory: OutputPath | 
         with lock_directory(path):
             if _read_run_id(path) != run.spec.run_id:
                 await _download_parts(run, scoring, path)
+    await client.create(run.keys.delivery_marker, b"")
     await client.delete(map(scoring.locate_file, await list_output(client, scoring.prefix)))
 
 

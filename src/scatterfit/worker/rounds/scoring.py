@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterable
+from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -13,7 +14,8 @@ from scatterfit.core.metrics import Metrics
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.dataset import describe_files
-from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.errors import InvalidInputError, InvalidJobError, StoreError
+from scatterfit.fleet.handover import EXIT_MARGIN_SECONDS
 from scatterfit.protocol.inputs import StoreFileSource
 from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.output_owner import create_output_file, reserve_output
@@ -35,6 +37,8 @@ from scatterfit.worker.rounds.tasks import RowFunction
 
 if TYPE_CHECKING:
     from scatterfit.models.serving.export import TrainedModel
+
+MAX_EXIT_DELAY_SECONDS = 3.0
 
 RowCounts = dict[str, int]
 """By the name of a part."""
@@ -91,8 +95,22 @@ class ScoringRound(EvaluationRound):
 
     async def _create_file(self, name: str, content: Buffer) -> None:
         with self._operations.record_work("write scores"), self._worker.progress.mark_uploading():
-            run = self._worker.run
-            await create_output_file(run.client, self._scoring, run.spec.run_id, name, content)
+            # An exiting worker waits only for the tasks of its own scope.
+            await asyncio.shield(self._worker.scope.start(self._finish_file(name, content)))
+
+    async def _finish_file(self, name: str, content: Buffer) -> None:
+        """The run may have ended during a pause, and only the writer can remove a late file."""
+        run = self._worker.run
+        write = asyncio.create_task(
+            create_output_file(run.client, self._scoring, run.spec.run_id, name, content)
+        )
+        try:
+            await asyncio.shield(write)
+        except asyncio.CancelledError:
+            remaining_seconds = self._worker.runtime.get_remaining_seconds() - EXIT_MARGIN_SECONDS
+            with suppress(InvalidJobError, StoreError, TimeoutError):
+                await asyncio.wait_for(write, min(MAX_EXIT_DELAY_SECONDS, remaining_seconds))
+            raise
 
     async def _commit_output(self, task: Task) -> None:
         operations = self._operations
@@ -107,11 +125,7 @@ class ScoringRound(EvaluationRound):
         index = OutputIndex(self._worker.run.spec.run_id, digest, sum(files.values()), files)
         if not await wait_briefly(lambda: self._find_all_parts(index)):
             raise RoundCorrupted(f"a part of {self._scoring.output} was deleted")
-        # An exiting worker waits only for the tasks of its own scope.
-        write = self._worker.scope.start(
-            self._create_file(SUCCESS_NAME, msgspec.json.encode(index))
-        )
-        await asyncio.shield(write)
+        await self._create_file(SUCCESS_NAME, msgspec.json.encode(index))
         result = Evaluation(digest, Metrics(), profile={ROW_COUNT_KEY: index.row_count})
         await operations.write_manifest(operations.create_manifest(0, evaluation=result))
 
