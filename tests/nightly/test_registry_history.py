@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -206,6 +206,29 @@ def test_retention_spares_its_caller_after_a_rollback(monkeypatch):
     monkeypatch.setattr("scatterfit.nightly.retention.delete_expired_runs", roll_back_and_delete)
     run = history.train_day(3)[0]
     assert scatterfit.rollback("job", number=2, platform=history.platform).run_id == run.spec.run_id
+
+
+@pytest.mark.parametrize("promotion_count", [2, 3])
+def test_paused_rollback_serves_no_deleted_model(promotion_count, monkeypatch):
+    history, run_ids = create_range_history(2, "retention")
+    create_entry = Registry.create_entry
+
+    async def promote_before_entry(registry, entry):
+        monkeypatch.setattr(Registry, "create_entry", create_entry)
+        for day in range(4, 4 + promotion_count):
+            write_rows(f"logs/{get_date(day)}", draw_times(day))
+            await asyncio.to_thread(history.train_day, day)
+        return await create_entry(registry, entry)
+
+    monkeypatch.setattr(Registry, "create_entry", promote_before_entry)
+    client, buckets = history.connection.client, history.connection.buckets
+    with (
+        pytest.raises(InvalidJobError, match="keep_count") if promotion_count > 2 else nullcontext()
+    ):
+        asyncio.run(roll_back_registry(client, buckets, "job", None))
+    served_id = scatterfit.list_models("job", platform=history.platform)[-1].run_id
+    assert (served_id == run_ids[0]) == (promotion_count == 2)
+    asyncio.run(open_model(client, buckets, served_id))
 
 
 def test_keep_count_of_an_older_run_deletes_no_newer_model():

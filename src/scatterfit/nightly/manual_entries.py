@@ -1,6 +1,6 @@
 """The entries that an operator adds to a registry: rollbacks and manual promotions."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -28,24 +28,24 @@ async def roll_back_registry(
     if number is None:
         number = await _find_previous_number(registry, name)
     entry = await registry.select_entry(number)
-    await _restore_model(client, buckets, name, entry.run_id)
+    retain_model = await _restore_model(client, buckets, name, entry.run_id)
     await restore_missing_entries(client, buckets, name, reserves_numbers=True)
     await restore_recent_models(client, buckets, name, is_best_effort=True)
     return await registry.serve_model(
-        replace(entry, restored_number=entry.restored_number or entry.number)
+        replace(entry, restored_number=entry.restored_number or entry.number), retain_model
     )
 
 
 async def promote_manually(run: Run, outcome: Promotion, now: float) -> RegistryEntry:
     """Serve the model of `run`, whatever the gate's `outcome` is. This may be repeated."""
     buckets = run.spec.buckets
-    await _restore_model(run.client, buckets, run.spec.job.name, run.spec.run_id)
+    retain_model = await _restore_model(run.client, buckets, run.spec.job.name, run.spec.run_id)
     await restore_missing_entries(run.client, buckets, run.spec.job.name)
     await restore_recent_models(run.client, buckets, run.spec.job.name)
     await run.client.create(run.keys.manual_request, b"")
     registry = Registry(run.client, buckets, run.spec.job.name)
     entry = await describe_model(run, 0, outcome)
-    entry = await registry.serve_model(replace(entry, is_manual=True))
+    entry = await registry.serve_model(replace(entry, is_manual=True), retain_model)
     if not outcome.is_promoted:
         record = replace(
             outcome, is_promoted=True, is_manual=True, model_number=entry.number, time=now
@@ -68,7 +68,19 @@ async def _find_previous_number(registry: Registry, name: str) -> int:
 
 async def _restore_model(
     client: StoreClient, buckets: Sequence[str], name: str, run_id: str
-) -> None:
-    """Raise `CorruptObjectError` for a damaged model, so that no entry names it."""
-    await pin_model(client, buckets[0], Registry(client, buckets, name), run_id)
-    await read_model(await open_retained_model(client, buckets, run_id), copy_model, [])
+) -> Callable[[int], Awaitable[None]]:
+    """Raise `CorruptObjectError` for a damaged model, so that no entry names it.
+
+    The result repeats that for an entry's number beyond the pin, as after a pause of this process.
+    """
+    max_number = 0
+
+    async def retain_model(number: int) -> None:
+        nonlocal max_number
+        if number > max_number:
+            registry = Registry(client, buckets, name)
+            max_number = await pin_model(client, buckets[0], registry, run_id)
+            await read_model(await open_retained_model(client, buckets, run_id), copy_model, [])
+
+    await retain_model(1)
+    return retain_model

@@ -31,14 +31,18 @@ async def open_retained_model(client: StoreClient, buckets: Sequence[str], run_i
         ) from None
 
 
-async def pin_model(client: StoreClient, bucket: str, registry: Registry, run_id: str) -> None:
-    """Keep the model of `run_id` for a new entry, or raise `InvalidJobError` if it has expired."""
+async def pin_model(client: StoreClient, bucket: str, registry: Registry, run_id: str) -> int:
+    """Keep the model of `run_id` for a new entry, and return the highest number that it may get.
+
+    Raises `InvalidJobError` if the model has expired.
+    """
     last_number = await registry.find_last_number()
     await _create_marker(client, bucket, run_id, "pin", last_number)
     expiries = await _list_markers(client, bucket, run_id, "expiry")
     # An expiry before the model's last entry has met the pin of that entry.
     if expiries and max(expiries) >= max(await registry.list_run_numbers(run_id), default=0):
         raise InvalidJobError(f"the model of run {run_id} has expired by registry.keep_count")
+    return last_number + PIN_ENTRY_COUNT + 1
 
 
 async def expire_model(client: StoreClient, bucket: str, run_id: str, last_number: int) -> bool:

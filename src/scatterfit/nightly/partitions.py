@@ -83,11 +83,16 @@ def list_missing_partitions(
     )
     last = earlier[-1].partitions
     start_times = _index_awaited_start_times(earlier)
-    missing = {
-        part
-        for part in expected - run.partitions
-        if part in last or part.start_time >= start_times.get(part.series, math.inf)
-    }
+    first_times = {part.series: part.start_time for part in sorted(run.partitions, reverse=True)}
+
+    def is_awaited(part: Partition) -> bool:
+        if part not in last:
+            return part.start_time >= start_times.get(part.series, math.inf)
+        if part.series in first_times:  # A cleanup deletes the oldest partitions.
+            return part.start_time > first_times[part.series]
+        return part.series in start_times
+
+    missing = set(filter(is_awaited, expected - run.partitions))
     return sorted(missing - _list_compacted_partitions(missing, run.partitions, expected, last))
 
 

@@ -14,7 +14,7 @@ those of the runs that a rollback has undone.
 import datetime
 import logging
 import re
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -335,10 +335,13 @@ class Registry:
                 return entry
         return None
 
-    async def serve_model(self, entry: RegistryEntry) -> RegistryEntry:
+    async def serve_model(
+        self, entry: RegistryEntry, retain_model: Callable[[int], Awaitable[None]]
+    ) -> RegistryEntry:
         """Append `entry` under the next free number, unless its model is already served.
 
         Returns the entry that serves the model, so racing and repeated calls add only one.
+        `retain_model` must keep the model until the number that it gets is taken.
         """
         number = await self.find_last_number()
         served = await self.read_entry(number) if number else None
@@ -346,6 +349,7 @@ class Registry:
             await self._complete_entry(number)  # Its writer may have been killed.
         while not (isinstance(served, RegistryEntry) and served.run_id == entry.run_id):
             number += 1
+            await retain_model(number)
             served = await self.create_entry(msgspec.structs.replace(entry, number=number))
         return served
 

@@ -189,6 +189,32 @@ def test_day_and_its_hours_stand_for_each_other(run_count):
     assert_waits_only_without(scheduled, get_date(5), last_day / "compacted")
 
 
+@pytest.mark.parametrize("keys", [{"filter": "ts::DATE = '{date-1}'"}, RANGES])
+def test_deleted_old_logs_are_not_awaited(keys):
+    scheduled = ScheduledJob(time="ts", **keys)
+    write_hours([0, 24, 48], "logs/source=ended/dt=%Y-%m-%d/part", 13)
+    for day in range(10):
+        write_hours([24 * day], "logs/source=web/dt=%Y-%m-%d/part", 100)
+        if day in (7, 8):
+            scheduled.train_date(get_date(day + 1))
+    shutil.rmtree("logs/source=ended")
+    for day in range(8):
+        shutil.rmtree(f"logs/source=web/dt={get_date(day)}")
+    path = Path(f"logs/source=web/dt={get_date(9)}/part")
+    assert_waits_only_without(scheduled, get_date(10), path)
+
+
+def test_edited_schedule_waits_although_the_previous_date_was_late():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    write_hours(range(48 - 1))
+    with pytest.raises(InvalidInputError, match="waiting for 1 missing"):
+        scheduled.submit_date(get_date(2))
+    write_hours(range(48 - 1, 72))
+    scheduled.run_date(get_date(2))
+    scheduled.job["data"]["train"] = "logs/dt={date-1}/*"
+    assert_waits_only_without(scheduled, get_date(3), Path(f"logs/dt={get_date(2)}/hour=23/part"))
+
+
 def test_stray_file_of_a_day_does_not_stand_for_its_missing_hours():
     scheduled = ScheduledJob(train="logs/dt={date-1}")
     write_hours(range(24 + 16))

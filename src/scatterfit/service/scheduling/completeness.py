@@ -23,7 +23,7 @@ from scatterfit.nightly.partitions import (
     list_sparse_series,
 )
 from scatterfit.nightly.registry import RECENT_MODEL_COUNT, Registry, StoredPartitions
-from scatterfit.nightly.schedules import SubmissionKeys
+from scatterfit.nightly.schedules import SubmissionError, SubmissionKeys
 from scatterfit.nightly.stored_partitions import (
     compute_selection_digest,
     decode_partitions,
@@ -31,6 +31,7 @@ from scatterfit.nightly.stored_partitions import (
     get_date_time,
 )
 from scatterfit.protocol.model_copies import open_model
+from scatterfit.protocol.records import read_record
 from scatterfit.service.connection import Connection
 from scatterfit.service.operations import list_run_ids
 from scatterfit.service.scheduling.write_times import find_future_hours
@@ -40,6 +41,7 @@ from scatterfit.storage.interface import Location
 
 Listing = dict[str, list[tuple[InputFile, Partition | None]]]
 """By the job's path."""
+WAIT_CAUSE = "missing partitions that the last runs had"
 EARLIEST_DAY_END = 10 * MICROSECONDS_PER_HOUR
 """The UTC time of day at which that date ends in the first time zone, UTC+14."""
 
@@ -57,7 +59,7 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
         has_runs = bool(earlier)
         keys = SubmissionKeys(connection.buckets[0], job.name, date - config.interval)
         # Only runs show how late the logs usually are, so at most one date waits without them.
-        if not (earlier or await connection.client.head(keys.error)):
+        if not (earlier or await _has_waited_in_vain(connection.client, keys)):
             earlier = await _list_earlier_dates(connection.client, template, date, listing)
         history = []
         if has_runs and len(earlier) == 1:  # Two dates cannot tell new regions from export ids.
@@ -65,13 +67,22 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
         missing = _list_awaited_partitions(template, job, listing, earlier, history, has_runs)
         if missing := await _remove_future_hours(connection.client, template, date, missing):
             raise InvalidInputError(
-                f"waiting for {len(missing)} missing partitions that the last runs had for their "
+                f"waiting for {len(missing)} {WAIT_CAUSE} for their "
                 f"dates: {_join_names([part.describe() for part in missing])}. If they will not "
                 "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
             )
     if config.wait_for:
         files = [file for pattern in listing for file, _ in _select_files(job, pattern, listing)]
         await _check_markers(connection.client, config.wait_for, files)
+
+
+async def _has_waited_in_vain(client: StoreClient, keys: SubmissionKeys) -> bool:
+    """The error of a date stays after a later attempt has succeeded."""
+    with suppress(CorruptObjectError):
+        error = await read_record(client, keys.error, SubmissionError)
+        if error and WAIT_CAUSE in error.message:
+            return await client.head(keys.started_marker) is None
+    return False
 
 
 async def _list_partitions(client: StoreClient, patterns: Sequence[str]) -> Listing:
@@ -212,7 +223,10 @@ def _list_awaited_partitions(
         ended_series = list_ended_series(earlier[0], present, groups, interval)
     missing = list_missing_partitions(RunPartitions(time, present), earlier)
     ignored_series = rare_series | ended_series
-    return [part for part in missing if part.series not in ignored_series]
+    ranges = [parse_time_range(bounds) for bounds in (job.data.train_range, job.data.holdout_range)]
+    # A partition's rows can be from the next day in another zone.
+    start_time = min(filter(None, ranges))[0] - MICROSECONDS_PER_DAY if ranges[0] else -math.inf
+    return [p for p in missing if p.series not in ignored_series and p.end_time > start_time]
 
 
 def _get_path_group(job: Job, pattern: str) -> str:
