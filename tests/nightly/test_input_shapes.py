@@ -31,6 +31,7 @@ SHAPES = {
     "nightly range": (24, HOUR_RANGE),
     "nightly filter": (24, {"time": "ts", "filter": "ts::DATE = '{date-1}'"}),
     "hourly path": (1, {"train": f"logs/{{date-1h:{LAYOUT}}}"}),
+    "hourly filter": (1, {"time": "ts", "filter": "ts >= '{date-1h}' AND ts < '{date}'"}),
     "six-hourly path": (6, {"train": f"logs/{{date-6h:{LAYOUT}}}", "time": "ts"}),
     "six-hourly range": (6, HOUR_RANGE),
     "six-hourly filter": (6, {"time": "ts", "filter": "ts >= '{date-6h}' AND ts < '{date}'"}),

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
@@ -36,6 +37,8 @@ from tests.nightly.test_promotion import compare_stored_metrics, create_finished
 from tests.service.idle_runs import RecordingLauncher, commit_result
 from tests.service.scheduling.test_complete_input import RANGES, ScheduledJob
 from tests.service.scheduling.test_layouts import is_waiting
+
+HISTORY_SEEDS = os.environ.get("SCATTERFIT_REGISTRY_SEEDS", "0:1")
 
 
 @pytest.fixture(autouse=True)
@@ -117,6 +120,34 @@ def test_verdicts_waits_forecasts_and_models_do_not_depend_on_deletions():
         records.append(results[0])
     assert [day for day, record in enumerate(records, 1) if record[1]] == [12]
     assert records[-1][2] is not None
+
+
+@pytest.mark.parametrize("seed", range(*map(int, HISTORY_SEEDS.split(":"))))
+def test_random_operations_have_the_same_effects_with_and_without_deletions(seed):
+    """A rollback goes back one model, as far as `keep_count` guarantees."""
+    random = Random(seed)
+    data = random.choice([{"train": "logs/dt={date-1}"}, RANGES | {"time": "ts"}])
+    histories = [History(cleanup, **data) for cleanup in (None, "retention", "deletion")]
+    write_rows(f"logs/dt={get_date(0)}/source=web/part", draw_times(0))
+    for day in range(2, 12):
+        row_count = random.choice([100, 100, 100, 100, 300, 20])
+        for source in random.sample(["web", "app"], random.choice([1, 2, 2, 2])):
+            times = draw_times(day - 1, row_count, ord(source[0]))
+            write_rows(f"logs/dt={get_date(day - 1)}/source={source}/part", times)
+        for _ in range(random.choice([0, 1, 1, 1, 1, 2])):
+            is_approved = random.random() < 0.3
+            is_undone = random.random() < 0.25
+            results = []
+            for history in histories:
+                waits = is_waiting(history, get_date(day))
+                _, failures, forecast = history.train_day(day, is_approved)
+                is_served = is_approved or not failures
+                if is_undone and is_served:
+                    with suppress(InvalidJobError):  # The first model has no previous one.
+                        scatterfit.rollback("job", platform=history.platform)
+                models = scatterfit.list_models("job", platform=history.platform)
+                results.append((waits, failures, forecast, [model.date for model in models]))
+            assert results == results[:1] * 3, day
 
 
 @pytest.mark.parametrize("shape", ["late rows", "late rows by path", "no bounds", "repeated dates"])

@@ -9,6 +9,8 @@ from scatterfit.core.input_files import TimeInterval
 from scatterfit.core.row_counts import RowCount
 
 COMPARED_DAY_COUNT = 7
+MAX_LAG_HOUR_COUNT = 3
+"""Rows of earlier hours are a backfill, which must not hide an incomplete new hour."""
 
 
 def estimate_usual_row_count(chain: Mapping[int, RowCount], times: TimeInterval) -> float:
@@ -22,6 +24,18 @@ def estimate_usual_row_count(chain: Mapping[int, RowCount], times: TimeInterval)
         if counts := [chain[other].row_count for other in earlier_hours if other in chain]:
             row_count += median_low(counts) * (min(end, hour + 1) - max(start, hour))
     return row_count
+
+
+def count_lagging_rows(
+    chain: Mapping[int, RowCount], own: Mapping[int, RowCount], first_hour: int
+) -> int:
+    """Return the `own` rows that bring the hours just before `first_hour` to their usual counts."""
+    row_count = 0.0
+    for hour in own.keys() & chain.keys() & {*range(first_hour - MAX_LAG_HOUR_COUNT, first_hour)}:
+        times = (hour * MICROSECONDS_PER_HOUR, (hour + 1) * MICROSECONDS_PER_HOUR)
+        surplus = max(0.0, chain[hour].row_count - estimate_usual_row_count(chain, times))
+        row_count += max(0.0, own[hour].row_count - surplus)
+    return round(row_count)
 
 
 def list_hourly_row_failures(

@@ -20,6 +20,7 @@ from scatterfit.errors import CorruptObjectError, InvalidJobError, ObjectMissing
 from scatterfit.nightly.chain_storage import read_chain, read_row_counts
 from scatterfit.nightly.hourly_rows import (
     COMPARED_DAY_COUNT,
+    count_lagging_rows,
     estimate_usual_row_count,
     list_hourly_row_failures,
 )
@@ -140,6 +141,7 @@ async def _compare_with_earlier_days(
         if usual_count := estimate_usual_row_count(hours, (start, end)):
             first_hour = (end - inputs.new_duration) // MICROSECONDS_PER_HOUR  # After late rows.
             row_count = sum(c.row_count for hour, c in counts.hours.items() if hour >= first_hour)
+            row_count += count_lagging_rows(hours, counts.hours, int(first_hour))
             return list_hourly_row_failures(config, row_count, usual_count)
     entries = await _list_entries_of_hour(run, registry, last_number)
     # A run from scratch may have read other hours too, so the chain's counts take precedence.

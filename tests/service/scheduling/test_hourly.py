@@ -164,6 +164,22 @@ def test_hourly_range_is_not_compared_with_daily_files():
         scheduled.train_date(get_hour(100))
 
 
+@pytest.mark.parametrize("lag_minutes", [35, 95])
+def test_logs_that_always_lag_pass_only_with_an_hour_of_rows(lag_minutes):
+    scheduled = ScheduledJob(HOURLY, time="ts", train_range=["{date-2}", "{date}"])
+
+    def train_hour(hour, first_hour, step=1):
+        start, end = (int(get_hour(h).timestamp()) - 60 * lag_minutes for h in (first_hour, hour))
+        write_rows(f"logs/{hour}", range(10**6 * start, 10**6 * end, 36_000_001 * step))
+        scheduled.train_date(get_hour(hour))
+
+    train_hour(30, 0)
+    for hour in (31, 32):
+        train_hour(hour, hour - 1)
+    with pytest.raises(AssertionError, match="min_row_ratio"):
+        train_hour(33, 32, step=5)
+
+
 def test_late_rows_do_not_count_for_the_new_hour():
     scheduled = ScheduledJob(HOURLY, time="ts", **RANGES)
     write_hours(range(30), row_count=100)

@@ -26,6 +26,7 @@ from tests.service.scheduling.test_complete_input import (
     write_hours,
 )
 
+HOUR_RANGES = {"train_range": ["{date-3h}", "{date-1h}"], "holdout_range": ["{date-1h}", "{date}"]}
 DAY_LAYOUTS = [
     ("dt=%Y-%m-%d", "/part"),
     ("dt=%Y-%m-%d", "/export_id=ID/part"),
@@ -95,7 +96,7 @@ def test_nightly_schedule_waits_exactly_for_a_missing_partition(layout, selectio
 @pytest.mark.parametrize("layout", HOUR_LAYOUTS, ids="".join)
 def test_hourly_schedule_waits_exactly_for_a_missing_partition(layout, selection):
     rng = random.Random("".join(layout))
-    keys = {"train_range": ["{date-3h}", "{date-1h}"], "holdout_range": ["{date-1h}", "{date}"]}
+    keys = HOUR_RANGES
     if selection == "path":
         keys = {"train": f"logs/{{date-1h:{layout[0]}{layout[1]}}}*"}
     scheduled = ScheduledJob({"interval_hours": 1}, time="ts", **keys)
@@ -354,22 +355,28 @@ def test_partition_that_is_still_written_is_awaited():
 def test_schedule_waits_exactly_for_a_missing_partition_or_marker_in_minio(tmp_path):
     with start_minio(tmp_path / "minio", ["logs"]) as (config, credentials):
         s3 = create_s3_client(config.endpoint, credentials)
-        for index, layout in enumerate(DAY_LAYOUTS[:4] + HOUR_LAYOUTS[:4]):
+        cases = [(layout, 24) for layout in DAY_LAYOUTS[:4] + HOUR_LAYOUTS[:4]]
+        cases += [(layout, 1) for layout in HOUR_LAYOUTS[:3]]
+        for index, (layout, interval_hours) in enumerate(cases):
             rng = random.Random(index)
             hours = range(-48, 24, 12 if layout in HOUR_LAYOUTS else 24)
+            ranges, date = RANGES, get_date(1)
+            if interval_hours == 1:
+                hours, ranges, date = range(-3, 1), HOUR_RANGES, get_hour(1)
             paths = write_partitions("".join(layout), hours, rng)
             keys = [f"{index}/{p}" for path in paths for p in (path, path.with_name("_SUCCESS"))]
             shutil.rmtree("logs")
             for key in keys:
                 s3.put_object(Bucket="logs", Key=key, Body=b"row" * key.endswith("part"))
-            data = {"train": f"s3://logs/{index}/logs"} | RANGES
-            job = {"data": data, "schedule": {"time": "02:00", "wait_for": "_SUCCESS"}}
+            data = {"train": f"s3://logs/{index}/logs"} | ranges
+            schedule = {"time": "02:00", "wait_for": "_SUCCESS", "interval_hours": interval_hours}
+            job = {"data": data, "schedule": schedule}
             for key in (None, *keys[-2:]):
                 client = StoreClient(S3Store(config, credentials), rng)
                 connection = SimpleNamespace(client=client, buckets=config.buckets)
                 if key:
                     s3.delete_object(Bucket="logs", Key=key)
                 scheduled = SimpleNamespace(job=job, connection=connection)
-                assert is_waiting(scheduled, get_date(1)) == bool(key), (layout, key)
+                assert is_waiting(scheduled, date) == bool(key), (layout, key)
                 if key:
                     s3.put_object(Bucket="logs", Key=key, Body=b"row")
