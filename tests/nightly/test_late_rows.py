@@ -5,15 +5,18 @@ from functools import partial
 from pathlib import Path
 from shutil import rmtree
 
+import msgspec
 import pytest
 from pyarrow import csv, parquet
 
 from scatterfit.config.times import MICROSECONDS_PER_HOUR
 from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.manual_entries import roll_back_registry
+from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.connection import Connection
 from tests.nightly import idle_nights
 from tests.nightly.idle_nights import IdlePlatform, draw_times, get_date, get_day, write_rows
+from tests.nightly.test_chain import submit_night
 
 RANGE = {"train_range": ["{date-9}", "{date}"]}
 DAYS = [draw_times(day, 400) for day in range(4)]
@@ -177,6 +180,22 @@ def test_hours_and_days_replace_each_other_in_another_path(platform, time):
     write_hours(1, DAYS[1], "raw")
     assert get_rows(run_night(3)) == DAYS[2]
     assert get_rows(run_night(4)) == DAYS[3]
+
+
+def test_compaction_of_uncounted_hours_into_their_day_is_skipped(platform, monkeypatch):
+    run_night = partial(idle_nights.run_night, platform, **RANGE)
+    sparse_rows = set(sorted(DAYS[0])[::40])
+    write_hours(0, sparse_rows)
+    write_rows(get_path(1, "part"), DAYS[1])
+    with monkeypatch.context() as patch:
+        patch.setattr(idle_nights, "count_rows", lambda _: {})
+        run_night(1)
+    rmtree(f"logs/dt={get_date(0)}")
+    write_rows(get_path(0, "part"), sparse_rows)
+    # Without `data.time`, the workers read each file of the spec whole.
+    inputs = submit_night(platform, 2, late_rows="skip", **RANGE).spec.inputs
+    files = msgspec.json.decode(inputs, type=Inputs).train.files
+    assert [file.name for file in files] == [str(get_path(1, "part").absolute())]
 
 
 def test_compaction_of_paths_that_have_left_the_job_is_not_trained_again(platform):

@@ -120,7 +120,9 @@ class Recounter:
         if is_filter_shadowed(self._base.config, self._row_filter):  # See `_config`.
             counts = replace(counts, rehashed_times=ALL_TIMES, samples={})
         self._counts = counts
-        self._counted_times = subtract_intervals(ALL_TIMES, widen_to_hours(counts.uncounted_times))
+        length = self._period_hour_count * MICROSECONDS_PER_HOUR
+        uncounted_times = widen_to_hours(counts.uncounted_times, length)
+        self._counted_times = subtract_intervals(ALL_TIMES, uncounted_times)
         self._scanner = FileScanner(files, source, self._base.options)
 
     def find_copies(self, times: FileTimes, unlisted_times: Intervals = ()) -> Copies:
