@@ -3,12 +3,14 @@
 import math
 from typing import NamedTuple
 
+from scatterfit.config.job import ResolvedJob
 from scatterfit.core.grid import Grid
 from scatterfit.fleet.handover import get_max_repeat_seconds
+from scatterfit.models.interface.family import load_family
 from scatterfit.planner.sizes import Payloads
 from scatterfit.planner.steps import FleetModel, Step
 from scatterfit.protocol.restoration import READ_AHEAD_ROUND_COUNT
-from scatterfit.worker.budget import MemoryBudget
+from scatterfit.worker.budget import MemoryBudget, estimate_model_sizes
 
 MIN_OMITTED_SLICE_BYTES = 2 * 2**20
 """A smaller slice takes less time to upload than the latency of its request."""
@@ -20,6 +22,13 @@ class CheckpointPlan(NamedTuple):
     """The share of the rounds that write a checkpoint."""
     repeat_seconds: float = 0.0
     """The longest time that a replacement needs for the rounds since a checkpoint."""
+
+
+def estimate_checkpoint_bytes(job: ResolvedJob) -> int:
+    """Return the bytes of all slices of a version, before packing, or 0 if they are unknown."""
+    if not load_family(job.model).has_known_size:
+        return 0
+    return estimate_model_sizes(job)[1] * job.training.shard_count
 
 
 def plan_checkpoints(

@@ -9,6 +9,7 @@ import msgspec
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import USD_PER_GB_SECOND
+from scatterfit.core.concurrency import gather
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.backups import create_both_copies, read_either_copy
 from scatterfit.protocol.records import find_last_record, wait_until_visible
@@ -60,6 +61,8 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     """Consecutive restarts by the watchdog in `launch_round_index` with no new task output."""
     spent_usd: float = 0.0
     """The part of the bill that no usage entry covers, such as the submission."""
+    is_memory_declared: bool = False
+    """Whether a resume has set `fleet.memory_mb`, which then stays like a size in the job."""
 
     @property
     def follows_success(self) -> bool:
@@ -69,6 +72,9 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     def get_budget_usd(self) -> float:
         """Return the limit on the sum of the run's usage entries."""
         return self.limits.max_cost_usd - self.spent_usd
+
+    def list_larger_memory_sizes(self, run: Run) -> tuple[int, ...]:
+        return () if self.is_memory_declared else run.spec.larger_memory_sizes_mb
 
     def get_restart_count(self, round_index: int) -> int:
         return self.restart_count if round_index == self.launch_round_index else 0
@@ -173,6 +179,10 @@ async def find_last_control_record(
         if await _has_had_workers(run):
             reason = f"{run.keys.get_control(first_epoch).key} is missing"
             return await _derive_lost_control(run, first_epoch, reason)
+        markers = (run.keys.index_marker, run.keys.get_active_marker(0))
+        if first_epoch == 0 and any(await gather(map(run.client.head, markers))):
+            # The submission was interrupted among its first writes, so this fleet is dead.
+            return create_first_control(run, author="", time=run.spec.submit_time)
     return await wait_until_visible(run.client, find_record, run.keys.control_prefix.key)
 
 
@@ -186,6 +196,10 @@ async def append_control(
     run: Run, previous: Control, author: str, time: float, **changes: object
 ) -> Control:
     """Try to create the epoch after `previous`, and return the record that it holds."""
+    if (previous.epoch, previous.author, previous.state) == (0, "", "running"):
+        # Complete the records of an interrupted submission.
+        await create_control(run, previous)
+        await run.client.create(run.keys.index_marker, b"")
     epoch = previous.epoch + 1
     record = msgspec.structs.replace(
         previous, epoch=epoch, author=author, time=time, decides_outcome=True, **changes

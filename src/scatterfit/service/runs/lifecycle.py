@@ -15,6 +15,7 @@ from scatterfit.fleet.meter import describe_cost_limit, find_limit_refusal, is_b
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS
 from scatterfit.fleet.watchdog import read_activity
 from scatterfit.nightly.verdicts import read_latest_verdict
+from scatterfit.planner.checkpoints import estimate_checkpoint_bytes
 from scatterfit.protocol.changed_readers import may_mix_readings
 from scatterfit.protocol.control import (
     Control,
@@ -123,6 +124,8 @@ async def resume_run(
             return control
     if restore_inputs is not None:
         await restore_inputs(run, replay)
+    if changes.memory_mb is not None:
+        control = replace(control, is_memory_declared=True)
     control = await _relaunch_run(launcher, view, control, fleet, limits, replay, invoke)
     if control.author == launcher.launcher_id or control.state == "cancelled":
         return control
@@ -174,15 +177,17 @@ async def _accept_result(launcher: WorkerLauncher, run: Run, control: Control) -
 async def _observe_fleet(launcher: WorkerLauncher, run: Run) -> bool:
     """Return whether any worker shows a sign of life, and the run is not overdue."""
     activity = await read_activity(run)
-    now = launcher.get_wall_time()
-    now += await read_clock_offset(run, now)
+    offset_seconds = await read_clock_offset(run, launcher.get_wall_time())
+    now = launcher.get_wall_time() + offset_seconds
     if activity.is_abandoned(now):
         return False
     if await read_stall_time(run, activity.control, now, OBSERVER_MARGIN_SECONDS) <= now:
         return False
     for _ in range(ACTIVITY_POLL_COUNT):
         await asyncio.sleep(activity.control.get_inactivity_timeout() / ACTIVITY_POLL_COUNT)
-        if await read_activity(run) != activity:
+        # An old object that only becomes visible now changes the ETags too, but not the time.
+        latest = await read_activity(run)
+        if latest._replace(liveness_etags=activity.liveness_etags) != activity:
             return True
     return False
 
@@ -211,7 +216,9 @@ async def _relaunch_run(
     requested = replace(control, limits=limits)
     if await is_budget_spent(run, requested):
         return await stall_run(requested, describe_cost_limit(run, requested))
-    refusal = find_limit_refusal(limits.max_cost_usd, fleet.memory_mb)
+    is_lowered = limits.max_cost_usd < control.limits.max_cost_usd and not run.spec.scoring
+    checkpoint_bytes = estimate_checkpoint_bytes(run.spec.job) if is_lowered else 0
+    refusal = find_limit_refusal(limits.max_cost_usd, fleet.memory_mb, checkpoint_bytes)
     if refusal and (fleet, limits) != (control.fleet, control.limits):
         raise InvalidJobError(refusal)
     # The marker comes first, so that the watchdog knows of every run whose record says running.
