@@ -93,7 +93,8 @@ The price is a read in the submitting process. After a change of the filter, and
 decodes the time and the filters' columns of the trained files in the job's selection, and downloads text whole. That was not
 measured on a large input. A job with a fixed filter and without rewrites reads nothing more.
 
-`tests/nightly/test_rewritten_chains.py` follows each row through 7 random nights.
+`tests/nightly/test_rewritten_chains.py` follows each row through 7 random nights. Of its seeds 100 to 1,099, 12 failed before
+the rows were sampled and the postponed files were counted, and then none of the seeds 0 to 999 (measured, 2.6 s of CPU a seed).
 
 ## Sampled rows
 
@@ -108,7 +109,8 @@ every row, so the shared rows are exact there. The record has the last 32 days, 
 | Each file of a moved day judged alone | One in 12 files of 1% of a day has no sampled row (computed), and would be trained again. Replaced before it was committed |
 | **A sample of values for each day, with each hash at most twice** | The duplicates show whether equal rows occur by chance. If over 2% do, or if the job has weights, equal rows prove nothing |
 
-A copy needs 8 shared rows, and half of the smaller side. That evidence only makes `registry.late_rows` decide.
+A copy needs 8 shared rows, and half of the smaller side. That evidence only makes `registry.late_rows` decide. Sampling costs the
+tasks 6 ns a row in batches of 65,536 rows, and 14 to 16 ns in batches of 4,096 (measured, three runs each on a loaded machine).
 
 ## Figures
 

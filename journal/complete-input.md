@@ -35,6 +35,18 @@ A first run compares with what the last dates would have selected. That does not
 date after one that has waited in vain does not wait. Logs without dated paths have no partitions. With
 `data.train_range`, the next run trains the files that such a run has missed.
 
+### The end of a wait
+
+Models that tested the fixes found five more layouts that waited for ever, all by one cause: only a promoted run changes what is
+usual, and the wait prevents that run. So a wait now ends after two dates in a row, and at least 6 hours, have had no run because of
+it. Both have raised the outcome `missing`. The price is that the third date of a real outage trains without the missing source, if
+the gate's row count allows. A job with `data.train_range` trains it when it arrives, and a job with dated paths would have lost
+all sources of those dates. The marker of `schedule.wait_for` is declared, so that wait has no end.
+
+That rule alone would lose two dates of every week to a source without weekends, since blocked dates never enter the baseline. So
+a gap that the logs also have one and two periods earlier is not awaited. That costs 3 listings of the dated paths for each attempt
+that would wait, or 6 for an hourly job. Ending a wait once a later partition exists was rejected: hours arrive out of order.
+
 ## Hourly dates
 
 | Option | Outcome |

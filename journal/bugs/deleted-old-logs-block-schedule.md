@@ -8,6 +8,6 @@
 
 **Fix:** Such a partition is not awaited if it precedes all remaining ones of its series, or if its series had ended and is
 gone. Nothing is awaited that ends over a day before the job's ranges. Without a range, a day that is deleted between others is
-still awaited until `train --date` accepts the gap.
+still awaited until [the wait ends](../complete-input.md#the-end-of-a-wait).
 
 **Test:** `test_deleted_old_logs_are_not_awaited` in `tests/service/scheduling/test_layouts.py`.

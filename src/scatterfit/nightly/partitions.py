@@ -179,6 +179,27 @@ def _index_awaited_start_times(earlier: Sequence[RunPartitions]) -> dict[str, in
     }
 
 
+def remove_recurring_gaps(
+    missing: Sequence[Partition], known: set[Partition], period: int
+) -> list[Partition]:
+    """Remove the partitions that `known` also lacks one and two periods earlier, as at weekends.
+
+    The series must have a partition between those gaps, since a cleanup may have deleted both.
+    """
+    times = defaultdict(list)
+    for part in known:
+        times[part.series].append(part.start_time)
+    gaps = {part.shift_time(-count * period) for part in missing for count in (1, 2)} - known
+    gaps -= _list_compacted_partitions(gaps, known, set(), gaps)
+
+    def is_recurring(part: Partition) -> bool:
+        first, second = (part.shift_time(-count * period) for count in (2, 1))
+        between = (first.start_time < time < second.start_time for time in times[part.series])
+        return {first, second} <= gaps and any(between)
+
+    return [part for part in missing if not is_recurring(part)]
+
+
 def list_sparse_series(partitions: Collection[Partition]) -> set[str]:
     """Return the series that have a gap among their last `DENSE_PARTITION_COUNT` partitions."""
     series = defaultdict(list)

@@ -216,6 +216,47 @@ def test_edited_schedule_waits_although_the_previous_date_was_late():
     assert_waits_only_without(scheduled, get_date(3), Path(f"logs/dt={get_date(2)}/hour=23/part"))
 
 
+@pytest.mark.parametrize("keys", [{"train": "logs/dt={date-1}"}, RANGES])
+def test_source_without_weekends_is_awaited_only_on_its_days(keys):
+    scheduled = ScheduledJob(time="ts", **keys)
+    for day in range(22):
+        write_hours([24 * day], "logs/dt=%Y-%m-%d/source=web/part", 100)
+        path = Path(f"logs/dt={get_date(day)}/source=office/part")
+        if day % 7 < 5:
+            write_rows(path, draw_times(day, 20))
+        if day == 18:
+            assert_waits_only_without(scheduled, get_date(day + 1), path)
+        if day > 18:
+            assert not is_waiting(scheduled, get_date(day + 1))
+        if day in (16, 17, 18):
+            scheduled.train_date(get_date(day + 1))
+
+
+def test_hourly_source_without_nights_is_awaited_only_in_its_hours():
+    scheduled = ScheduledJob({"interval_hours": 1}, train="logs/{date-1h:dt=%Y-%m-%d/hour=%H}")
+    layout = HIVE.replace("part", "source=NAME/part")
+    write_hours(range(48 + 19), layout.replace("NAME", "web"), 50)
+    write_hours([h for h in range(48 + 19) if 5 < h % 24 < 18], layout.replace("NAME", "office"))
+    for hour in (48 + 16, 48 + 17):
+        scheduled.train_date(get_hour(hour))
+    path = Path(f"logs/dt={get_date(2)}/hour=17/source=office/part")
+    assert_waits_only_without(scheduled, get_hour(48 + 18), path)
+    assert not is_waiting(scheduled, get_hour(48 + 19))
+
+
+@pytest.mark.parametrize("keys", [{"train": "logs/dt={date-1}"}, RANGES])
+def test_wait_for_a_partition_that_never_comes_costs_two_dates(keys):
+    scheduled = ScheduledJob(time="ts", **keys)
+    for day in range(8):
+        for source in ["web", "app"] if day < 4 else ["web"]:
+            write_hours([24 * day], f"logs/dt=%Y-%m-%d/source={source}/part", 40 + ord(source[0]))
+        if day in (4, 5):
+            with pytest.raises(InvalidInputError, match="waiting for"):
+                scheduled.submit_date(get_date(day + 1))
+        elif day > 1:
+            scheduled.run_date(get_date(day + 1))
+
+
 def test_stray_file_of_a_day_does_not_stand_for_its_missing_hours():
     scheduled = ScheduledJob(train="logs/dt={date-1}")
     write_hours(range(24 + 16))

@@ -4,6 +4,7 @@ import datetime
 import math
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import chain, compress
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from scatterfit.nightly.partitions import (
     list_marker_directories,
     list_missing_partitions,
     list_sparse_series,
+    remove_recurring_gaps,
 )
 from scatterfit.nightly.registry import RECENT_MODEL_COUNT, Registry, StoredPartitions
 from scatterfit.nightly.schedules import SubmissionError, SubmissionKeys
@@ -41,6 +43,10 @@ from scatterfit.storage.interface import Location
 
 Listing = dict[str, list[tuple[InputFile, Partition | None]]]
 """By the job's path."""
+MAX_MISSED_DATE_COUNT = 2
+MAX_MISSED_TIME = datetime.timedelta(hours=6)
+"""Only a run changes what is usual, so a wait ends after both that many dates and this time."""
+WEEK = datetime.timedelta(weeks=1)
 WAIT_CAUSE = "missing partitions that the last runs had"
 EARLIEST_DAY_END = 10 * MICROSECONDS_PER_HOUR
 """The UTC time of day at which that date ends in the first time zone, UTC+14."""
@@ -54,35 +60,75 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
         return
     job = load_job(template, date)
     listing = await _list_partitions(connection.client, list_input_patterns(job.data))
-    if config.wait_for_partitions:
-        earlier = await _read_earlier_runs(connection, template, job)
-        has_runs = bool(earlier)
-        keys = SubmissionKeys(connection.buckets[0], job.name, date - config.interval)
-        # Only runs show how late the logs usually are, so at most one date waits without them.
-        if not (earlier or await _has_waited_in_vain(connection.client, keys)):
-            earlier = await _list_earlier_dates(connection.client, template, date, listing)
-        history = []
-        if has_runs and len(earlier) == 1:  # Two dates cannot tell new regions from export ids.
-            history = await _list_earlier_dates(connection.client, template, date, listing, 3)
-        missing = _list_awaited_partitions(template, job, listing, earlier, history, has_runs)
-        if missing := await _remove_future_hours(connection.client, template, date, missing):
-            raise InvalidInputError(
-                f"waiting for {len(missing)} {WAIT_CAUSE} for their "
-                f"dates: {_join_names([part.describe() for part in missing])}. If they will not "
-                "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
-            )
+    if config.wait_for_partitions and (
+        missing := await _find_missing_partitions(connection, template, job, listing)
+    ):
+        raise InvalidInputError(
+            f"waiting for {len(missing)} {WAIT_CAUSE} for their "
+            f"dates: {_join_names([part.describe() for part in missing])}. If they will not "
+            "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
+        )
     if config.wait_for:
         files = [file for pattern in listing for file, _ in _select_files(job, pattern, listing)]
         await _check_markers(connection.client, config.wait_for, files)
 
 
-async def _has_waited_in_vain(client: StoreClient, keys: SubmissionKeys) -> bool:
-    """The error of a date stays after a later attempt has succeeded."""
-    with suppress(CorruptObjectError):
-        error = await read_record(client, keys.error, SubmissionError)
-        if error and WAIT_CAUSE in error.message:
-            return await client.head(keys.started_marker) is None
-    return False
+async def _find_missing_partitions(
+    connection: Connection, template: Job, job: Job, listing: Listing
+) -> list[Partition]:
+    client = connection.client
+    date = job.run_date
+    assert date is not None and job.schedule is not None
+    earlier = await _read_earlier_runs(connection, template, job)
+    has_runs = bool(earlier)
+    # Only runs show how late the logs usually are, so at most one date waits without them.
+    date_count = max(MAX_MISSED_DATE_COUNT, MAX_MISSED_TIME // job.schedule.interval)
+    if await _has_waited_in_vain(connection, job, date_count if has_runs else 1):
+        return []
+    earlier = earlier or await _list_earlier_dates(client, template, date, listing)
+    history: set[Partition] = set()
+    if has_runs and len(earlier) == 1:  # Two dates cannot tell new regions from export ids.
+        runs = await _list_earlier_dates(client, template, date, listing, 3)
+        history.update(*(run.partitions for run in runs))
+    list_awaited = partial(_list_awaited_partitions, template, job, listing, earlier, has_runs)
+    if not list_awaited(history, ()):
+        return []
+    periods = [WEEK] if job.hour is None else [datetime.timedelta(1), WEEK]
+    for offset in (factor * period for period in periods for factor in (1, 1.5, 2)):
+        past_date = date - offset // job.schedule.interval * job.schedule.interval
+        history |= await _list_dated_partitions(client, load_job(template, past_date))
+    return await _remove_future_hours(client, template, date, list_awaited(history, periods))
+
+
+async def _has_waited_in_vain(connection: Connection, job: Job, date_count: int) -> bool:
+    """Return whether each of the `date_count` dates before that of `job` has missed partitions.
+
+    The error of a date stays after a later attempt has succeeded.
+    """
+    assert job.run_date is not None and job.schedule is not None
+    client = connection.client
+    for count in range(1, date_count + 1):
+        date = job.run_date - count * job.schedule.interval
+        keys = SubmissionKeys(connection.buckets[0], job.name, date)
+        try:
+            error = await read_record(client, keys.error, SubmissionError)
+        except CorruptObjectError:
+            return False
+        if not (error and WAIT_CAUSE in error.message) or await client.head(keys.started_marker):
+            return False
+    return True
+
+
+async def _list_dated_partitions(client: StoreClient, job: Job) -> set[Partition]:
+    """Return the partitions of the paths that have `{date}`, as far as they exist."""
+
+    async def list_files(pattern: str) -> list[InputFile]:
+        with suppress(InvalidInputError):
+            return (await list_pattern_files([pattern], client, {}, {}))[0]
+        return []
+
+    groups = await map_concurrently(list_files, list(job.data.path_templates))
+    return set(filter(None, assign_partitions(list(chain(*groups)))))
 
 
 async def _list_partitions(client: StoreClient, patterns: Sequence[str]) -> Listing:
@@ -188,17 +234,18 @@ def _list_awaited_partitions(
     job: Job,
     listing: Listing,
     earlier: Sequence[RunPartitions],
-    history: Sequence[RunPartitions],
     has_runs: bool,
+    history: set[Partition],
+    periods: Sequence[datetime.timedelta],
 ) -> list[Partition]:
-    """`history` shows only which directories persist."""
+    """`history` shows which directories persist, and which gaps recur with one of `periods`."""
     assert job.schedule is not None
     time = get_date_time(job.run_date)
     present = _get_partitions(chain(*listing.values()))
     fixed = _list_fixed_partitions(template, job, listing, len(earlier))
     earlier = [run._replace(partitions=run.partitions - fixed) for run in earlier]
     interval = job.schedule.interval // datetime.timedelta(microseconds=1)
-    known = chain(present, *(run.partitions for run in (*earlier, *history)))
+    known = chain(present, history, *(run.partitions for run in earlier))
     names = index_general_series(known, interval)
 
     def generalize_series(parts: Iterable[Partition]) -> set[Partition]:
@@ -222,6 +269,9 @@ def _list_awaited_partitions(
         groups = {s: _get_path_group(job, p) for p in listing for s in sorted(list_series([p]))}
         ended_series = list_ended_series(earlier[0], present, groups, interval)
     missing = list_missing_partitions(RunPartitions(time, present), earlier)
+    for period in periods:
+        length = period // datetime.timedelta(microseconds=1)
+        missing = remove_recurring_gaps(missing, present | generalize_series(history), length)
     ignored_series = rare_series | ended_series
     ranges = [parse_time_range(bounds) for bounds in (job.data.train_range, job.data.holdout_range)]
     # A partition's rows can be from the next day in another zone.
