@@ -83,11 +83,16 @@ def list_missing_partitions(
     )
     last = earlier[-1].partitions
     start_times = _index_awaited_start_times(earlier)
-    missing = {
-        part
-        for part in expected - run.partitions
-        if part in last or part.start_time >= start_times.get(part.series, math.inf)
-    }
+    first_times = {part.series: part.start_time for part in sorted(run.partitions, reverse=True)}
+
+    def is_awaited(part: Partition) -> bool:
+        if part not in last:
+            return part.start_time >= start_times.get(part.series, math.inf)
+        if part.series in first_times:  # A cleanup deletes the oldest partitions.
+            return part.start_time > first_times[part.series]
+        return part.series in start_times
+
+    missing = set(filter(is_awaited, expected - run.partitions))
     return sorted(missing - _list_compacted_partitions(missing, run.partitions, expected, last))
 
 
@@ -172,6 +177,27 @@ def _index_awaited_start_times(earlier: Sequence[RunPartitions]) -> dict[str, in
         for series, end in last_ends.items()
         if end > run_ends[-2].get(series, end)
     }
+
+
+def remove_recurring_gaps(
+    missing: Sequence[Partition], known: set[Partition], period: int
+) -> list[Partition]:
+    """Remove the partitions that `known` also lacks one and two periods earlier, as at weekends.
+
+    The series must have a partition between those gaps, since a cleanup may have deleted both.
+    """
+    times = defaultdict(list)
+    for part in known:
+        times[part.series].append(part.start_time)
+    gaps = {part.shift_time(-count * period) for part in missing for count in (1, 2)} - known
+    gaps -= _list_compacted_partitions(gaps, known, set(), gaps)
+
+    def is_recurring(part: Partition) -> bool:
+        first, second = (part.shift_time(-count * period) for count in (2, 1))
+        between = (first.start_time < time < second.start_time for time in times[part.series])
+        return {first, second} <= gaps and any(between)
+
+    return [part for part in missing if not is_recurring(part)]
 
 
 def list_sparse_series(partitions: Collection[Partition]) -> set[str]:
