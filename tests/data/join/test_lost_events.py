@@ -248,6 +248,15 @@ def test_the_only_selected_day_is_compared_with_the_other_days(start_time, late_
         join_streams(select_events(streams, is_kept))
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="other days' rows are not read")
+def test_the_only_selected_day_may_have_little_traffic():
+    streams = generate_steady_streams(mean_delay=120)
+    is_sampled = np.arange(len(streams.row_times)) % 33 == 1
+    is_second_day = streams.row_times // DAY == 1
+    streams = streams._replace(is_selected=is_second_day & is_sampled)
+    join_streams(select_events(streams, (is_sampled | ~is_second_day)[streams.event_ids]))
+
+
 @pytest.mark.parametrize("hours", [(30, 30.5), (0, 48)])
 def test_a_chain_needs_only_the_events_of_its_new_rows(hours):
     chain = {"trained_file_count": 1, "trained_end_time": START_TIME + 2 * DAY * 10**6}
