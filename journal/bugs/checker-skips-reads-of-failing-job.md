@@ -9,4 +9,4 @@ Also, the largest set of random histories in the test suite turned off the join,
 
 **Fix:** Only the merges of the single-machine run are recorded, and the checker counts from the first. Eighty further seeds have all draws.
 
-**Test:** `test_all_draws_together_violate_no_promise` and `test_checker_compares_the_versions_of_a_job_that_fails` in `tests/simulation/test_histories.py`
+**Test:** `tests/simulation/test_combined_histories.py`, and `test_checker_compares_the_versions_of_a_job_that_fails` in `tests/simulation/test_histories.py`

@@ -69,12 +69,6 @@ def test_random_faults_violate_no_promise(seed, basic_draws):
     check_seed(seed)
 
 
-@pytest.mark.parametrize("seed", range(300, 380))
-def test_all_draws_together_violate_no_promise(seed, monkeypatch):
-    monkeypatch.undo()
-    check_seed(seed)
-
-
 @pytest.mark.parametrize("seed", range(200, 220))
 @pytest.mark.parametrize("draw", ["BLOCKED_WRITE", "ORPHANED_OUTPUT", "RECORD_PARTITION"])
 def test_the_rarer_draws_violate_no_promise(draw, seed, monkeypatch):
