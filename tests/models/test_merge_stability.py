@@ -126,6 +126,15 @@ def test_second_label_that_starts_in_the_last_tenth_does_not_diverge():
     assert scatterfit.train_reference(job).state == "succeeded"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the holdout has unlabeled rows")
+def test_holdout_fraction_of_a_label_that_starts_late_is_calibrated():
+    rows, logits, labels = generate_strong_signal(40_000, [200, 50, 5], -3)
+    train = rows.assign(label=labels & (rows.index >= 0.6 * len(logits)))
+    data = {"train": train, "categorical": list(rows), "holdout_fraction": 0.1}
+    result = scatterfit.train_reference({"data": data, "training": {"tune": False}})
+    assert result.metrics.calibration == pytest.approx(1, abs=0.25)
+
+
 def test_later_epochs_of_deepfm_are_stable_under_a_weekly_cycle():
     random = np.random.default_rng(0)
     rows, logits = pd.DataFrame(), np.zeros(200_000)

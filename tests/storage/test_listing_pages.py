@@ -139,11 +139,20 @@ def test_malformed_first_page_does_not_hide_the_log_of_a_table(kind, fault_count
                 asyncio.run(listing)
 
 
-def test_listing_is_confirmed_under_a_private_certificate_that_the_system_trusts(monkeypatch):
+@pytest.mark.parametrize(
+    "paths",
+    [{"SSL_CERT_FILE": "ca/0.pem"}, {"SSL_CERT_DIR": "ca", "REQUESTS_CA_BUNDLE": "ca/0.pem"}],
+)
+def test_listing_is_confirmed_under_a_private_certificate_that_the_system_trusts(
+    monkeypatch, paths
+):
     authority = trustme.CA()
-    authority.cert_pem.write_to_path("authority.pem")
-    monkeypatch.setenv("SSL_CERT_FILE", str(Path("authority.pem").absolute()))
-    monkeypatch.delenv("AWS_CA_BUNDLE", raising=False)
+    Path("ca").mkdir()
+    authority.cert_pem.write_to_path("ca/0.pem")
+    for name in ("AWS_CA_BUNDLE", "SSL_CERT_FILE"):
+        monkeypatch.delenv(name, raising=False)
+    for name, path in paths.items():
+        monkeypatch.setenv(name, str(Path(path).absolute()))
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     authority.issue_cert("127.0.0.1").configure_cert(context)
     with connect_store(["logs/day/1"], [1000], tls_context=context) as store:

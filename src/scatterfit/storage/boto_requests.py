@@ -127,7 +127,12 @@ class BotoRequests:
 
 
 def _find_certificate_file() -> str | None:
-    """Return the system's certificates, which obstore trusts, unless `AWS_CA_BUNDLE` is set."""
+    """Return the system's certificates, which obstore trusts, unless `AWS_CA_BUNDLE` is set.
+
+    boto3 cannot read `SSL_CERT_DIR`, so with only that the result is None, for its own settings.
+    """
+    if os.environ.get("SSL_CERT_DIR") and not os.environ.get("SSL_CERT_FILE"):
+        return None
     return os.environ.get("AWS_CA_BUNDLE") or ssl.get_default_verify_paths().cafile
 
 
