@@ -38,10 +38,10 @@ date after one that has waited in vain does not wait. Logs without dated paths h
 ### The end of a wait
 
 Models that tested the fixes found five more layouts that waited for ever, all by one cause: only a promoted run changes what is
-usual, and the wait prevents that run. So a wait now ends after two dates in a row, and at least 6 hours, have had no run because of
-it. Both have raised the outcome `missing`. The price is that the third date of a real outage trains without the missing source, if
-the gate's row count allows. A job with `data.train_range` trains it when it arrives, and a job with dated paths would have lost
-all sources of those dates. The marker of `schedule.wait_for` is declared, so that wait has no end.
+usual, and the wait prevents that run. So while the runs have fewer than 7 dates, a wait ends after two dates in a row, and at least
+6 hours, have had no run because of it. The first version ended every wait like that, which let the third date of a real outage
+train without its source, and was undone. A partition that 7 dates had is awaited until someone trains by hand, and each missed date
+raises the outcome `missing`. The wait for the marker of `schedule.wait_for` has no end either.
 
 That rule alone would lose two dates of every week to a source without weekends, since blocked dates never enter the baseline. So
 a gap that the logs also have one and two periods earlier is not awaited. That costs 3 listings of the dated paths for each attempt

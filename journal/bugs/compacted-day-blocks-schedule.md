@@ -10,4 +10,7 @@ history waited for a day whose 24 hours existed.
 **Fix:** A day stands for its hours that the last run had, and for others if it has replaced all of them. 24 hours stand for
 their day.
 
+The first version let 24 hours stand for the daily file of another source, which a model found. Hours that the earlier runs had
+beside that file no longer do.
+
 **Test:** `test_day_and_its_hours_stand_for_each_other` and the test after it in `tests/service/scheduling/test_layouts.py`.

@@ -12,5 +12,9 @@ count equals the record and the job's filter adds no row. An hour whose files we
 
 **Cost:** One more read of those hours for each earlier filter, in a night that was refused before.
 
+**Still open:** That last case. The merged file does not show which rows the late one had, so no recount gives the record's sum.
+It would need a second count of each hour, under the new filter, from a read of all trained files in the night of the change.
+That was not built, and `test_compaction_of_files_that_were_trained_with_two_filters_needs_no_key` is expected to fail.
+
 **Test:** `test_compaction_after_a_narrower_filter_needs_no_key` in `tests/nightly/test_late_rows.py`. Seed 887 of
 `test_rewritten_chains.py` showed that the first version lost a late file of which only the job's filter kept rows.

@@ -15,7 +15,10 @@ rows of their old path hid the loss, which at least 2 of 1,000 random histories 
 [sample](../chain-record.md#sampled-rows) now decides first: the files are new if they have none of its rows although the lost rows
 would have given 8, and they are not if they have several.
 
-**Still open:** The counts alone decide for a day without a sample: one of an earlier release, of other features or bins, or
+A model then showed that an archive with rounded times has none of the sampled rows either. So files within 25% of the lost row
+count stay ambiguous, and `registry.late_rows` decides. A row that the rounding moves before the first trained time is new.
+
+**Still open:** That case, and a move that changes every row and over 25% of their number, which is trained again. The counts alone decide for a day without a sample: one of an earlier release, of other features or bins, or
 before the last 32. In logs with many equal rows, a late file has sampled rows by chance, so the counts decide there too. The
 original rows are gone, so no sample can be drawn later.
 

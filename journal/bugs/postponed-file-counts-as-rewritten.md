@@ -11,4 +11,6 @@
 
 **Cost:** After a change of the filter, the time column of unconfirmed rewritten files is read once more.
 
+The first version also counted files that were known to be new, which hid such missing rows. A model found that.
+
 **Test:** `test_file_that_a_filter_postpones_*` in `tests/nightly/test_late_rows.py`, and seed 355.

@@ -2,12 +2,13 @@
 
 **Found by:** a model that tested the fixes after release 785eb06d.
 
-**Symptom:** A source that ended, a new lag or a new layout blocked every later date until someone trained by hand. A source
-without weekends blocked two dates of every week.
+**Symptom:** A source that ended, a new lag or a new layout blocked every later date of a young schedule. A source without
+weekends blocked two dates of every week.
 
 **Cause:** Only promoted runs define the usual partitions, and a blocked date has none.
 
-**Fix:** A [wait ends](../complete-input.md#the-end-of-a-wait) after two dates, and a recurring gap is not awaited.
+**Fix:** A recurring gap is not awaited. With runs of fewer than 7 dates, a [wait ends](../complete-input.md#the-end-of-a-wait)
+after two dates.
 
-**Test:** `test_wait_for_a_partition_that_never_comes_costs_two_dates` and the two tests before it in
+**Test:** `test_wait_for_a_partition_ends_only_if_few_runs_had_it` and the two tests before it in
 `tests/service/scheduling/test_layouts.py`.

@@ -115,6 +115,16 @@ def test_nights_after_a_run_on_the_whole_history_pass_only_with_complete_input(s
     assert asyncio.run(list_failures(platform, job, get_date(6))) == ()
 
 
+def test_warm_start_on_a_fifth_of_a_weekly_export_is_refused():
+    platform = IdlePlatform()
+    job = create_job(categorical=["user", "ad"], time="ts", train="export")
+    for week, fault in enumerate([None, "truncated"]):
+        write_interval(168 * week, 168, fault)
+        next(Path("logs").rglob("part")).replace("export")
+        failures = asyncio.run(list_failures(platform, job, get_date(7 * week + 7)))
+        assert ["min_row_ratio" in failure for failure in failures] == [True] * week
+
+
 @pytest.mark.parametrize("is_conditional", [False, True])
 def test_head_on_older_rows_hides_no_fault_of_the_new_day(is_conditional):
     platform = ToyPlatform()

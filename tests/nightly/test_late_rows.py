@@ -452,6 +452,32 @@ def test_file_that_a_filter_postpones_between_the_rows_of_a_rewritten_one_is_tra
     assert get_rows(run_night(3)) == DAYS[2] | {times[200] + 1}
 
 
+def test_late_file_does_not_hide_the_trained_rows_that_a_filter_drops(platform):
+    run_night = partial(idle_nights.run_night, platform, time="ts", **RANGE)
+    write_rows("logs/dropped", {time for time in DAYS[0] if not time % 5})
+    write_rows("logs/kept", {time for time in DAYS[0] if time % 5})
+    write_rows("logs/next", {time for time in DAYS[1] if time % 5} | DAYS[2])
+    run_night(1)
+    recompress_file("logs/dropped")
+    recompress_file("logs/kept")
+    write_rows("logs/late", {time for time in draw_times(0, 400, seed=1) if time % 5})
+    run_night(2, filter="user % 5 > 0")
+    assert get_rows(run_night(3)) == DAYS[2]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidJobError, reason="an hour has one count for all filters"
+)
+def test_compaction_of_files_that_were_trained_with_two_filters_needs_no_key(run_night):
+    run_night = partial(run_night, filter="user % 5 > 0")
+    late_rows = draw_times(0, 100, seed=1)
+    write_rows(get_path(0, "late"), late_rows)
+    run_night(2)
+    get_path(0, "late").unlink()
+    replace_day(DAYS[0] | late_rows)
+    assert get_rows(run_night(3)) == {time for time in DAYS[2] if time % 5}
+
+
 def test_filter_may_read_a_column_that_a_trained_file_lacks(run_night):
     for day in (1, 2, 3):
         table = parquet.ParquetFile(get_path(day, "part")).read()

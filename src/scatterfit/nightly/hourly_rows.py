@@ -13,11 +13,18 @@ MAX_LAG_HOUR_COUNT = 3
 """Rows of earlier hours are a backfill, which must not hide an incomplete new hour."""
 
 
+def is_whole_day(counts: Mapping[int, RowCount], hour: int) -> bool:
+    """Return whether `hour` has the rows of a whole day, whose path had no hour."""
+    if hour % 24 or counts[hour].time_checksum or hour + 1 in counts:
+        return False
+    others = (counts.get(other, RowCount()).row_count for other in range(hour + 1, hour + 24))
+    return counts[hour].row_count > sum(others)
+
+
 def estimate_usual_row_count(chain: Mapping[int, RowCount], times: TimeInterval) -> float:
     """Return the rows that the hours of `chain` have at `times` of the days before, or else 0."""
     start, end = (time / MICROSECONDS_PER_HOUR for time in times)
-    # The first hour has all rows of a day whose path had no hour.
-    chain = {hour: count for hour, count in chain.items() if hour % 24 or hour + 1 in chain}
+    chain = {hour: count for hour, count in chain.items() if not is_whole_day(chain, hour)}
     row_count = 0.0
     for hour in range(int(start // 1), int(-(-end // 1))):
         earlier_hours = (hour - 24 * day for day in range(1, COMPARED_DAY_COUNT + 1))

@@ -41,7 +41,8 @@ class TrainingInput(NamedTuple):
     labels: Mapping[str, Statistics] = {}
     """The totals of each label's closed training rows."""
     span_seconds: float | None = None
-    """The time that the rows span, if the run has read a whole history from undated paths."""
+    """For undated paths without a range, the time that the rows of a run from scratch span, or 0.
+    Such a candidate declares no length, so it must have all rows of the earlier runs."""
 
 
 def get_interval_seconds(job: Job) -> int:

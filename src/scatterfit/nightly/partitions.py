@@ -102,7 +102,13 @@ def _list_compacted_partitions(
     """Return the `missing` hours whose day is present, and the days whose 24 hours are.
 
     A day's file stands for an hour that the `last` run lacked only if it has replaced all hours.
+    If both a day and its hours are `expected`, they are two sources.
     """
+    expected_days = {
+        (part.start_time // MICROSECONDS_PER_DAY, part.series)
+        for part in expected
+        if part.duration < MICROSECONDS_PER_DAY
+    }
     days = defaultdict(list)
     hour_counts: dict[int, Counter[str]] = defaultdict(Counter)
     for part in present:
@@ -114,8 +120,8 @@ def _list_compacted_partitions(
     def is_compacted(part: Partition) -> bool:
         day = part.start_time // MICROSECONDS_PER_DAY
         if part.duration == MICROSECONDS_PER_DAY:
-            counts = [n for s, n in hour_counts[day].items() if _contains_series(part.series, s)]
-            return set(counts) == {24}
+            added = (s for s in hour_counts[day] if (day, s) not in expected_days)
+            return {hour_counts[day][s] for s in added if _contains_series(part.series, s)} == {24}
         return any(
             part in last or not (hour_counts[day][part.series] or other in expected)
             for other in days[day]

@@ -22,6 +22,7 @@ from scatterfit.nightly.hourly_rows import (
     COMPARED_DAY_COUNT,
     count_lagging_rows,
     estimate_usual_row_count,
+    is_whole_day,
     list_hourly_row_failures,
 )
 from scatterfit.nightly.input_checks import (
@@ -79,20 +80,20 @@ async def read_baseline_input(run: Run) -> TrainingInput:
 
 def _spread_days(counts: Mapping[int, RowCount]) -> dict[int, float]:
     """Return the rows by hour. The first hour has all rows of a day whose path had no hour."""
-    timed_days = {hour // 24 for hour in counts if hour % 24}
-    row_counts: dict[int, float] = {}
+    row_counts: dict[int, float] = defaultdict(float)
     for hour, count in counts.items():
-        length = 1 if count.time_checksum or hour // 24 in timed_days else 24
-        row_counts |= dict.fromkeys(range(hour, hour + length), count.row_count / length)
+        length = 24 if is_whole_day(counts, hour) else 1
+        for offset in range(length):
+            row_counts[hour + offset] += count.row_count / length
     return row_counts
 
 
 async def _read_span_seconds(run: Run) -> float | None:
     """Return `TrainingInput.span_seconds` in whole intervals, from the central 90% of the rows."""
     job = run.spec.job
-    if job.warm_start_run or set(list_patterns(job.data.train)) <= job.data.path_templates.keys():
+    if set(list_patterns(job.data.train)) <= job.data.path_templates.keys():
         return None
-    if (counts := await read_row_counts(run)) is None:
+    if job.warm_start_run or (counts := await read_row_counts(run)) is None:
         return 0.0
     row_counts = _spread_days(counts.hours)
     hours = sorted(row_counts)

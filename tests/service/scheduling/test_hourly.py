@@ -180,6 +180,15 @@ def test_logs_that_always_lag_pass_only_with_an_hour_of_rows(lag_minutes):
         train_hour(33, 32, step=5)
 
 
+def test_quiet_block_from_midnight_is_compared_with_earlier_ones():
+    scheduled = ScheduledJob(HOURLY | {"interval_hours": 6}, train_range=["{date-3}", "{date}"])
+    write_hours(range(0, 60, 6), row_count=160)
+    write_hours([0, 24, 48], row_count=40)
+    for hour in (48, 54, 60):
+        scheduled.train_date(get_hour(hour))
+    assert len(scatterfit.list_models("job", platform=scheduled.platform)) == 3
+
+
 def test_late_rows_do_not_count_for_the_new_hour():
     scheduled = ScheduledJob(HOURLY, time="ts", **RANGES)
     write_hours(range(30), row_count=100)

@@ -245,16 +245,26 @@ def test_hourly_source_without_nights_is_awaited_only_in_its_hours():
 
 
 @pytest.mark.parametrize("keys", [{"train": "logs/dt={date-1}"}, RANGES])
-def test_wait_for_a_partition_that_never_comes_costs_two_dates(keys):
+@pytest.mark.parametrize("run_count", [2, 7])
+def test_wait_for_a_partition_ends_only_if_few_runs_had_it(keys, run_count):
     scheduled = ScheduledJob(time="ts", **keys)
-    for day in range(8):
-        for source in ["web", "app"] if day < 4 else ["web"]:
+    end_day = 2 + run_count
+    for day in range(end_day + 4):
+        for source in ["web", "app"] if day < end_day else ["web"]:
             write_hours([24 * day], f"logs/dt=%Y-%m-%d/source={source}/part", 40 + ord(source[0]))
-        if day in (4, 5):
+        if day >= end_day and (day < end_day + 2 or run_count == 7):
             with pytest.raises(InvalidInputError, match="waiting for"):
                 scheduled.submit_date(get_date(day + 1))
         elif day > 1:
             scheduled.run_date(get_date(day + 1))
+
+
+def test_daily_file_beside_24_hours_is_awaited():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    write_hours(range(48))
+    write_hours([0, 24], "logs/dt=%Y-%m-%d/partner", 13)
+    scheduled.train_date(get_date(1))
+    assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(1)}/partner"))
 
 
 def test_stray_file_of_a_day_does_not_stand_for_its_missing_hours():
@@ -365,7 +375,7 @@ def test_future_hours_of_utc_logs_are_not_awaited_at_noon(has_backfill, root, mo
 
 @pytest.mark.parametrize(
     ("time", "zone_offset", "delayed_hours"),
-    [("16:00", 9, ()), ("16:00", 9, range(40, 48)), ("23:30", 1, ())],
+    [("16:00", 9, ()), ("16:00", 9, range(40, 48)), ("23:30", 1, ()), ("23:00", 0.9, ())],
 )
 def test_modification_times_of_an_eastern_zone_keep_its_hours_due(time, zone_offset, delayed_hours):
     scheduled = ScheduledJob({"time": time}, train="logs/dt={date}")

@@ -45,7 +45,7 @@ Listing = dict[str, list[tuple[InputFile, Partition | None]]]
 """By the job's path."""
 MAX_MISSED_DATE_COUNT = 2
 MAX_MISSED_TIME = datetime.timedelta(hours=6)
-"""Only a run changes what is usual, so a wait ends after both that many dates and this time."""
+"""What only a few runs had is a guess, so that wait ends after both those dates and this time."""
 WEEK = datetime.timedelta(weeks=1)
 WAIT_CAUSE = "missing partitions that the last runs had"
 EARLIEST_DAY_END = 10 * MICROSECONDS_PER_HOUR
@@ -83,7 +83,8 @@ async def _find_missing_partitions(
     has_runs = bool(earlier)
     # Only runs show how late the logs usually are, so at most one date waits without them.
     date_count = max(MAX_MISSED_DATE_COUNT, MAX_MISSED_TIME // job.schedule.interval)
-    if await _has_waited_in_vain(connection, job, date_count if has_runs else 1):
+    is_guess = len(earlier) < RECENT_MODEL_COUNT
+    if is_guess and await _has_waited_in_vain(connection, job, date_count if has_runs else 1):
         return []
     earlier = earlier or await _list_earlier_dates(client, template, date, listing)
     history: set[Partition] = set()

@@ -9,14 +9,17 @@ from scatterfit.data.order.path_times import Partition
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
+MAX_EARLY_WRITE = MICROSECONDS_PER_HOUR // 4
+"""The last file of an hour is written about when that hour ends, or later."""
+
 
 async def find_future_hours(
     client: StoreClient, files: Iterable[tuple[InputFile, Partition | None]], due_time: float
 ) -> set[int]:
-    """Return the start times of the hours that had neither ended nor been written at `due_time`.
+    """Return the starts of the hours that end after `due_time`, and came over an hour after it.
 
-    There are none if an hour was written before its start in UTC, which proves an eastern zone, or
-    if none was written by `due_time`, as in logs that were copied later. Times are microseconds.
+    There are none if an hour was written well before its end in UTC, as in an eastern zone, or if
+    none was written by `due_time`, as in logs that were copied later. Times are microseconds.
     """
     hours = {p.start_time: file for file, p in files if p and p.duration == MICROSECONDS_PER_HOUR}
 
@@ -29,11 +32,9 @@ async def find_future_hours(
     times = dict(
         zip(hours, await map_concurrently(read_write_time, [*hours.values()]), strict=True)
     )
-    is_early = any(time < start for start, time in times.items())
+    ends = {start: start + MICROSECONDS_PER_HOUR for start in times}
+    is_early = any(time < ends[start] - MAX_EARLY_WRITE for start, time in times.items())
     if is_early or min(times.values(), default=due_time) >= due_time:
         return set()
-    return {
-        start
-        for start, time in times.items()
-        if min(time, start + MICROSECONDS_PER_HOUR) > due_time
-    }
+    late_time = due_time + MICROSECONDS_PER_HOUR
+    return {start for start, time in times.items() if ends[start] > due_time and time >= late_time}

@@ -510,7 +510,9 @@ def _is_independent(
     rows, which `overlap` compares with the day's sample. Where that is silent, the counts decide.
     """
     missing_count = expected_count - own_count
-    if overlap and overlap.excludes_rows(missing_count):
+    # A move can also change every hash, as by rounding the times.
+    may_be_moved = abs(foreign_count - missing_count) <= MAX_DELETED_SHARE * missing_count
+    if overlap and overlap.excludes_rows(missing_count) and not may_be_moved:
         return True
     if overlap and overlap.has_trained_rows():
         return False

@@ -126,9 +126,8 @@ class TrainedTimes:
             }
         confirmed = merge_file_times(confirmed, new, repeated)
         if doubtful := self._select_doubtful_times(rewritten, confirmed):
-            postponed = recounter.find_postponed_times(
-                doubtful, merge_file_times(rewritten, unchanged)
-            )
+            old = {i: subtract_intervals(times, new.get(i, ())) for i, times in rewritten.items()}
+            postponed = recounter.find_postponed_times(doubtful, merge_file_times(old, unchanged))
             confirmed = merge_file_times(confirmed, postponed)
         confirmed = {i: times for i, times in confirmed.items() if i not in read_before}
         self.confirmed_times = merge_file_times(
