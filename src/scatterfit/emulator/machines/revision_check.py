@@ -57,11 +57,14 @@ class RevisionCheck:
         responses = await asyncio.gather(*(asyncio.to_thread(self._fetch_peer, u) for u in urls))
         peers = {url: peer for url, peer in zip(urls, responses, strict=True) if peer is not None}
         own = await asyncio.to_thread(read_revisions, self._directory)
+        confirmations = dict(peers)
         for url, peer in peers.items():
             for bucket in sorted(peer.peers.keys() & self._buckets):
                 if own.has_revision(peer.peers[bucket]):
                     continue
-                if self._is_restored_since_confirmation(url, peer):
+                is_earlier_start = peer.peers[bucket].start_id != self.identity.start_id
+                if is_earlier_start and self._is_restored_since_confirmation(url, peer):
+                    confirmations.pop(url, None)
                     with suppress(OSError):
                         await asyncio.to_thread(
                             accept_revision, self._directory, peer.peers[bucket]
@@ -74,7 +77,7 @@ class RevisionCheck:
                         "store machines"
                     )
         self.pending_urls -= peers.keys()
-        self._confirmations |= peers
+        self._confirmations |= confirmations
         return peers
 
     async def exchange_revisions(self, stop_event: asyncio.Event) -> None:
@@ -96,8 +99,10 @@ class RevisionCheck:
         A revision that only the earlier state names was deleted there, to accept its loss.
         """
         later = self._confirmations.get(url)
+        if later is None or later.start_id == peer.start_id:  # Only this directory has changed.
+            return False
         restored = (revision for revision in peer.history if revision.start_id != peer.start_id)
-        return later is not None and all(map(later.has_revision, restored))
+        return all(map(later.has_revision, restored))
 
     def _fetch_peer(self, url: str) -> Revisions | None:
         try:

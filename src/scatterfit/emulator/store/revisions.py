@@ -65,10 +65,15 @@ def read_revisions(directory: Path) -> Revisions:
     return Revisions(_read_history(directory), peers)
 
 
-def add_revision(directory: Path, start_id: str) -> list[Revision]:
-    """Return the new history."""
+def add_revision(directory: Path, start_id: str, min_count: int = 0) -> list[Revision]:
+    """Return the new history. Raises `OSError` if `start_id` has under `min_count` changes.
+
+    Otherwise the count of a directory restored under its server could overtake the lost one.
+    """
     with lock_directory(directory):
         change_counts = dict(_read_history(directory))
+        if change_counts.get(start_id, 0) < min_count:
+            raise OSError(f"{directory} was replaced by an older copy while it was served")
         change_counts[start_id] = change_counts.get(start_id, 0) + 1
         _write_json(directory, directory / _HISTORY_FILE_NAME, list(change_counts.items()))
     return [Revision(*item) for item in change_counts.items()]

@@ -32,6 +32,7 @@ class Witnesses:
         self._identity = identity
         self._credentials = credentials
         self._urls = list(identity.peer_urls)
+        self._change_count = 0
         self._is_available = True
         self._lock = asyncio.Lock()
         self._next_batch: asyncio.Task[None] | None = None
@@ -56,7 +57,8 @@ class Witnesses:
             self._is_available = await asyncio.to_thread(self._announce_revision)
 
     def _announce_revision(self) -> bool:
-        history = add_revision(self._directory, self._identity.start_id)
+        history = add_revision(self._directory, self._identity.start_id, self._change_count)
+        self._change_count = dict(history)[self._identity.start_id]
         body = msgspec.json.encode(Announcement(self._identity.buckets, history))
         for _ in self._identity.peer_urls:
             url = self._urls[0] + REVISIONS_PATH
