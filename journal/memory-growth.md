@@ -30,7 +30,8 @@ A size that `resume` sets counts like one in the job: `Control.is_memory_declare
 The watchdog used to watch a restarted worker only for the inactivity timeout of at most 30 s, so a detached fleet that died later
 reported no cause, and stalled. It now watches until the round commits, for up to 240 s of its lifetime. Tasks of 58 to 184 s then
 got larger workers, and those of 230 s did not (simulated). The cost is the watchdog's time and its unit of the quota for the
-first round after a restart.
+first round after a restart. At first the longer watch also delayed the restart's marker, so the next check repeated the restart
+of a frozen fleet (`test_frozen_detached_fleet_is_restarted_once`).
 
 A kill later than that still has no observer. Growing after any second restart without output would be a guess, and comes after
 the stall timeout.

@@ -12,3 +12,6 @@ after 37 s, and so did every later check of the watchdog.
 rejected, because the watchdog would then remove the marker of a submission that is only slow.
 
 **Test:** `tests/simulation/test_interrupted_submission.py`.
+
+**Also:** If the active marker was the missing write, the run stayed `running` and the watchdog never saw it. That marker now
+precedes the other writes, which costs the latency of one PUT.

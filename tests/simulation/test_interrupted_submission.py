@@ -1,12 +1,15 @@
 """A submission that ends after a marker, but before its first control record."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
 from scatterfit.protocol.control import create_control, create_first_control
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.service.submission import start
+from simulation.faults import Fault
+from simulation.world import simulate
 from tests.simulation.test_repair import ONE_LEVEL, SimulatedRun
 
 
@@ -54,3 +57,13 @@ def test_slow_submission_and_the_watchdog_run_one_fleet(monkeypatch, delay_secon
     claims = [location.key for location in run.objects if "/claim-" in location.key]
     assert len({key.split("/")[3] for key in claims}) == 1
     assert run.list_problems() == []
+
+
+def test_no_record_of_a_run_precedes_its_active_marker():
+    fault = Fault("internal_error", "active/run/0000", ("create",), max_count=3)
+    requests = simulate(replace(ONE_LEVEL, faults=(fault,))).history.requests
+    keys = [
+        request.key for request in requests if request.method == "create" and request.status == 200
+    ]
+    later_keys = keys[keys.index("active/run/0000") :]
+    assert {"index/run", "runs/run/control/0000.json"} <= set(later_keys)

@@ -81,3 +81,14 @@ def test_detached_run_whose_workers_all_die_is_stalled_on_time():
     run = SimulatedRun(replace(ONE_LEVEL, faults=(kill,), limits=limits))
     run.world.loop.run_until(lambda: False, limits.stall_timeout_seconds + MAX_STALL_DELAY_SECONDS)
     assert run.get_status().state == "stalled"
+
+
+def test_frozen_detached_fleet_is_restarted_once():
+    pause = Fault("pause", "claim-*", ("create",), seconds=900, max_count=math.inf)
+    limits = LimitsConfig(stall_timeout_seconds=30)
+    scenario = replace(ONE_LEVEL, shard_count=1, faults=(pause,), fault_end_seconds=math.inf)
+    run = SimulatedRun(replace(scenario, limits=limits))
+    run.world.loop.run_until(lambda: False, 400)
+    assert run.get_status().state == "stalled"
+    workers = [worker for worker in run.world.functions.started if worker.invocation]
+    assert {worker.invocation.launch_epoch for worker in workers} == {0, 1}

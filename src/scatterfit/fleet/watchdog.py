@@ -127,16 +127,21 @@ async def check_run(
     ):
         await run.client.put(run.keys.queue_marker, b"")
         return
-    dead: list[Invocation] = []
+    watches: list[tuple[Invocation, asyncio.Task[bool]]] = []
 
     async def invoke_worker(invocation: Invocation) -> None:
         if invocation.worker_index > 0:
             with suppress(FunctionError):  # The other workers take over its index.
                 await launcher.invoke(invocation)
-        elif await _watch_for_death(launcher, run, control, invocation, watch_end_time):
-            dead.append(invocation)
+            return
+        watch = scope.start(_watch_for_death(launcher, run, control, invocation, watch_end_time))
+        watches.append((invocation, watch))
+        # The restart's marker must precede the next check, however long the watch takes.
+        await asyncio.wait([watch], timeout=control.get_inactivity_timeout())
 
-    await restart_or_stall(launcher, run, control, invoke_worker)
+    async with TaskScope() as scope:
+        await restart_or_stall(launcher, run, control, invoke_worker)
+        dead = [invocation for invocation, watch in watches if await watch]
     if dead and uses_quota:
         await _replace_until_survival(launcher, run, dead[0])
 

@@ -55,6 +55,8 @@ async def record_success(run: Run, control: Control, author: str, time: float) -
     while run.is_finished() and control.decides_outcome and control.state in ("running", "stalled"):
         if await is_replay_open(run, control.replay):
             break
+        if control.state == "stalled":  # The watchdog has dropped the run, but must retry its gate.
+            await run.client.create(run.keys.get_active_marker(control.epoch + 1), b"")
         control = await append_control(
             run, control, author, time, state="succeeded", reason="the result is committed"
         )

@@ -7,15 +7,16 @@ import pytest
 from scatterfit.cli.display import format_result
 from scatterfit.errors import InvalidJobError
 from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
-from scatterfit.protocol.control import find_latest_control
+from scatterfit.protocol.control import append_control, find_latest_control
 from scatterfit.protocol.garbage import remove_active_markers
+from scatterfit.protocol.outcome import record_success
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.service.maintenance.pruning import STALE_WORKER_SECONDS, prune_run
 from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
 from scatterfit.service.scheduling.history import _get_outcome
 from scatterfit.service.status import read_status
 from scatterfit.storage.memory import MemoryStore
-from tests.service.idle_runs import RecordingLauncher, start_idle_run
+from tests.service.idle_runs import RecordingLauncher, commit_result, start_idle_run
 
 
 @pytest.fixture
@@ -148,3 +149,17 @@ def test_an_overdue_run_is_shown_as_such_and_needs_attention():
     status = asyncio.run(read_status(run, store_time))
     assert ["state", "overdue"] in map(str.split, format_result(status).splitlines())
     assert _get_outcome(status, {}) == "overdue"
+
+
+def test_result_after_a_stall_lists_the_run_for_the_watchdog_again():
+    async def stall_and_succeed():
+        run = await start_idle_run()
+        control = await append_control(
+            run, await find_latest_control(run), "a", 0.0, state="stalled"
+        )
+        await remove_active_markers(run, control)
+        await commit_result(run)
+        assert (await record_success(run, control, "worker", 0.0)).state == "succeeded"
+        return await list_active_runs(run.client, run.keys.buckets)
+
+    assert asyncio.run(stall_and_succeed()) == ["run"]

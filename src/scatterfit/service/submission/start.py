@@ -92,10 +92,11 @@ async def activate_run(launcher: WorkerLauncher, run: Run) -> None:
     # The gate cannot stop at the cost limit, so the workers leave its cost unspent.
     usage = sum_usage([client.usage, predict_gate_usage(run.spec.job, len(run.spec.buckets))])
     control = msgspec.structs.replace(control, spent_usd=compute_cost(usage).total)
+    # The marker comes first, so that the watchdog knows of every run that any reader finds.
+    await client.create(keys.get_active_marker(0), b"")
     writes = [
         create_control(run, control),
         client.create(keys.index_marker, b""),
-        client.create(keys.get_active_marker(0), b""),
         commit_initial_version(run, now),
     ]
     stored_control = (await gather(writes))[0]
