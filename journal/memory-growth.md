@@ -40,3 +40,9 @@ the stall timeout.
 
 `tests/simulation/test_memory_growth.py` kills every worker below a size, with each kind of observer.
 `python -m benchmarks.planned_memory` compares the planned and the measured memory of random jobs.
+
+Eight such jobs ran with a registry, 10 million values a night, up to 1,000 columns and lists of up to 1,000 ids (measured, one run
+each, on a loaded machine). They covered `fm`, `linear` and `deepfm` with both updates, and `dcn`. Seven finished both nights, of
+which the second was a warm start with another shard count, their gates and `score`. `dcn` on 1,000 columns of random labels failed
+as diverged. The peak was up to 14% above the prediction. In an earlier run, `fm` on 1,000 columns peaked at 881 MB with 832 MB planned, and finished after
+11 invocations instead of 6.

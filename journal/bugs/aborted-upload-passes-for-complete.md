@@ -12,3 +12,6 @@ this path is rare.
 
 **Test:** `test_aborted_upload_is_an_error_although_the_key_has_an_older_object` in
 `tests/service/submission/test_uploads.py`.
+
+**Later:** An overlapping export that replaced the file after a lost response looked like an abort, and failed a healthy
+export. `replace_object` now uploads once more. The test is `test_replacement_survives_a_lost_response_and_another_writer`.

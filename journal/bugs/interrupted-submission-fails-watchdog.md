@@ -15,3 +15,7 @@ rejected, because the watchdog would then remove the marker of a submission that
 
 **Also:** If the active marker was the missing write, the run stayed `running` and the watchdog never saw it. That marker now
 precedes the other writes, which costs the latency of one PUT.
+
+The script of that case waits for the index marker while the active one is refused, which can no longer happen. A copy that
+interrupts at the refusal finds no listed run. A run whose workers have reported is never taken for an interrupted
+submission.

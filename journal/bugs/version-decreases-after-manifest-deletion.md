@@ -19,3 +19,6 @@ costs one PUT per version and no further wait. The test is
 **Still open:** A run whose spec has lost both copies cannot be opened, which is an error and no wrong answer. No fix is possible:
 manifests have only the spec's digest, and its features, bins and file list follow from nothing else. A further copy only raises
 the number of deletions that it takes. `test_committed_version_is_readable_without_an_intact_spec` is expected to fail.
+
+`test_503_read_as_absent` plants a bug that hides manifests, and now throttles the listing of the markers too. Without that, its
+seed missed the planted bug after a change of timing. In both forms, 9 of 10 seeds detect it (simulated).

@@ -79,7 +79,7 @@ def test_503_read_as_absent(expect_violation):
 
     faults = tuple(
         Fault("throttle", key, ("get", "list"), probability=0.5, max_count=math.inf)
-        for key in ("manifests/*", "backups/commit-*")
+        for key in ("manifests/*", "backups/commit-*", "read/*")
     )
     scenario = replace(BASE, round_count=30, faults=faults)
     patch = (SimulatedStore, "send_request", send_or_report_absent)

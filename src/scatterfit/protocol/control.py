@@ -179,9 +179,7 @@ async def find_last_control_record(
         if await _has_had_workers(run):
             reason = f"{run.keys.get_control(first_epoch).key} is missing"
             return await _derive_lost_control(run, first_epoch, reason)
-        markers = (run.keys.index_marker, run.keys.get_active_marker(0))
-        if first_epoch == 0 and any(await gather(map(run.client.head, markers))):
-            # The submission was interrupted among its first writes, so this fleet is dead.
+        if first_epoch == 0 and await _is_submission_interrupted(run):  # Its fleet counts as dead.
             return create_first_control(run, author="", time=run.spec.submit_time)
     return await wait_until_visible(run.client, find_record, run.keys.control_prefix.key)
 
@@ -190,6 +188,13 @@ async def _has_had_workers(run: Run) -> bool:
     """Workers start after the first record, so their objects tell its loss from a submission."""
     has_version = await run.list_last_round_index() > 0
     return has_version or bool(await run.client.list_objects(run.keys.liveness_prefix))
+
+
+async def _is_submission_interrupted(run: Run) -> bool:
+    """Return whether a run without a control record has a marker, and no worker has reported."""
+    markers = (run.keys.index_marker, run.keys.get_active_marker(0))
+    has_marker = any(await gather(map(run.client.head, markers)))
+    return has_marker and not await run.client.list_objects(run.keys.report_prefix)
 
 
 async def append_control(

@@ -31,6 +31,10 @@ RangeReader = Callable[[int, int], Buffer]
 """Returns the bytes from a start offset to an end offset. It is called in a thread."""
 
 
+class _UploadAbortedError(StoreError):
+    """An upload was aborted, or it completed without a response and was replaced since."""
+
+
 class IncompleteUpload(NamedTuple):
     location: Location
     upload_id: str
@@ -59,7 +63,10 @@ class Uploader:
 
     async def replace_object(self, location: Location, size: int, read_range: RangeReader) -> None:
         """Implements `ObjectReplacer`: a multipart upload can be completed only once."""
-        await self._upload_parts(location, size, read_range)
+        try:
+            await self._upload_parts(location, size, read_range)
+        except _UploadAbortedError:  # Another writer of the key may be the only cause.
+            await self._upload_parts(location, size, read_range)
 
     async def list_incomplete_uploads(self, bucket: str) -> list[IncompleteUpload]:
         """List the whole bucket, because MinIO matches a prefix only if it is a whole key."""
@@ -108,7 +115,7 @@ class Uploader:
         except ObjectNotFoundError:
             # An earlier attempt, whose response was lost, may have completed the upload.
             if not await self._has_content(location, size, read_range):
-                raise StoreError(
+                raise _UploadAbortedError(
                     f"the multipart upload of s3://{location.bucket}/{location.key} was aborted"
                 ) from None
 

@@ -133,6 +133,25 @@ def test_upload_survives_a_lost_response_to_its_completion(bucket):
     assert lost_requests
 
 
+def test_replacement_survives_a_lost_response_and_another_writer(bucket):
+    def overwrite_after_first_completion(request, body):
+        if b"<CompleteMultipartUploadResult" not in body or lost_requests:
+            return body
+        lost_requests.append(request)
+        bucket.boto.put_object(Bucket=bucket.name, Key="model.json", Body=b"other")
+        return None
+
+    async def replace_object():
+        uploader = bucket.connection.platform.create_uploader(bucket.connection.client)
+        await uploader.replace_object(Location(bucket.name, "model.json"), 3, lambda *_: b"own")
+
+    lost_requests = []
+    bucket.proxy.alter_response = overwrite_after_first_completion
+    asyncio.run(replace_object())
+    assert lost_requests
+    assert bucket.boto.get_object(Bucket=bucket.name, Key="model.json")["Body"].read() == b"own"
+
+
 def test_aborted_upload_is_an_error_although_the_key_has_an_older_object(bucket):
     def abort_before_completion(request, body):
         if b"<CompleteMultipartUpload" in body:
