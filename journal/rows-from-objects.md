@@ -24,8 +24,8 @@ Parquet struct with that field the second. Missing was first chosen for all form
 page. But a table turns an absent parent into a null one, so requests without any position had one prediction as
 records and another as a table. Counting every null parent as an empty object failed too: logs with positions then had one prediction
 as Parquet and another as a data frame. No rule by row fits both, because a table cannot tell null from absence. A null parent is
-therefore missing, except in a column whose struct type lacks the field. A pandas column of objects
-[has no such type](bugs/null-parent-depends-on-other-rows.md).
+therefore missing in every form. An exception for a struct type that lacks the field was
+[tried and undone](bugs/null-parent-depends-on-format.md).
 
 ## Absent keys
 

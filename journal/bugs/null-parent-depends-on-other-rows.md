@@ -8,11 +8,10 @@ a row with that key.
 **Cause:** A column of objects in which no row had the key was treated like a struct type without the field. So were
 labelled dicts, and a column of the null type.
 
-**Fix:** Only a struct type gives the value to a null parent. No rule by row also fits a Parquet file whose struct lacks
-the field, so its null parents now differ from those of `pandas.read_parquet`, unless that has
-`dtype_backend="pyarrow"`. They already differed from JSON lines.
+**Fix:** A null parent is missing in Python objects. Struct types kept their exception at first, which made the value
+[depend on the format](null-parent-depends-on-format.md).
 
-**Test:** `test_data_frame_with_null_parents_has_the_predictions_of_its_rows` in
+**Test:** `test_data_frame_with_null_parents_has_the_predictions_of_its_file` in
 `tests/service/serving/test_request_invariance.py`.
 
 **Cost:** None measured.

@@ -234,6 +234,25 @@ def test_model_of_json_objects_reads_maps(expressions):
         assert model.predict(source).tolist() == expected, form
 
 
+@pytest.mark.parametrize("first_value", [300, "a"])
+@pytest.mark.parametrize(
+    "expression", ["slot['sizes'][1][2]", "slot->>'$.sizes[0][1]'", "slots[1]['sizes'][1][2]"]
+)
+def test_pairs_are_arrays_where_training_had_arrays(expression, first_value):
+    records = []
+    for index in range(300):
+        second_value = index % 3 * type(first_value)(1)
+        slot = {"sizes": [(first_value, second_value)] * 2}
+        records.append({"label": index % 3 % 2, "id": 1, "slot": slot, "slots": [slot]})
+    Path("logs.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
+    job = create_job("logs.jsonl", ["x"], derived={"x": expression})
+    scatterfit.train_reference(job, "model")
+    model = scatterfit.load_model("model")
+    expected = model.predict("logs.jsonl").tolist()
+    assert len(set(expected)) == 3
+    assert model.predict(records).tolist() == expected
+
+
 @pytest.mark.parametrize("empty_value", [None, [], [None]])
 def test_nested_parent_of_the_null_type_has_missing_fields(empty_value):
     value = {"country": "a"} if empty_value is None else [{"country": "a"}]

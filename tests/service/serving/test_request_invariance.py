@@ -201,7 +201,7 @@ def test_row_has_the_prediction_of_the_file_in_any_request(file_format, seed):
         assert scatterfit.evaluate(model, source).metrics.log_loss == pytest.approx(loss)
 
 
-def test_typed_file_without_a_field_has_its_serving_value_in_every_row():
+def test_typed_file_without_a_field_has_the_predictions_of_its_rows():
     rng = random.Random(0)
     model = train_model(rng, "parquet", SERVING_VALUES)
     types = NESTED_TYPES | {
@@ -213,20 +213,13 @@ def test_typed_file_without_a_field_has_its_serving_value_in_every_row():
     records = [row | {"tags": {} if row["tags"] == [] else row["tags"]} for row in records]
     expected = model.predict(flatten_records(records, SERVING_VALUES))
     pq.write_table(table, "rows.parquet")
-    for source in (table.to_pylist(), pl.from_arrow(table).to_dicts()):
-        np.testing.assert_array_equal(model.predict(source), expected)
-    for row in records:  # In a table, a null parent may be an absent one.
-        row["page"] = (row["page"] or {}) | {"site": (row["page"] or {}).get("site") or {}}
-        row["cart"] = [{}] if row["cart"] is None else row["cart"]
-    expected = model.predict(flatten_records(records, SERVING_VALUES))
-    for source in ("rows.parquet", table):
+    frame = pl.from_arrow(table)
+    for source in (table.to_pylist(), frame.to_dicts(), "rows.parquet", table, frame):
         np.testing.assert_array_equal(model.predict(source), expected)
 
 
 @pytest.mark.parametrize("key", ["position", "other"])
-def test_data_frame_with_null_parents_has_the_predictions_of_its_rows(key):
-    """Only a struct type declares that no row has a field. A column of objects has no type."""
-
+def test_data_frame_with_null_parents_has_the_predictions_of_its_file(key):
     def write_rows(path, key):
         rows.assign(page=[{key: ad % 3} if ad % 2 else None for ad in rows.ad]).to_parquet(path)
         return path
@@ -235,6 +228,7 @@ def test_data_frame_with_null_parents_has_the_predictions_of_its_rows(key):
     data = {"categorical": ["page.position"], "serving_values": {"page.position": 1}}
     model = export_model("model", data | {"train": write_rows("train.parquet", "position")})
     path = write_rows("rows.parquet", key)
+    np.testing.assert_array_equal(model.predict(pd.read_parquet(path)), model.predict(path))
     typed_frame = pd.read_parquet(path, dtype_backend="pyarrow")
     np.testing.assert_array_equal(model.predict(typed_frame), model.predict(path))
     positions = [(ad % 3 if key == "position" else 1) if ad % 2 else None for ad in rows.ad]
@@ -242,8 +236,14 @@ def test_data_frame_with_null_parents_has_the_predictions_of_its_rows(key):
     frame = pd.read_parquet(path)
     np.testing.assert_array_equal(model.predict(frame), expected)
     loss = -np.log(np.where(rows.label, expected, 1 - expected)).mean()
-    for source in (frame, frame.to_dict("records")):
+    for source in (frame, frame.to_dict("records"), path):
         assert scatterfit.evaluate(model, source).metrics.log_loss == pytest.approx(loss)
+    records = frame.to_dict("records")
+    for create_source in (list, pd.DataFrame, pl.DataFrame, pa.Table.from_pylist):
+        for size in (1, 2, 12):
+            parts = [create_source(records[start : start + size]) for start in range(0, 12, size)]
+            predictions = np.concatenate(list(map(model.predict, parts)))
+            np.testing.assert_array_equal(predictions, expected[:12])
     is_null = frame.page.isna()
     nulls = frame[is_null]
     nulls.to_parquet("nulls.parquet")
@@ -341,6 +341,16 @@ def test_feature_is_not_the_parent_of_a_flat_column_with_its_prefix():
     expected = model.predict({"ad": [1, 2], "ad.size": ["a.com", None]})
     records = [{"ad": 1, "ad.size": "a.com"}, {"ad": 2}]
     np.testing.assert_array_equal(model.predict(records), expected)
+
+
+def test_null_feature_does_not_replace_the_serving_value_of_a_flat_column_with_its_prefix():
+    rows = generate_rows(1000).rename(columns={"site": "ad.size"})
+    data = {"numeric": [], "categorical": ["ad", "ad.size"], "serving_values": {"ad.size": "a.com"}}
+    model = export_model("model", data | {"train": rows})
+    columns = {"ad": [1, None]}
+    expected = model.predict(columns | {"ad.size": "a.com"})
+    for source in (columns, pd.DataFrame(columns), pa.table(columns)):
+        np.testing.assert_array_equal(model.predict(source), expected)
 
 
 def test_flat_column_with_the_prefix_of_an_expression_input_is_no_member():

@@ -87,7 +87,11 @@ class ColumnSelector:
                 readings = list(self._iterate_readings(name, array.type, source.field_name))
                 path, is_complete = self._choose_reading(name, array, readings)
                 default = get_serving_values(self._config).get(name)
-                array = self._extract_field(array, path, is_complete, default)
+                is_feature = self._names[source.column_index] in self._config.list_field_names()
+                if default and is_feature and not (path or is_complete):
+                    array = pa.repeat(default, len(array))  # `ad` is no parent of `ad.size`.
+                else:
+                    array = self._extract_field(array, path, is_complete, default)
             arrays[name] = array
         for name in filter(arrays.__contains__, self.flattened_members):
             for member_name in self.flattened_members[name]:
@@ -105,9 +109,9 @@ class ColumnSelector:
             *_, reading = self._iterate_readings(name, schema.field(index).type, field_name)
             path, is_complete = _require_path(reading)
             fields = tuple(takewhile(lambda part: not isinstance(part, _MapKey), path))
-            # A serving value needs the lengths of the lists above it.
             is_read = is_complete or reading.has_no_fields
-            is_read |= bool(path) and name in get_serving_values(self._config)
+            # A serving value needs the nulls and the list lengths of its parents.
+            is_read |= name in get_serving_values(self._config)
             paths.append((index, fields if is_read or fields != path else None))
         return paths
 
@@ -194,10 +198,8 @@ class ColumnSelector:
     ) -> pa.Array:
         """A field is null where a parent is null. The field of a list of structs is a list.
 
-        A map that lacks the key has the serving value `default`, as do all rows of such a struct.
+        A map or a struct that lacks the key has the serving value `default`.
         """
-        if default and not (path or is_complete) and _lacks_objects(array.type):
-            default = None
         if path and _has_key(array.type, path[0]):
             members = look_up_key(array, path[0])
             values = self._extract_field(members, path[1:], is_complete, default)
@@ -211,13 +213,13 @@ class ColumnSelector:
             # Before feature version 3, the field of a null list was an empty list.
             has_nulls = array.null_count and get_features(self._config).version >= 3
             mask = array.is_null() if has_nulls else None
-            lists = pa.LargeListArray.from_arrays(offsets, values, mask=mask)
-            has_default = default and not is_complete
-            return _fill_rows(lists, array.is_null(), str(default)) if has_default else lists
+            return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
         if not path:
             if is_complete:
                 return array
-            return pa.repeat(default, len(array)) if default else pa.nulls(len(array))
+            if not default:
+                return pa.nulls(len(array))
+            return pc.if_else(array.is_null(nan_is_null=True), None, pa.scalar(default))
         field = pc.struct_field(array, [array.type.get_field_index(path[0])])
         return self._extract_field(field, path[1:], is_complete, default)
 
@@ -226,13 +228,6 @@ def _require_path(reading: _Reading) -> tuple[FieldPath, bool]:
     if reading.error:
         raise InvalidInputError(reading.error)
     return reading.path, reading.is_complete
-
-
-def _lacks_objects(kind: pa.DataType) -> bool:
-    """Return whether `kind` is what a reader infers from parents that are all null."""
-    while is_list_type(kind):
-        kind = kind.value_type
-    return bool(pa.types.is_null(kind) or pa.types.is_floating(kind))  # pandas has NaN.
 
 
 def _fill_rows(array: pa.Array, mask: pa.Array, text: str) -> pa.Array:

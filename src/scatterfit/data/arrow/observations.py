@@ -14,7 +14,12 @@ from scatterfit.data.arrow.columns import STRING_TYPES, get_plain_values, get_st
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map, is_map_type
 from scatterfit.data.arrow.row_hashing import Arrays
-from scatterfit.data.features.columns import JSON_OBJECT_PATH, LIST_PATH, MISSING_PATH
+from scatterfit.data.features.columns import (
+    JSON_OBJECT_PATH,
+    LIST_PATH,
+    MISSING_PATH,
+    NESTED_ARRAY_PATH,
+)
 from scatterfit.data.features.fractions import list_watched_names, observe_fractions
 from scatterfit.data.features.notations import NULL_MARKERS
 from scatterfit.data.features.spellings import ObservedSpellings, SpellingObserver
@@ -25,6 +30,7 @@ INTEGER_MEMBER = "JSON.integer"
 
 _MEMBER_PATTERNS = {
     JSON_OBJECT_PATH: "^.",
+    NESTED_ARRAY_PATH: r"\[\s*\[",
     NULL_MEMBER: r'"\s*:\s*null',
     INTEGER_MEMBER: r"[:,\[]\s*-?\d+\s*[,\]}]",
 }

@@ -16,6 +16,8 @@ MISSING_PATH = "MISSING"
 """In `FeatureSpec.object_paths`, these follow a column that crosses or expressions read."""
 JSON_OBJECT_PATH = "JSON.object"
 """This follows a column of JSON lines whose objects an expression reads."""
+NESTED_ARRAY_PATH = "JSON.nested_array"
+"""This follows such a column if one of its objects has an array of arrays."""
 
 
 class ListColumnError(InvalidInputError):

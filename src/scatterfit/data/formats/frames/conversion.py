@@ -17,8 +17,12 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import replace_view_types
-from scatterfit.data.features.columns import get_features
-from scatterfit.data.formats.frames.json_objects import convert_map_entries, format_objects
+from scatterfit.data.features.columns import JSON_OBJECT_PATH, NESTED_ARRAY_PATH, get_features
+from scatterfit.data.formats.frames.json_objects import (
+    convert_map_entries,
+    convert_pair_lists,
+    format_objects,
+)
 from scatterfit.data.formats.frames.members import ABSENT, get_member, is_json_text, is_missing
 from scatterfit.data.formats.frames.object_columns import (
     JSON_TEXT,
@@ -104,6 +108,8 @@ def _convert_columns(
         if path is None or (path.field_name and features.version < 3):
             continue  # Only `ColumnSelector` has that version's rule for null lists.
         key = keys[path.column_index]
+        if path.field_name and key in config.list_field_names():
+            continue  # A feature such as `ad` is no parent of the absent column `ad.size`.
         values = columns[key]
         if isinstance(values, list | tuple) or str(getattr(values, "dtype", "")) == "object":
             members[key][name] = _convert_member(values, name, path.field_name, config, has_label)
@@ -127,7 +133,11 @@ def _convert_member(
         return _convert_column(values, [])  # For a segment whose expression training has not used.
     if name in features.column_types and is_json_column(features, name):
         is_list = features.column_types[name].endswith("]")
-        values = [format_objects(v if is_list else convert_map_entries(v)) for v in values]
+        paths = select_paths(features.object_paths, name)
+        may_be_array = NESTED_ARRAY_PATH in paths or JSON_OBJECT_PATH not in paths
+        fields = get_object_fields(features, name)
+        values = values if is_list else map(convert_map_entries, values)
+        values = [format_objects(convert_pair_lists(v, fields, may_be_array)) for v in values]
     return convert_named_column(values, name, config)
 
 

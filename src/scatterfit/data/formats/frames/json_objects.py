@@ -18,7 +18,6 @@ def format_objects(value: Any) -> Any:
         return list(map(format_objects, value))
     if not isinstance(value, Mapping):
         return value
-    value = _convert_pair_lists(value)
     return json.dumps(value, ensure_ascii=False, separators=(",", ":"), default=_convert_value)
 
 
@@ -39,13 +38,23 @@ def _has_entries(value: Any) -> bool:
     return isinstance(value, list) and any(is_map_entry(v) or _has_entries(v) for v in value)
 
 
-def _convert_pair_lists(value: Any) -> Any:
-    """Return `value` with a dict for each map that pandas has as a list of pairs."""
-    value = dict(value) if is_pair_list(value) else value
+def convert_pair_lists(value: Any, fields: Mapping[str, Any] | str, may_be_array: bool) -> Any:
+    """Return `value` with a dict for each map that pandas has as a list of pairs.
+
+    If such a list `may_be_array`, it is a map only where `fields`, an `ObjectFields`, has members.
+    """
+    members = fields if isinstance(fields, Mapping) else {}
+    is_map = (members or not may_be_array) and is_pair_list(value)
+    value = dict(value) if is_map and all(np.isscalar(key) for key, _ in value) else value
     if isinstance(value, Mapping):
-        return {key: _convert_pair_lists(member) for key, member in value.items()}
+        return {
+            key: convert_pair_lists(member, members.get(key, {}), may_be_array)
+            for key, member in value.items()
+        }
     value = value.tolist() if isinstance(value, np.ndarray) else value
-    return list(map(_convert_pair_lists, value)) if isinstance(value, list) else value
+    if isinstance(value, list):
+        return [convert_pair_lists(item, fields, may_be_array) for item in value]
+    return value
 
 
 def list_object_keys(values: Collection[Any]) -> list[set[str]]:
