@@ -277,6 +277,21 @@ def test_events_with_the_time_of_a_daily_import_are_accepted(seed):
     join_streams(select_events(streams._replace(event_times=times), times < streams.end_time))
 
 
+@pytest.mark.parametrize("batch_hour_count", [4, 6, 8])
+@pytest.mark.parametrize("first_hour", [6, 8, 11])
+def test_one_day_of_events_with_the_times_of_a_few_imports_is_accepted(
+    first_hour, batch_hour_count
+):
+    random = np.random.default_rng(0)
+    daytime = 3600 * random.uniform(first_hour, first_hour + 10, 60_000)
+    times = np.append(daytime, random.uniform(0, DAY, 1500))
+    ids = np.flatnonzero(random.random(len(times)) < 0.1)
+    period = 3600 * batch_hour_count
+    event_times = np.ceil((times[ids] + random.exponential(60, len(ids))) / period) * period
+    streams = Streams(times, np.ones(len(times), bool), ids, event_times, period + 400, DAY)
+    join_streams(select_events(streams, event_times < DAY))
+
+
 @pytest.mark.parametrize("unit", [3600, DAY])
 def test_rows_with_truncated_times_may_end_early(unit):
     streams = generate_steady_streams()._replace(window=unit + 3600)

@@ -53,7 +53,10 @@ def find_gap(
             count = float(matches[bins].sum())
             margin = MIN_DEFICIT_FACTOR * count
             expected_count, usual_count = cycles.estimate_counts(bins)
-            expected_count -= _count_displaced_events(matches, bins)
+            # Events that belong into `bins` are no evidence of the others' rate either.
+            displaced_count = _count_displaced_events(matches, bins)
+            expected_count *= 1 - displaced_count / max(1, matches.sum())
+            expected_count -= displaced_count
             # Rows that never have events, such as a bot's, raise the prediction but lower no count.
             usual_count = max(usual_count, *(matches[side].sum() for side in _list_sides(bins)))
             missing_count = (expected_count - margin) * relevant[bins].sum() / predicted[bins].sum()

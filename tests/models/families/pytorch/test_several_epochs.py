@@ -96,8 +96,11 @@ def test_module_is_not_worse_than_a_constant(tmp_path, is_linear):
     assert scatterfit.train_reference(job).metrics.normalized_entropy < 1.05
 
 
+@pytest.mark.parametrize(
+    "curve", [lambda x: x, lambda x: x.clamp(-1, 1), lambda x: 3 * (x / 3).tanh()]
+)
 @pytest.mark.parametrize("is_combined", [False, True])
-def test_only_a_table_that_feeds_a_hidden_layer_is_damped(is_combined):
+def test_only_a_table_that_feeds_a_hidden_layer_is_damped(is_combined, curve):
     import torch
     from torch import nn
 
@@ -116,8 +119,8 @@ def test_only_a_table_that_feeds_a_hidden_layer_is_damped(is_combined):
         def forward(self, numeric, hashes):
             wide, hidden = self.wide(hashes % 100), self.hidden(self.deep(hashes % 100).flatten(1))
             if is_combined:
-                return self.output(torch.cat([wide, hidden], 1))
-            return wide + self.output(hidden)
+                return curve(self.output(torch.cat([wide, hidden], 1)))
+            return curve(wide + self.output(hidden))
 
     network = Network(WideAndDeep(), nn.BCEWithLogitsLoss(), ModelConfig(), {})
     groups = prepare_module(network.module, is_sorted=True)

@@ -28,6 +28,8 @@ from scatterfit.models.families.pytorch.tensor_groups import TensorGroups, get_t
 from scatterfit.models.families.pytorch.user_code import translate_errors
 
 PROBE_ROW_COUNT = 16
+MAX_DIRECTION_ERROR = 1e-4
+"""Rounding moves a gradient of unit length by less."""
 MAX_PROBE_OUTPUT_COUNT = 64
 PATTERN_LENGTH = 4099
 """A prime, so that the rows of a table differ."""
@@ -124,24 +126,35 @@ def _find_added_parameter(
 
 
 def find_deep_tables(network: Network, groups: TensorGroups, summary: InputSummary) -> set[str]:
-    """Return the tables that feed a hidden layer, and so change its gradient. Alters `network`."""
+    """Return the tables that feed a hidden layer, and so turn its gradient. Alters `network`.
+
+    Through a curve on the output, such as a clamp, any table scales the gradient of a row.
+    """
     shapes = {name: groups.shapes[name] for name in groups.parameters}
     names = [name for name, shape in shapes.items() if len(shape) > 1 and min(shape[:2]) > 1]
     matrices = [get_tensor(network.module, name) for name in names]
 
-    def compute_gradients() -> list[Tensor]:
+    def compute_direction(row_index: int) -> Tensor:
+        """The result is NaN if the row has no gradient."""
         with seed_random_state(0), apply_settings(network.settings), torch.enable_grad():
-            total = network.compute_outputs(generate_probe_rows(summary)).sum()
-            gradients = torch.autograd.grad(total, matrices, allow_unused=True)
-        return [gradient.to_dense() for gradient in gradients if gradient is not None]
+            output = network.compute_outputs(generate_probe_rows(summary))[row_index].sum()
+            parts = torch.autograd.grad(output, matrices, allow_unused=True, materialize_grads=True)
+        gradient = torch.cat([part.to_dense().flatten().double() for part in parts])
+        return gradient / gradient.square().sum().sqrt()
+
+    def turns_gradient(table: Tensor, row_index: int) -> bool:
+        direction = compute_direction(row_index)
+        table.data.mul_(-2)
+        distance = torch.dist(direction, compute_direction(row_index))
+        table.data.div_(-2)
+        return bool(distance > MAX_DIRECTION_ERROR)
 
     tables = set()
     if matrices and _replace_and_probe(network, summary, _perturb_tensor):
         with suppress(ModelError), translate_errors("probing the module"), use_one_thread():
             for name in groups.tables:
-                gradients = compute_gradients()
-                get_tensor(network.module, name).data.mul_(-2)
-                if not all(map(torch.equal, gradients, compute_gradients())):
+                table = get_tensor(network.module, name)
+                if any(turns_gradient(table, index) for index in range(PROBE_ROW_COUNT)):
                     tables.add(name)
     return tables
 
