@@ -167,6 +167,8 @@ def test_a_small_cost_limit_holds_with_large_checkpoints(monkeypatch):
     monkeypatch.setattr(compute_cost, "__defaults__", (prices,))
     workload = Workload(slice_bytes=600e3)
     scenario = replace(ONE_WORKER, model="sized", workload=workload, memory_mb=1769)
+    for step in range(10, 16):  # The bill would end at up to 1.42 times these limits.
+        assert "checkpoints" in find_limit_refusal(step / 10_000, 1769, 600_000)
     amounts = (step / 10_000 for step in itertools.count(10))
     accepted = (usd for usd in amounts if not find_limit_refusal(usd, 1769, 600_000))
     for max_cost_usd in itertools.islice(accepted, 12):
