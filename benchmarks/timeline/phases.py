@@ -1,7 +1,7 @@
-"""Divides a run into phases, and explains the tail of each. A worker must have one shard.
+"""Divides a run into phases, and explains the tail of each.
 
 A phase is one step of one round. Each task reads all outputs of the preceding step, so a phase
-starts when the last of those is stored. A worker has finished when its shard's output is stored.
+starts when the last of those is stored. A worker has finished when its shards' outputs are stored.
 """
 
 from collections import Counter, defaultdict
@@ -24,14 +24,15 @@ class Phase(NamedTuple):
     work_sizes: np.ndarray
     cpu_seconds: np.ndarray
     """Of the step's own computation, without decoding and transfers."""
-    writer_indices: np.ndarray
+    has_takeovers: np.ndarray
+    """Whether the worker has lost a task to another one."""
 
     def get_finish_time(self, fraction: float) -> float:
         return float(np.quantile(self.finish_times, fraction, method="inverted_cdf"))
 
 
 def list_phases(traces: Sequence[Trace], start_time: float, worker_count: int) -> list[Phase]:
-    attempts = defaultdict(lambda: [[] for _ in range(worker_count)])
+    attempts = defaultdict(lambda: defaultdict(list))
     cpu_seconds = defaultdict(lambda: np.zeros(worker_count))
     for trace in traces:
         for round_index, activity, seconds in trace.computations:
@@ -42,14 +43,14 @@ def list_phases(traces: Sequence[Trace], start_time: float, worker_count: int) -
                 attempts[output.round_index, output.step][output.shard_index].append(attempt)
     phases = []
     for (round_index, step), shard_attempts in attempts.items():
-        outputs, writer_indices = zip(*map(min, shard_attempts), strict=True)
-        arrays = (
-            [output.end_time for output in outputs],
-            [output.work_size for output in outputs],
-            cpu_seconds[round_index, f"compute {step}"],
-            writer_indices,
-        )
-        phases.append(Phase(round_index, step, start_time, *map(np.array, arrays)))
+        finish_times, work_sizes, has_takeovers = np.zeros((3, worker_count))
+        for output, writer_index in map(min, shard_attempts.values()):
+            index = output.owner_index
+            finish_times[index] = max(finish_times[index], output.end_time)
+            work_sizes[index] += output.work_size
+            has_takeovers[index] += writer_index != index
+        arrays = finish_times, work_sizes, cpu_seconds[round_index, f"compute {step}"]
+        phases.append(Phase(round_index, step, start_time, *arrays, has_takeovers > 0))
     phases.sort(key=lambda phase: phase.finish_times.max())
     start_times = [start_time, *(phase.finish_times.max() for phase in phases)]
     return [
@@ -80,7 +81,7 @@ def find_tail_cause(phase: Phase, workers: Sequence[CoreStates]) -> str:
     (more CPU time for each of them, and steal time) and `other-cpu` (decoding and transfers).
     """
     last = int(phase.finish_times.argmax())
-    if phase.writer_indices[last] != last:
+    if phase.has_takeovers[last]:
         return "takeover"
     seconds = [
         states.count_seconds(phase.start_time, time)

@@ -38,6 +38,8 @@ class Output(NamedTuple):
     round_index: int
     step: str
     shard_index: int
+    owner_index: int
+    """The worker that normally runs the task."""
     is_interrupted: bool
     end_time: float
     work_size: int

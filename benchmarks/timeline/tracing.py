@@ -186,4 +186,5 @@ async def _record_output(
         is_stored = await write_output(operations, task, payloads, coverage, sizes)
         return is_stored
     finally:
-        _trace.outputs.append(Output(*task, is_stored is None, time.time(), size))
+        owner_index = operations._worker.get_worker_index(task.shard_index)
+        _trace.outputs.append(Output(*task, owner_index, is_stored is None, time.time(), size))
