@@ -1,14 +1,16 @@
 """Decides at which times a chain has trained on the rows that a job selects from each file."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from functools import partial
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.times import parse_time_range
+from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.row_counts import RowCount
+from scatterfit.data.labels.maturity import get_leading_index
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
     Intervals,
@@ -18,10 +20,12 @@ from scatterfit.data.order.intervals import (
 from scatterfit.data.order.times import MAX_TIME, merge_intervals
 from scatterfit.nightly.chain import (
     Chain,
+    RowFilter,
     TrainedRows,
+    describe_row_filter,
     get_file_times,
 )
-from scatterfit.nightly.chain_counts import widen_to_hours
+from scatterfit.nightly.chain_counts import convert_hours, widen_to_hours
 from scatterfit.nightly.chain_matching import (
     FileMatch,
     select_readings,
@@ -74,7 +78,8 @@ class TrainedTimes:
         if not rewritten:
             return {}
         recounter = self._create_recounter(files)
-        late_rows = self._compare_whole_hours(rewritten, unchanged, policy == "skip")
+        head_times = self._select_uncounted_head_times()
+        late_rows = self._compare_whole_hours(rewritten, unchanged, head_times, policy == "skip")
         mixed = intersect_file_times(
             recounter.convert_file_hours(late_rows.mixed_indices), rewritten
         )
@@ -91,7 +96,9 @@ class TrainedTimes:
         mixed = merge_file_times(mixed, intersect_file_times(new, read_before))
         causes = [
             (
-                intersect_file_times(merge_file_times(mixed, uncounted), read_before),
+                intersect_file_times(
+                    merge_file_times(mixed, uncounted), merge_file_times(read_before, head_times)
+                ),
                 "data.filter also selects rows that the chain's filter has dropped",
             ),
             (mixed, f"the rows differ ({late_rows.row_count_change:+,} in number)"),
@@ -105,7 +112,10 @@ class TrainedTimes:
         self._remove_new_times(recounter, new, merge_file_times(ambiguous, repeating.exact_times))
         self.trained_counts = late_rows.trained_counts
         repeated = ambiguous if policy == "train" else {}
-        confirmed: FileTimes = dict.fromkeys(rewritten, late_rows.confirmed_times)
+        # This includes a file whose rows of a repeated hour the filter postpones.
+        repeated_hours = convert_hours(late_rows.mixed_indices if policy == "train" else ())
+        confirmed_times = merge_intervals(late_rows.confirmed_times, repeated_hours)
+        confirmed: FileTimes = dict.fromkeys(rewritten, confirmed_times)
         if self._config.time is None:  # A file is confirmed whole or not at all.
             confirmed = {
                 index: ALL_TIMES
@@ -115,11 +125,30 @@ class TrainedTimes:
                 )
             }
         confirmed = merge_file_times(confirmed, new, repeated)
+        if doubtful := self._select_doubtful_times(rewritten, confirmed):
+            postponed = recounter.find_postponed_times(
+                doubtful, merge_file_times(rewritten, unchanged)
+            )
+            confirmed = merge_file_times(confirmed, postponed)
         confirmed = {i: times for i, times in confirmed.items() if i not in read_before}
         self.confirmed_times = merge_file_times(
             copies.exact_times, intersect_file_times(confirmed, rewritten)
         )
         return repeated
+
+    def _select_doubtful_times(self, rewritten: FileTimes, confirmed: FileTimes) -> FileTimes:
+        """Return where rows that the job's filter drops would count as trained by another one."""
+        row_filter = describe_row_filter(self._config)
+        times = {
+            index: subtract_intervals(part, confirmed.get(index, ()))
+            for index, part in rewritten.items()
+            if self._config.filter
+            and self.matches.get(index, FileMatch(())).is_rewritten
+            and select_readings(
+                self._chain, self.matches[index].rows, lambda r: r.row_filter != row_filter
+            )
+        }
+        return merge_file_times(times)
 
     def _separate_rewritten_times(
         self, filtered: FileTimes, copied: FileTimes
@@ -145,7 +174,7 @@ class TrainedTimes:
                 del self.matches[index]
 
     def _compare_whole_hours(
-        self, rewritten: FileTimes, unchanged: FileTimes, is_skipping: bool
+        self, rewritten: FileTimes, unchanged: FileTimes, head_times: FileTimes, is_skipping: bool
     ) -> LateRows:
         """If `data.train_range` starts within an hour, that hour's earlier rows are counted too."""
         bounds = tuple(filter(None, [parse_time_range(self._config.train_range)]))
@@ -161,8 +190,37 @@ class TrainedTimes:
         recounter = self._create_recounter(files)
         foreign = {index for index, match in self.matches.items() if match.has_other_source}
         return recounter.find_late_rows(
-            add_margin(rewritten), add_margin(unchanged), is_skipping, foreign
+            add_margin(rewritten),
+            add_margin(unchanged),
+            is_skipping,
+            foreign,
+            self._index_other_filters(rewritten),
+            merge_intervals(*head_times.values()),
         )
+
+    def _index_other_filters(self, rewritten: FileTimes) -> dict[RowFilter | None, Intervals]:
+        """Return the hours, or the days without `data.time`, in which each has selected rows."""
+        parts = defaultdict(list)
+        for part in {part for index in rewritten for part in self._get_trained_rows(index)}:
+            for index in part.reading_indices:
+                parts[self._chain.readings[index].row_filter].append(part.intervals)
+        parts.pop(describe_row_filter(self._config), None)
+        length = MICROSECONDS_PER_HOUR if self._config.time else MICROSECONDS_PER_DAY
+        return {
+            row_filter: widen_to_hours(merge_intervals(*parts[row_filter]), length)
+            for row_filter in dict.fromkeys(r.row_filter for r in self._chain.readings)
+            if row_filter in parts
+        }
+
+    def _select_uncounted_head_times(self) -> FileTimes:
+        """Return where the filter adds rows only for other heads than the one that is counted."""
+        leading_index = get_leading_index(self._config)
+        parts = (
+            {index: subtract_intervals(times.mixed_times, leading.mixed_times)}
+            for (index, _), times in self._filtered_times.items()
+            for leading in [self._filtered_times[index, leading_index]]
+        )
+        return merge_file_times(*parts)
 
     def _get_trained_rows(self, index: int) -> tuple[TrainedRows, ...]:
         """Return the rows of a file's match that its times can tell from the others."""
