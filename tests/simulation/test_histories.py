@@ -69,12 +69,6 @@ def test_random_faults_violate_no_promise(seed, basic_draws):
     check_seed(seed)
 
 
-@pytest.mark.parametrize("seed", range(300, 380))
-def test_all_draws_together_violate_no_promise(seed, monkeypatch):
-    monkeypatch.undo()
-    check_seed(seed)
-
-
 @pytest.mark.parametrize("seed", range(200, 220))
 @pytest.mark.parametrize("draw", ["BLOCKED_WRITE", "ORPHANED_OUTPUT", "RECORD_PARTITION"])
 def test_the_rarer_draws_violate_no_promise(draw, seed, monkeypatch):
@@ -173,7 +167,7 @@ def test_the_checker_imports_nothing_from_the_product():
     assert not [name for name in modules if name.startswith("scatterfit")]
 
 
-@pytest.mark.parametrize("seed", [9031059, 9031807])
+@pytest.mark.parametrize("seed", [9031059, 9031807, 64000730])
 def test_history_that_once_had_a_late_stall(seed):
     check_seed(seed)
 

@@ -10,6 +10,7 @@ from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import MAX_SHARD_COUNT, ModelConfig
 from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.models.interface.family import load_family
+from scatterfit.planner.checkpoints import estimate_checkpoint_bytes
 from scatterfit.planner.choice import SHARD_COUNTS, predict_memory_sizes
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
@@ -93,7 +94,9 @@ def list_limit_violations(
             f"limits.max_cost_usd is {job.limits.max_cost_usd:g}, but the run costs about "
             f"${cost.total:.3g}: set limits.max_cost_usd = {math.ceil(bound * 100) / 100:.2f}"
         )
-    elif refusal := find_limit_refusal(job.limits.max_cost_usd, workers.memory_mb):
+    elif refusal := find_limit_refusal(
+        job.limits.max_cost_usd, workers.memory_mb, estimate_checkpoint_bytes(job)
+    ):
         messages.append(refusal)
     return messages
 

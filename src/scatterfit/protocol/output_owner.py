@@ -59,17 +59,32 @@ async def create_output_file(
     """Create a part or the index, or raise `InvalidJobError` and leave nothing in the output."""
     await reserve_output(client, scoring, run_id)
     location = scoring.locate_file(name)
+
+    async def delete_file() -> None:
+        if name != SUCCESS_NAME or await read_own_index(client, scoring, run_id):
+            await client.delete([location])
+
     if not await client.create(location, content) and name == SUCCESS_NAME:
         index = await wait_briefly(lambda: read_own_index(client, scoring, run_id))
         if index is None:
             raise _describe_foreign_file(scoring, name)
-    try:
-        await reserve_output(client, scoring, run_id)  # The write may have been delayed.
+    try:  # The write may have been delayed.
+        if name == SUCCESS_NAME:
+            await _check_indexed_parts(client, scoring, run_id)
+        await reserve_output(client, scoring, run_id)
     except InvalidJobError:
         with suppress(StoreError):
-            if name != SUCCESS_NAME or await read_own_index(client, scoring, run_id):
-                await client.delete([location])
+            await wait_briefly(delete_file)  # After a pause, an earlier attempt is still in flight.
         raise
+
+
+async def _check_indexed_parts(client: StoreClient, scoring: ScoringSpec, run_id: str) -> None:
+    """Raise `InvalidJobError` if the output lacks a part that the index of `run_id` names."""
+    index = await read_own_index(client, scoring, run_id)
+    if index and not index.files.keys() <= (await list_output(client, scoring.prefix)).keys():
+        if await client.head(scoring.locate_file(OWNER_NAME)):
+            await reserve_output(client, scoring, run_id)  # A new owner is the better reason.
+        raise InvalidJobError(f"a part of {scoring.output} was deleted during run {run_id}")
 
 
 async def read_own_index(

@@ -26,6 +26,7 @@ from tests.service.scheduling.test_complete_input import (
     write_hours,
 )
 
+HOUR_RANGES = {"train_range": ["{date-3h}", "{date-1h}"], "holdout_range": ["{date-1h}", "{date}"]}
 DAY_LAYOUTS = [
     ("dt=%Y-%m-%d", "/part"),
     ("dt=%Y-%m-%d", "/export_id=ID/part"),
@@ -95,7 +96,7 @@ def test_nightly_schedule_waits_exactly_for_a_missing_partition(layout, selectio
 @pytest.mark.parametrize("layout", HOUR_LAYOUTS, ids="".join)
 def test_hourly_schedule_waits_exactly_for_a_missing_partition(layout, selection):
     rng = random.Random("".join(layout))
-    keys = {"train_range": ["{date-3h}", "{date-1h}"], "holdout_range": ["{date-1h}", "{date}"]}
+    keys = HOUR_RANGES
     if selection == "path":
         keys = {"train": f"logs/{{date-1h:{layout[0]}{layout[1]}}}*"}
     scheduled = ScheduledJob({"interval_hours": 1}, time="ts", **keys)
@@ -187,6 +188,73 @@ def test_day_and_its_hours_stand_for_each_other(run_count):
     shutil.rmtree(last_day)
     write_hours([24 * 4], "logs/dt=%Y-%m-%d/compacted")
     assert_waits_only_without(scheduled, get_date(5), last_day / "compacted")
+
+
+@pytest.mark.parametrize("keys", [{"filter": "ts::DATE = '{date-1}'"}, RANGES])
+def test_deleted_old_logs_are_not_awaited(keys):
+    scheduled = ScheduledJob(time="ts", **keys)
+    write_hours([0, 24, 48], "logs/source=ended/dt=%Y-%m-%d/part", 13)
+    for day in range(10):
+        write_hours([24 * day], "logs/source=web/dt=%Y-%m-%d/part", 100)
+        if day in (7, 8):
+            scheduled.train_date(get_date(day + 1))
+    shutil.rmtree("logs/source=ended")
+    for day in range(8):
+        shutil.rmtree(f"logs/source=web/dt={get_date(day)}")
+    path = Path(f"logs/source=web/dt={get_date(9)}/part")
+    assert_waits_only_without(scheduled, get_date(10), path)
+
+
+def test_edited_schedule_waits_although_the_previous_date_was_late():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    write_hours(range(48 - 1))
+    with pytest.raises(InvalidInputError, match="waiting for 1 missing"):
+        scheduled.submit_date(get_date(2))
+    write_hours(range(48 - 1, 72))
+    scheduled.run_date(get_date(2))
+    scheduled.job["data"]["train"] = "logs/dt={date-1}/*"
+    assert_waits_only_without(scheduled, get_date(3), Path(f"logs/dt={get_date(2)}/hour=23/part"))
+
+
+@pytest.mark.parametrize("keys", [{"train": "logs/dt={date-1}"}, RANGES])
+def test_source_without_weekends_is_awaited_only_on_its_days(keys):
+    scheduled = ScheduledJob(time="ts", **keys)
+    for day in range(22):
+        write_hours([24 * day], "logs/dt=%Y-%m-%d/source=web/part", 100)
+        path = Path(f"logs/dt={get_date(day)}/source=office/part")
+        if day % 7 < 5:
+            write_rows(path, draw_times(day, 20))
+        if day == 18:
+            assert_waits_only_without(scheduled, get_date(day + 1), path)
+        if day > 18:
+            assert not is_waiting(scheduled, get_date(day + 1))
+        if day in (16, 17, 18):
+            scheduled.train_date(get_date(day + 1))
+
+
+def test_hourly_source_without_nights_is_awaited_only_in_its_hours():
+    scheduled = ScheduledJob({"interval_hours": 1}, train="logs/{date-1h:dt=%Y-%m-%d/hour=%H}")
+    layout = HIVE.replace("part", "source=NAME/part")
+    write_hours(range(48 + 19), layout.replace("NAME", "web"), 50)
+    write_hours([h for h in range(48 + 19) if 5 < h % 24 < 18], layout.replace("NAME", "office"))
+    for hour in (48 + 16, 48 + 17):
+        scheduled.train_date(get_hour(hour))
+    path = Path(f"logs/dt={get_date(2)}/hour=17/source=office/part")
+    assert_waits_only_without(scheduled, get_hour(48 + 18), path)
+    assert not is_waiting(scheduled, get_hour(48 + 19))
+
+
+@pytest.mark.parametrize("keys", [{"train": "logs/dt={date-1}"}, RANGES])
+def test_wait_for_a_partition_that_never_comes_costs_two_dates(keys):
+    scheduled = ScheduledJob(time="ts", **keys)
+    for day in range(8):
+        for source in ["web", "app"] if day < 4 else ["web"]:
+            write_hours([24 * day], f"logs/dt=%Y-%m-%d/source={source}/part", 40 + ord(source[0]))
+        if day in (4, 5):
+            with pytest.raises(InvalidInputError, match="waiting for"):
+                scheduled.submit_date(get_date(day + 1))
+        elif day > 1:
+            scheduled.run_date(get_date(day + 1))
 
 
 def test_stray_file_of_a_day_does_not_stand_for_its_missing_hours():
@@ -328,22 +396,28 @@ def test_partition_that_is_still_written_is_awaited():
 def test_schedule_waits_exactly_for_a_missing_partition_or_marker_in_minio(tmp_path):
     with start_minio(tmp_path / "minio", ["logs"]) as (config, credentials):
         s3 = create_s3_client(config.endpoint, credentials)
-        for index, layout in enumerate(DAY_LAYOUTS[:4] + HOUR_LAYOUTS[:4]):
+        cases = [(layout, 24) for layout in DAY_LAYOUTS[:4] + HOUR_LAYOUTS[:4]]
+        cases += [(layout, 1) for layout in HOUR_LAYOUTS[:3]]
+        for index, (layout, interval_hours) in enumerate(cases):
             rng = random.Random(index)
             hours = range(-48, 24, 12 if layout in HOUR_LAYOUTS else 24)
+            ranges, date = RANGES, get_date(1)
+            if interval_hours == 1:
+                hours, ranges, date = range(-3, 1), HOUR_RANGES, get_hour(1)
             paths = write_partitions("".join(layout), hours, rng)
             keys = [f"{index}/{p}" for path in paths for p in (path, path.with_name("_SUCCESS"))]
             shutil.rmtree("logs")
             for key in keys:
                 s3.put_object(Bucket="logs", Key=key, Body=b"row" * key.endswith("part"))
-            data = {"train": f"s3://logs/{index}/logs"} | RANGES
-            job = {"data": data, "schedule": {"time": "02:00", "wait_for": "_SUCCESS"}}
+            data = {"train": f"s3://logs/{index}/logs"} | ranges
+            schedule = {"time": "02:00", "wait_for": "_SUCCESS", "interval_hours": interval_hours}
+            job = {"data": data, "schedule": schedule}
             for key in (None, *keys[-2:]):
                 client = StoreClient(S3Store(config, credentials), rng)
                 connection = SimpleNamespace(client=client, buckets=config.buckets)
                 if key:
                     s3.delete_object(Bucket="logs", Key=key)
                 scheduled = SimpleNamespace(job=job, connection=connection)
-                assert is_waiting(scheduled, get_date(1)) == bool(key), (layout, key)
+                assert is_waiting(scheduled, date) == bool(key), (layout, key)
                 if key:
                     s3.put_object(Bucket="logs", Key=key, Body=b"row")

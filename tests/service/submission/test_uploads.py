@@ -1,6 +1,8 @@
 """Uploads of local files that are damaged, interrupted or pruned, on MinIO and on the emulator."""
 
 import asyncio
+import base64
+import hashlib
 import uuid
 from random import Random
 
@@ -209,6 +211,16 @@ def test_submission_that_ends_after_its_spec_is_pruned_or_listed(bucket, monkeyp
     assert bucket.list_keys() == [f"index/b{ID_SUFFIX}", *kept_keys]
 
 
+@pytest.mark.parametrize("other_keys", [(), ("inputs/train-0",), ("inputs/train-0", "spec.json")])
+def test_submission_that_ends_after_its_chain_record_is_pruned(bucket, monkeypatch, other_keys):
+    keys = ("chain.json", "backups/chain", *other_keys)
+    bucket.write_objects(*(f"runs/a{ID_SUFFIX}/{key}" for key in keys))
+    assert asyncio.run(prune_orphans(bucket.connection)) == []
+    monkeypatch.setattr(orphans, "UNLEASED_TIMEOUT_SECONDS", -60)
+    asyncio.run(prune_orphans(bucket.connection))
+    assert bucket.list_keys() == []
+
+
 def test_prune_keeps_a_run_whose_records_are_unlisted(bucket, monkeypatch):
     async def list_inputs(client, prefix, list_objects=StoreClient.list_objects):
         return [info for info in await list_objects(client, prefix) if ".json" not in info.key]
@@ -281,7 +293,7 @@ def test_plan_counts_confirming_reads(tmp_path, bucket, has_emulated_store):
 
 def test_late_request_of_an_export_does_not_replace_a_later_export(bucket):
     def record_write(request, body):
-        if request.method in ("PUT", "POST") and "model.safetensors" in request.target:
+        if request.method in ("PUT", "POST", "DELETE"):
             writes.append((request, body))
         return body
 
@@ -298,10 +310,17 @@ def test_late_request_of_an_export_does_not_replace_a_later_export(bucket):
     digest = export_model(1)
     assert writes
     for request, body in writes:
-        signed = AWSRequest(request.method, bucket.proxy.endpoint + request.target, data=body)
+        headers = {}
+        if "?delete" in request.target:
+            headers["Content-MD5"] = base64.b64encode(hashlib.md5(body).digest()).decode()
+        signed = AWSRequest(request.method, bucket.proxy.endpoint + request.target, headers, body)
         keys = bucket.platform.credentials
         identity = BotoCredentials(keys.access_key_id, keys.secret_access_key)
         S3SigV4Auth(identity, "s3", "us-east-1").add_auth(signed)
         assert URLLib3Session().send(signed.prepare()).status_code in (200, 404)
     model = scatterfit.load_model(url, platform=bucket.platform)
     assert model.description.model_digest == digest
+    stored = create_s3_client(bucket.proxy.endpoint, keys).get_object(
+        Bucket=bucket.name, Key="model/model.json"
+    )
+    assert digest.encode() in stored["Body"].read()

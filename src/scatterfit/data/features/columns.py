@@ -14,6 +14,8 @@ from scatterfit.errors import InvalidInputError
 LIST_PATH = "LIST"
 MISSING_PATH = "MISSING"
 """In `FeatureSpec.object_paths`, these follow a column that crosses or expressions read."""
+JSON_OBJECT_PATH = "JSON.object"
+"""This follows a column of JSON lines whose objects an expression reads."""
 
 
 class ListColumnError(InvalidInputError):
@@ -89,7 +91,7 @@ def remove_fields(config: DataConfig) -> DataConfig:
         crosses=(),
         segments=(),
         holdout_fraction=None,
-        features=replace(get_features(config), fields=()),
+        features=replace(get_features(config), fields=(), holdout_key=None),
     )
 
 
