@@ -1,6 +1,7 @@
 # What the correctness fixes cost
 
-The fixes in [bugs/](bugs) were kept whatever they cost. This is their combined cost against commit 64e03f7.
+The fixes in [bugs/](bugs) were kept whatever they cost. This is their combined cost against commit 64e03f7,
+and that of [the later ones](#against-785eb06d) against 785eb06d.
 
 ## Method
 
@@ -44,3 +45,46 @@ The changes were not timed one by one.
   affects Parquet most: its command spends 21 s outside the run, instead of 9 s.
 
 The full-size job was not run again.
+
+## Against 785eb06d
+
+The commits 785eb06d and 3a5233e9 ran alternately, three times each, on newly generated data. The virtual machine had 32 cores (AMD EPYC, Zen 3) and ran
+nothing else. The five inputs of the commands ran at once on 4 or 5 cores each, and the job beside them on 8. Times are measured. **The host was busy during the third run of
+3a5233e9:** the machine's CPUs waited 133 s for it, against at most 0.3 s in the other runs. Later fixes are not included.
+
+The job above, again on 16 million rows:
+
+| Logs | Commit | Command, s | Workers, s | Bill, $0.001 | Log loss |
+| --- | --- | --- | --- | --- | --- |
+| Text | 785eb06d | 53.9, 50.0, 46.0 | 33.7, 37.3, 34.1 | 1.90, 2.00, 1.91 | 0.135558 |
+| Text | 3a5233e9 | 48.7, 46.8, 77.1 | 35.7, 34.7, 56.9 | 1.95, 1.93, 2.65 | 0.135558 |
+| Gzip | 785eb06d | 26.2, 24.8, 23.1 | 17.2, 18.6, 17.2 | 2.08, 2.18, 2.09 | 0.135563 |
+| Gzip | 3a5233e9 | 26.0, 23.9, 36.0 | 17.0, 17.7, 25.5 | 2.07, 2.14, 2.69 | 0.135563 |
+| Parquet | 785eb06d | 28.2, 24.1, 23.0 | 19.1, 19.2, 18.0 | 1.90, 1.89, 1.80 | 0.135555 |
+| Parquet | 3a5233e9 | 26.7, 26.3, 32.2 | 17.9, 21.1, 24.6 | 1.81, 1.98, 2.19 | 0.135555 |
+
+The medians of the total time and of the total bill rose by 3% each, which is within the range of the runs of 785eb06d.
+
+`python -m benchmarks.commands DIRECTORY INPUT`, in seconds:
+
+| Input | Command | CLI, 785eb06d | CLI, 3a5233e9 | API, 785eb06d | API, 3a5233e9 |
+| --- | --- | --- | --- | --- | --- |
+| `small` | `plan` | 1.3, 1.7, 1.5 | 1.6, 1.4, 2.3 | 0.5, 0.6, 0.6 | 0.7, 0.6, 0.9 |
+| `small` | `reference` | 2.4, 2.2, 2.1 | 2.5, 2.0, 3.2 | 1.0, 0.9, 0.8 | 0.8, 0.8, 1.3 |
+| `small` | `train` | 5.5, 5.8, 5.4 | 5.6, 5.5, 7.8 | 4.5, 5.1, 4.5 | 4.6, 4.7, 6.1 |
+| `small` | `train` with a registry | 16.4, 13.1, 12.5 | 13.6, 13.1, 15.2 | 13.7, 13.8, 13.5 | 15.3, 15.7, 17.5 |
+| `wide` | `plan` | 3.8, 4.6, 4.1 | 4.9, 3.7, 6.9 | 3.2, 3.1, 2.9 | 2.9, 2.8, 4.8 |
+| `wide` | `reference` | 4.9, 5.1, 4.8 | 5.2, 4.9, 8.1 | 3.8, 4.2, 3.8 | 3.8, 3.6, 6.2 |
+| `wide` | `train` | 8.9, 9.5, 9.0 | 9.1, 10.4, 13.3 | 8.4, 7.8, 7.7 | 8.0, 9.5, 11.5 |
+| `wide` | `train` with a registry | 16.6, 17.0, 16.2 | 17.2, 17.2, 22.1 | 15.8, 16.8, 15.5 | 16.8, 16.3, 21.5 |
+| `main` | `plan` | 4.7, 5.2, 5.1 | 5.8, 5.0, 7.0 | 3.9, 3.8, 3.6 | 3.9, 3.7, 6.0 |
+| `fortnight` | `plan` | 15.3, 16.5, 14.9 | 16.5, 15.2, 26.2 | 13.1, 14.3, 13.2 | 13.6, 14.9, 23.4 |
+| `many_files` | `plan` | 22.8, 19.7, 17.7 | 19.9, 17.3, 28.1 | 16.1, 17.2, 16.2 | 16.3, 17.1, 26.6 |
+| `small`, `wide` | `status`, `list`, `logs`, `verify`, `report`, `export`, `prune` | 1.3 to 1.9 | 1.3 to 2.1; third run up to 2.4 | 0.8 to 1.5 | 0.8 to 1.5; third run up to 1.7 |
+
+Apart from the third run, one rise is clear: a repeated `train` with a registry through the API takes about 2 s longer on `small`. Its cause was not looked for.
+In each run, `train` gave the digest and the row count of `reference`. On `small`, both commits have one digest. On `wide`, the log loss fell from 0.451262 to 0.449767.
+
+The fortnight job on 1 billion rows and 24 workers of 1,769 MB took 273 to 280 s at commit 22f6b05c instead of 254 to 262 s, and its median bill rose by 6%. The digest is the same.
+Most of that probably comes from a larger memory reserve for merges, which makes these workers [read their rows twice](where-the-time-goes.md#all-runs). The join takes 2 s longer, and
+its commit 1 s. The full-size job was not run again.
