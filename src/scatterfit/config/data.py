@@ -160,7 +160,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """Set by `load_job`. For each expanded path, its template and its day, if it has only one."""
     undated_event_filters: dict[str, str] = msgspec.field(default_factory=dict)
     """Set by `load_job`. By label whose events' filter depends on `{date}`, the other conditions
-    of that filter."""
+    of that filter, or an empty string if they cannot be separated."""
 
     def __post_init__(self) -> None:
         keys = [k for k in ("holdout", "holdout_fraction", "holdout_range") if getattr(self, k)]

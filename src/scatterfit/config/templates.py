@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig, EventsConfig, TimeRange
 from scatterfit.config.nightly import expand_date_ranges, has_date_template, index_expanded_days
-from scatterfit.config.sql.program import list_steps
+from scatterfit.config.sql.program import Step, list_steps
 from scatterfit.config.times import parse_instant, parse_time_range
 from scatterfit.errors import InvalidJobError
 
@@ -40,7 +40,7 @@ def expand_dates(config: DataConfig, date: datetime.date) -> DataConfig:
     undated_filters = {
         name: text
         for name in config.events
-        if (text := _remove_dated_conditions(config.create_stream_config(name), date))
+        if (text := _remove_dated_conditions(config.create_stream_config(name), date)) is not None
     }
     config = expand_value_dates(config, date)
     return replace(
@@ -84,28 +84,57 @@ def expand_value_dates(config: DataConfig, date: datetime.date) -> DataConfig:
 
 
 def _remove_dated_conditions(stream: DataConfig, date: datetime.date) -> str | None:
-    """Return `stream.filter` without the operands of AND that depend on `{date}`, if any does."""
+    """Return `stream.filter` without the conditions that depend on `{date}`, if any does.
+
+    The result is empty if they cannot be separated from the other conditions.
+    """
     texts = [stream.filter, *stream.derived.values()] if stream.filter else []
     if not any(map(has_date_template, texts)):
         return None
-    conditions = _describe_conditions(expand_value_dates(stream, date))
-    others = _describe_conditions(expand_value_dates(stream, date + _OTHER_DATE_OFFSET))
-    kept = [f"({text})" for text in conditions if conditions[text] == others.get(text)]
-    return None if len(kept) == len(conditions) else " AND ".join(kept) or "true"
+    config = expand_value_dates(stream, date)
+    text = _remove_differences(config, expand_value_dates(stream, date + _OTHER_DATE_OFFSET))
+    return None if text == config.filter else text
 
 
-def _describe_conditions(config: DataConfig) -> dict[str, list[str]]:
-    """Return for each operand of the filter's AND the derived expressions that it reads."""
-    from scatterfit.config.sql.analysis import list_conjuncts, split_conditions  # Loads DuckDB.
+def _remove_differences(config: DataConfig, other: DataConfig) -> str:
+    """Return `config.filter` with `true` for each condition that differs in `other`, or ""."""
+    from scatterfit.config.sql.analysis import has_conditions, split_conditions  # Loads DuckDB.
 
-    step = list_steps(config, (), has_filter=True)[-1]
-    conjuncts = list_conjuncts(step.expression.sql)
-    conditions = {}
-    for text, conjunct in zip(split_conditions(str(config.filter)), conjuncts, strict=True):
-        names = filter(None, (step.derived_names[i] for i in sorted(conjunct.column_indices)))
-        steps = list_steps(config, names, has_filter=False)
-        conditions[text] = [config.derived[str(other.name)] for other in steps]
-    return conditions
+    steps, other_steps = (list_steps(table, (), has_filter=True) for table in (config, other))
+    if steps == other_steps:
+        return str(config.filter)
+    step = steps[-1]
+    operator, operands = split_conditions(str(config.filter))
+    other_operands = split_conditions(str(other.filter))[1]
+    name = step.derived_names[0] if step.expression.sql == "c0" else None
+    if name and name.casefold() not in map(str.casefold, step.input_names):
+        operands, other_operands = [config.derived[name]], [other.derived[name]]
+    elif operator != "AND" and not name and _count_read_fields(steps) <= 1:
+        return "true"  # As in `time < '{date}' OR time IS NULL`.
+    if not operands:
+        dated_steps = (s for s in steps if s is step or s not in other_steps)
+        return "" if any(has_conditions(s.expression.sql) for s in dated_steps) else "true"
+    texts = [
+        _remove_differences(replace(config, filter=operand), replace(other, filter=other_operand))
+        for operand, other_operand in zip(operands, other_operands, strict=True)
+    ]
+    kept = [f"({text})" for text in texts if text != "true"]
+    if "" in texts or (operator == "OR" and 0 < len(kept) < len(texts)):
+        return ""
+    return f" {operator} ".join(kept) or "true"
+
+
+def _count_read_fields(steps: list[Step]) -> int:
+    """Return the number of distinct input columns and members that `steps` read."""
+    from scatterfit.config.sql.analysis import list_field_reads  # Loads DuckDB.
+
+    fields = {
+        (step.expression.column_names[index], suffix)
+        for step in steps
+        for index, suffix in list_field_reads(step.expression.sql)
+        if not step.derived_names[index]
+    }
+    return len(fields)
 
 
 def _check_instants(config: DataConfig) -> None:

@@ -253,6 +253,9 @@ def test_events_may_have_any_format(keys, name):
         {"filter": "ts < '{date}' AND kind = ANY(['click']) AND ts > '2020-01-01'"},
         {"filter": "kind = 'click' AND day < {date:%Y%m%d}"},
         {"filter": "is_known AND kind = 'click'", "derived": {"is_known": "ts < '{date}'"}},
+        {"filter": "kind = 'click' AND (ts < '{date}' OR ts IS NULL)"},
+        {"filter": "is_click", "derived": {"is_click": "kind = 'click' AND ts < '{date}'"}},
+        {"filter": "(kind = 'click' AND ts < '{date}') OR (kind = 'tap' AND ts < '{date}')"},
     ],
 )
 def test_later_rows_are_evaluated_without_the_dated_conditions_on_events(keys):
@@ -266,3 +269,20 @@ def test_later_rows_are_evaluated_without_the_dated_conditions_on_events(keys):
     check_metrics(evaluate(apply_filter=False).metrics, rows.clicked, model.predict(rows))
     with pytest.raises(InvalidInputError, match="--no-filter"):
         evaluate()
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "CASE WHEN kind = 'click' THEN ts < '{date}' END",
+        "kind = 'click' OR ts < '{date}'",
+        "NOT (kind = 'view' OR ts >= '{date}')",
+    ],
+)
+def test_inseparable_dated_condition_on_events_is_not_ignored(condition):
+    rows = streams.generate_rows(3000)
+    streams.split_streams(rows)[1]["clicked"].assign(kind="click").to_parquet("events")
+    model = export_stream_model(rows[rows.ts < "2026-03-09"], "events", filter=condition)
+    with pytest.raises(scatterfit.InvalidJobError, match="cannot separate"):
+        scatterfit.evaluate(model, rows, events={"clicked": "events"}, apply_filter=False)
+    assert scatterfit.evaluate(model, rows, apply_filter=False).row_count == len(rows)

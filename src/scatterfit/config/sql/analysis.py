@@ -63,9 +63,17 @@ def list_conjuncts(sql: str) -> list[Conjunct]:
     ]
 
 
-def split_conditions(text: str) -> list[str]:
-    """Return the operands of the outermost AND of a job's filter, with its own column names."""
-    return list(map(format_tree, _split_conjunction(parse_tree(text))))
+def split_conditions(text: str) -> tuple[str, list[str]]:
+    """Return the outermost AND or OR of a job's filter and its operands, or "" and no operand."""
+    root = parse_tree(text)
+    if root["class"] != "CONJUNCTION":
+        return "", []
+    return root["type"].removeprefix("CONJUNCTION_"), list(map(format_tree, list_children(root)))
+
+
+def has_conditions(sql: str) -> bool:
+    """Return whether `sql` has AND, OR or CASE at any depth."""
+    return any(node["class"] in ("CONJUNCTION", "CASE") for node in iterate_nodes(parse_tree(sql)))
 
 
 @lru_cache(maxsize=64)
@@ -164,6 +172,7 @@ def _is_ordering(node: Node) -> bool:
     return "THAN" in node["type"] or "BETWEEN" in node["type"]
 
 
+@lru_cache(maxsize=256)
 def list_field_reads(sql: str) -> list[tuple[int, str]]:
     """Return each use of a column with the field that it is reduced to, such as ".a.b", or ""."""
     return list(_iterate_field_reads(parse_tree(sql), ""))

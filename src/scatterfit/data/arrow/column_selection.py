@@ -1,7 +1,7 @@
 """Selects the columns that a job names from record batches. Only imported for table input."""
 
 from collections.abc import Iterator, Sequence
-from itertools import takewhile
+from itertools import chain, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -66,14 +66,13 @@ class ColumnSelector:
         self._paths = {
             name: source for name, source in self.sources.items() if isinstance(source, ColumnPath)
         }
-        indices = {path.column_index for path in self._paths.values()}
+        members = find_flattened_members(names, config)
+        self.flattened_members = {name: members[name] for name in members if name in self.sources}
+        """By selected object that an expression reads, the flat columns of its members."""
+        self.member_indices = {names.index(key) for key in chain(*self.flattened_members.values())}
+        indices = self.member_indices | {path.column_index for path in self._paths.values()}
         self.column_names = [names[index] for index in sorted(indices)]
         """The top-level columns that `select_columns` needs."""
-        features = get_features(config)
-        self.flattened_members = find_flattened_members(
-            names if features.accepts_any_format else (), features
-        )
-        """In rows to score, by object that an expression reads, the flat columns of its members."""
 
     def select_columns(self, batch: pa.RecordBatch) -> dict[str, pa.Array]:
         """Return an array for each selected name. A missing optional column has the null type."""
@@ -93,8 +92,8 @@ class ColumnSelector:
                 else:
                     array = self._extract_field(array, path, is_complete, default)
             arrays[name] = array
-        for name in filter(arrays.__contains__, self.flattened_members):
-            for member_name in self.flattened_members[name]:
+        for name, member_names in self.flattened_members.items():
+            for member_name in member_names:
                 check_flattened_member(arrays[name], name, member_name, batch, self._file_name)
         return arrays
 
@@ -113,7 +112,7 @@ class ColumnSelector:
             # A serving value needs the nulls and the list lengths of its parents.
             is_read |= name in get_serving_values(self._config)
             paths.append((index, fields if is_read or fields != path else None))
-        return paths
+        return paths + [(index, ()) for index in sorted(self.member_indices)]
 
     def describe_column(self, name: str) -> str:
         """Return what an error message calls the column `name`."""

@@ -326,7 +326,7 @@ def check_frame_batches(
         batches = check_lossy_types(batches, config, library)
     for batch in batches:
         # Selecting the columns refuses flattened members.
-        if has_readings(features) or find_flattened_members(batch.schema.names, features):
+        if has_readings(features) or find_flattened_members(batch.schema.names, config):
             arrays = create_converter(batch).selector.select_columns(batch)
             check_readings(arrays, features, library, convert_rows)
         yield batch

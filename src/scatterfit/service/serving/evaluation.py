@@ -133,6 +133,12 @@ def _select_labels(
 
 def _remove_filters(config: DataConfig) -> DataConfig:
     """The conditions on events define their label, except for those that depend on `{date}`."""
+    for name, table in config.events.items():
+        if config.undated_event_filters.get(name) == "":
+            raise InvalidJobError(
+                f"--no-filter cannot separate {{date}} from the other conditions of data.events."
+                f"{name}.filter, {table.filter!r}; pass the label as a column, or join them by AND"
+            )
     events = {
         name: replace(table, filter=config.undated_event_filters.get(name, table.filter))
         for name, table in config.events.items()

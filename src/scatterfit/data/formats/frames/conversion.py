@@ -71,9 +71,8 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
     def select_names(names: list[str]) -> list[str]:
         selected_names = list_source_names(config, has_label)
         selector = ColumnSelector(names, name, config, selected_names)
-        flat_names = chain.from_iterable(selector.flattened_members.values())
         # If no column is needed, one still gives the number of rows.
-        return list(dict.fromkeys([*selector.column_names, *flat_names])) or names[:1]
+        return selector.column_names or names[:1]
 
     paths = get_features(config).object_paths
     if is_data_frame(frame, "polars"):

@@ -8,9 +8,16 @@ from typing import Any
 import numpy as np
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.features.columns import get_features, is_rarely_missing, is_sparse_column
+from scatterfit.config.sql.program import list_input_names
+from scatterfit.data.features.columns import is_rarely_missing, is_sparse_column
 from scatterfit.data.formats.frames.object_columns import TABLE_NAME, select_members
-from scatterfit.data.schema import ColumnFinder, fold_name, format_names, list_source_names
+from scatterfit.data.schema import (
+    ColumnFinder,
+    fold_name,
+    format_names,
+    list_job_steps,
+    list_source_names,
+)
 from scatterfit.errors import InvalidInputError
 
 _LIST_TYPES = (list, tuple, set, np.ndarray)
@@ -50,7 +57,7 @@ def _transpose_rows(
     keys = list(islice(dict.fromkeys(chain.from_iterable(rows)), _MAX_LISTED_KEY_COUNT))
     names = list_source_names(config, has_label=True)
     defaults = {name: str(value) for name, value in config.serving_values.items()}
-    read_keys = [*map(_list_prefixes, names), *_list_flattened_keys(keys, config)]
+    read_keys = [*map(_list_prefixes, names), _list_flattened_keys(keys, config)]
     rows = _select_keys(rows, dict.fromkeys(chain.from_iterable(read_keys)))
     columns: dict[Any, Sequence[Any]] = {
         key: [row.get(key, None if has_label else defaults.get(key)) for row in rows]
@@ -72,13 +79,12 @@ def _transpose_rows(
     return dict.fromkeys(other_keys, [None] * len(rows)) | columns or {"": [None] * len(rows)}
 
 
-def _list_flattened_keys(keys: Sequence[Any], config: DataConfig) -> Iterable[list[str]]:
+def _list_flattened_keys(keys: Sequence[Any], config: DataConfig) -> list[str]:
+    """Return those of `keys` that may be flattened members, which `ColumnSelector` checks."""
     dotted_keys = [key for key in keys if isinstance(key, str) and "." in key]
-    if not (dotted_keys and get_features(config).column_types):
-        return ()
-    from scatterfit.data.arrow.flattened_members import find_flattened_members  # Loads pyarrow.
-
-    return find_flattened_members(dotted_keys, get_features(config)).values()
+    names = list_input_names(list_job_steps(config, has_label=True)) if dotted_keys else ()
+    prefixes = tuple(f"{fold_name(name)}." for name in names)
+    return [key for key in dotted_keys if fold_name(key).startswith(prefixes)]
 
 
 def _is_leaf(value: Any) -> bool:

@@ -279,6 +279,7 @@ def _find_plain_fields(
     plain_names = set(list_plain_names(request.config, request.columns, not request.is_prediction))
     paths = {name: path for name, path in selector.sources.items() if not isinstance(path, str)}
     use_counts = Counter(path.column_index for path in paths.values())
+    use_counts.update(selector.member_indices)
     field_counts = Counter(field.name for field in features.fields)
     plain_fields = {}
     for index, field in enumerate(features.scalar_fields):

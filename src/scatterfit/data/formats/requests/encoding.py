@@ -247,7 +247,7 @@ class RequestEncoder:
         sources = resolve_sources(keys, names, config, TABLE_NAME, has_structs=True)
         if any(features.get_value_rules(name).kind == "zoned_instant" for name in self._names):
             return None
-        if find_flattened_members(keys, features):
+        if find_flattened_members(keys, config):
             return None
         indices = {}
         constants: list[str | None] = []

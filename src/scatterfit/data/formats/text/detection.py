@@ -15,11 +15,7 @@ from scatterfit.data.formats.delimited.headers import (
     split_first_row,
 )
 from scatterfit.data.formats.delimited.quoting import needs_quotes
-from scatterfit.data.formats.jsonl.json_keys import (
-    add_usual_keys,
-    find_absent_keys,
-    iterate_records,
-)
+from scatterfit.data.formats.jsonl.json_keys import add_usual_keys, find_absent_keys
 from scatterfit.data.formats.text.other_formats import check_format
 from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
@@ -77,7 +73,6 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     if declared_format == "jsonl" or _is_json(text[start : start + 2 * MAX_ROW_SIZE], config):
         if declared_format not in (None, "jsonl"):
             raise InvalidInputError(f"{name}: JSON lines, but data.format is {config.format!r}")
-        _check_nested_records(text[:FIRST_READ_SIZE], name, config)
         absent_keys = find_absent_keys(text[:HEAD_SIZE], name, config, not is_prediction)
         if not is_prediction:
             json_schema = add_usual_keys(json_schema, text[:HEAD_SIZE], name, config)
@@ -97,16 +92,6 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     if schema.may_be_unquoted and needs_quotes(text[:FIRST_READ_SIZE], schema):
         return replace(schema, may_be_unquoted=False)
     return schema
-
-
-def _check_nested_records(head: bytes, name: str, config: DataConfig) -> None:
-    """Refuse JSON lines to score whose first records have flattened an expression's object."""
-    features = config.features
-    if features and features.accepts_any_format and features.column_types:
-        from scatterfit.data.arrow.flattened_members import check_flattened_record  # Loads pyarrow.
-
-        for record in iterate_records(head.decode(errors="replace")):
-            check_flattened_record(record, features, name)
 
 
 def _detect_header(

@@ -4,7 +4,6 @@ import dataclasses
 import sys
 from collections.abc import Callable, Mapping
 from functools import cache, partial
-from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +15,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.arrow.flattened_members import list_object_names
 from scatterfit.data.arrow.usage import list_plain_names
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.features.columns import get_features
@@ -25,6 +25,7 @@ from scatterfit.data.formats.delimited.parser import (
     TextParser,
     create_tokenizer,
 )
+from scatterfit.data.formats.jsonl.flattened_keys import check_flattened_records
 from scatterfit.data.formats.jsonl.json_keys import (
     MAX_RARE_SHARE,
     has_new_key,
@@ -88,6 +89,8 @@ class TableParser(Parser):
         self._has_json_lines = is_json and not schema.is_sequential
         self._name = name
         self._schema = schema
+        self._config = config
+        self._object_names = list_object_names(config) if is_json else []
         self._time_keys = list_watched_time_keys(config, columns)
         range_keys = self._time_keys if columns.excluded_intervals else []
         self._row_keys = list_weight_keys(config) + range_keys
@@ -143,6 +146,9 @@ class TableParser(Parser):
             )
         if not rows.size and not rows.error:
             return create_empty_batch(self.columns), 0
+        if objects := {name: arrays[name] for name in self._object_names if name in arrays}:
+            view = memoryview(text)[: rows.size]
+            check_flattened_records(view, rows.row_offsets, objects, self._config, self._name)
         converter = stages.get_converter(frozenset(stages.column_names).difference(arrays))
         # A job that reads only partition directories still needs the row count.
         table = pa.record_batch(arrays or {"": pa.nulls(len(rows.row_offsets))})
@@ -208,10 +214,6 @@ def _create_stages(
 
     column_names = get_converter(frozenset()).column_names
     if not is_json:
-        flat_names = chain.from_iterable(
-            get_converter(frozenset()).selector.flattened_members.values()
-        )
-        column_names = list(dict.fromkeys([*column_names, *flat_names]))
         sources = resolve_columns(names, plain_names, config, name)
         parser = _create_plain_parser(schema, columns, sources) or create_tokenizer(schema)
         indices = {key: names.index(key) for key in column_names}

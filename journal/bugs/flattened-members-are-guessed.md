@@ -1,0 +1,22 @@
+# The check of flattened members guessed from names and types
+
+**Found by:** a model that tested the fixes after release 785eb06d.
+
+**Symptom:** A model with `user->>'plan'` and the flat feature `user.id` refused its own training file. Flattened rows
+were still read as null in training, late in JSON lines, in Parquet whose null parent was int64, and by earlier exports.
+
+**Cause:** Any name with the prefix counted as a member of a map or JSON object, but only in exports that record
+`JSON.object`. Parquet's flat column was not read, and only the head of JSON lines to score was checked.
+
+**Fix:** A flat column is a member if an expression reads its key, which needs no recorded type. It is then read and
+checked in each row, also in training. An expression that reads both forms is exempt. For an expression that reads the
+whole object, the struct type lists the members. Without one, any flat column with the prefix that the job does not
+read is a member in rows to score, and none is in training.
+
+**Test:** `tests/data/arrow/test_flattened_members.py`.
+
+**Cost:** A batch of JSON lines with a null object that an expression reads is searched once more for flat keys.
+
+**Still open:** An expression such as `page IS NULL` on JSON objects names no key. Training reads flattened rows as
+null, and scoring refuses an unread column such as `page.id`. Refusing in training would reject ordinary logs. The keys
+of all objects would decide, but are recorded only for the parents of nested names.

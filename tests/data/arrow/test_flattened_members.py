@@ -1,0 +1,101 @@
+"""No row is trained or scored with a null object whose members are in flat columns."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+from deltalake import write_deltalake
+
+import scatterfit
+from tests.service.serving.logs import export_model
+
+PAGES = [None, {"kind": "a"}, {"kind": "b"}]
+RECORDS = [{"label": i % 2, "ad": i % 5, "page": PAGES[i % 3]} for i in range(6000)]
+FLAT_RECORD = {"label": 0, "ad": 1, "page.kind": "a"}
+MESSAGE = r"'page', which is null beside the flattened column 'page\.kind'"
+
+
+def write_input(file_format, records):
+    frame = pd.DataFrame(records)
+    if file_format == "jsonl":
+        Path("logs").write_text("".join(json.dumps(record) + "\n" for record in records))
+    elif file_format == "csv":
+        texts = frame.page.map(json.dumps, na_action="ignore")
+        frame.assign(page=texts).to_csv("logs", index=False)
+    elif file_format == "parquet":
+        frame.to_parquet("logs")
+    elif file_format == "delta":
+        write_deltalake("logs", frame, mode="overwrite", schema_mode="overwrite")
+    return frame if file_format == "frame" else "logs"
+
+
+def train_model(source, expression, names=()):
+    data = {"numeric": [], "categorical": ["ad", "x", *names], "derived": {"x": expression}}
+    return export_model("model", data | {"train": source})
+
+
+@pytest.mark.parametrize("file_format", ["jsonl", "csv", "parquet", "delta", "frame"])
+def test_last_row_with_a_flattened_member_is_refused(file_format):
+    expression = "page->>'$.kind'" if file_format == "csv" else "page['kind']"
+    both = [record | {"page.kind": (record["page"] or {}).get("kind")} for record in RECORDS]
+    model = train_model(write_input(file_format, both), expression, ["page.kind"])
+    source = write_input(file_format, [*RECORDS, FLAT_RECORD])
+    with pytest.raises(scatterfit.InvalidInputError, match=MESSAGE):
+        train_model(source, expression)
+    with pytest.raises(scatterfit.InvalidInputError, match=MESSAGE):
+        model.predict(source)
+
+
+def test_late_json_record_with_a_flattened_member_is_not_scored():
+    model = train_model(write_input("jsonl", RECORDS), "page->>'$.kind'")
+    with pytest.raises(scatterfit.InvalidInputError, match=MESSAGE):
+        model.predict(write_input("jsonl", [*RECORDS, FLAT_RECORD]))
+    records = [record | {"other": {"page.kind": "a"}, "page.kind": None} for record in RECORDS]
+    np.testing.assert_array_equal(
+        model.predict(write_input("jsonl", records)), model.predict(RECORDS)
+    )
+
+
+@pytest.mark.parametrize("file_format", ["jsonl", "parquet"])
+def test_expression_may_read_both_forms(file_format):
+    source = write_input(file_format, [*RECORDS, FLAT_RECORD | {"ad": 1}])
+    predictions = train_model(source, "coalesce(page['kind'], \"page.kind\")").predict(source)
+    assert predictions[-1] == predictions[1] != predictions[6]
+
+
+def test_unused_column_with_the_prefix_of_an_input_may_have_any_objects():
+    frame = pd.DataFrame(RECORDS).assign(**{"page.kind": [None, 1, "a"] * 2000})
+    assert len(train_model(frame, "page['kind']").predict(RECORDS)) == len(RECORDS)
+
+
+@pytest.mark.parametrize("file_format", ["jsonl", "csv", "parquet", "frame"])
+@pytest.mark.parametrize(
+    ("expression", "names"),
+    [("page->>'kind'", []), ("page->>'kind'", ["page.id"]), ("page IS NULL", ["page.id"])],
+)
+def test_flat_column_that_no_expression_reads_as_a_member_is_accepted(
+    file_format, expression, names
+):
+    source = write_input(file_format, [record | {"page.id": 7} for record in RECORDS[:300]])
+    assert len(set(train_model(source, expression, names).predict(source))) >= 10
+
+
+@pytest.mark.parametrize("dtype", ["Int64", "string", "float64"])
+def test_parquet_parent_without_objects_is_refused_in_any_type(dtype):
+    model = train_model(write_input("jsonl", RECORDS[:300]), "page->>'kind'")
+    pd.json_normalize(RECORDS[:3]).astype({"page": dtype}).to_parquet("flat")
+    with pytest.raises(scatterfit.InvalidInputError, match=MESSAGE):
+        model.predict("flat")
+
+
+@pytest.mark.xfail(strict=True, reason="no record lists the keys of an object that is read whole")
+@pytest.mark.parametrize("flat_name", ["page.kind", "page.id"])
+def test_keys_of_a_whole_json_object_tell_its_flattened_members(flat_name):
+    source = write_input("jsonl", [*RECORDS[:300], {"label": 0, "ad": 1, flat_name: "a"}])
+    if flat_name == "page.kind":
+        with pytest.raises(scatterfit.InvalidInputError, match=MESSAGE):
+            train_model(source, "page IS NULL")
+    else:
+        assert len(train_model(source, "page IS NULL").predict(source)) == 301
