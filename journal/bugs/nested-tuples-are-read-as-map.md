@@ -13,3 +13,6 @@ Deciding by the type of the keys was rejected as a guess.
 **Test:** `test_pairs_are_arrays_where_training_had_arrays` in `tests/data/expressions/test_format_independence.py`.
 
 **Cost:** One more pattern for the JSON objects that training reads.
+
+**Still open:** A JSON path into a nested map of pandas is null if the column also had arrays of arrays, is a list of
+objects, or belongs to an earlier export. Refusing such pairs would reject the tuples that were right before.

@@ -253,6 +253,18 @@ def test_pairs_are_arrays_where_training_had_arrays(expression, first_value):
     assert model.predict(records).tolist() == expected
 
 
+@pytest.mark.xfail(strict=True, reason="no record tells which member had arrays of arrays")
+def test_pairs_are_a_map_beside_a_member_with_arrays():
+    slots = [{"sizes": [[300, 250]], "tags": {"color": color}} for color in "abc" * 100]
+    records = [{"label": i % 3 % 2, "id": 1, "slot": slot} for i, slot in enumerate(slots)]
+    Path("logs.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
+    job = create_job("logs.jsonl", ["x"], derived={"x": "slot->>'$.tags.color'"})
+    scatterfit.train_reference(job, "model")
+    model = scatterfit.load_model("model")
+    request = [{"id": 1, "slot": {"tags": [("color", "a")]}}]
+    assert model.predict(request).tolist() == model.predict(records[:1]).tolist()
+
+
 @pytest.mark.parametrize("empty_value", [None, [], [None]])
 def test_nested_parent_of_the_null_type_has_missing_fields(empty_value):
     value = {"country": "a"} if empty_value is None else [{"country": "a"}]

@@ -218,6 +218,17 @@ def test_typed_file_without_a_field_has_the_predictions_of_its_rows():
         np.testing.assert_array_equal(model.predict(source), expected)
 
 
+@pytest.mark.xfail(strict=True, reason="a table cannot tell an absent parent from a null one")
+def test_table_of_records_keeps_the_serving_value_of_an_absent_parent():
+    rows = generate_rows(1000)
+    rows = rows.assign(page=[{"position": ad % 3} for ad in rows.ad])
+    data = {"numeric": [], "categorical": ["ad", "page.position"], "train": rows}
+    model = export_model("model", data | {"serving_values": {"page.position": 1}})
+    records = [{"ad": 1, "page": {"site": "a"}}, {"ad": 2}]
+    table = pa.Table.from_pylist(records)
+    np.testing.assert_array_equal(model.predict(table), model.predict(records))
+
+
 @pytest.mark.parametrize("key", ["position", "other"])
 def test_data_frame_with_null_parents_has_the_predictions_of_its_file(key):
     def write_rows(path, key):
