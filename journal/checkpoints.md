@@ -61,5 +61,5 @@ and neither the emulator nor buckets on different servers offer it. So the gate 
 - **Re-slicing first assumed even slices.** The dense layers' slices end at whole matrices, so it uses each exchange's partition.
 - **Type `torch` cannot repeat a merge elsewhere,** because its delta has the writer's header. It keeps the interval 1.
 
-A tester saw 34 GB of unpacked checkpoints for 1.5M rows, with 1B parameters on 6 shards. That is the rule of `_pack_state`:
+A model that tested large tables saw 34 GB of unpacked checkpoints for 1.5M rows, with 1B parameters on 6 shards. That is the rule of `_pack_state`:
 if every version is a checkpoint, only the last is packed, and `plan` quotes that storage. It was left as a matter of cost.

@@ -94,7 +94,7 @@ has not seen with that label. Splitting each count between the blocks would show
 
 ## Epochs on shards, checked again
 
-A tester reported that shards adopt up to 8 epochs for any gain. Of 100 random default jobs with 10,000 to 200,000 rows, 14 sharded ones
+A model reported that shards adopt up to 8 epochs for any gain. Of 100 random default jobs with 10,000 to 200,000 rows, 14 sharded ones
 took 2 or 4 epochs, and none 8 (measured). Against one epoch, 11 of them lowered the normalized entropy by up to 0.021, one tied, and
 two raised it by 0.001 and 0.005. The rule stays. No job failed, and the worst was 1.5% above a constant, on labels without a signal.
 The intercept moved no calibration away from 1 by more than 0.041.

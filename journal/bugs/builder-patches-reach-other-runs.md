@@ -18,7 +18,7 @@ because the caller's process needs it.
 
 The gate [scores each such model](../gate-resources.md) in a new interpreter.
 
-**Status:** a documented limit in the caller's own process, where `train_reference`, `predict` and `export` import a builder
+**At first,** this stayed a limit in the caller's own process, where `train_reference`, `predict` and `export` import a builder
 like any other module. Comparing PyTorch's attributes before and after a builder
 cannot find its patches: creating one optimizer already replaces `torch.manual_seed` and `SGD.step` (measured).
 
@@ -26,5 +26,10 @@ An attempt scoped the global forward hooks like the settings. A later `dcn` job 
 registers its hook only at its first import, so the second builder that imported it lost the hook, and got another
 digest than in a new process (measured). It was not kept.
 
-**Test:** `tests/models/families/pytorch/test_worker_isolation.py`. For the limit,
-`tests/models/families/pytorch/test_pinned_code.py::test_patch_of_pytorch_does_not_reach_another_run` is expected to fail.
+`PatchRegistry` now records a builder's patches of `torch`, `Tensor`, `nn`, its classes, `functional` and `init`, and its global hooks.
+They apply only to its own module. Those of an installed library stay, for the reason above.
+
+**Still open:** A library's patches, patches of any other namespace and all other side effects persist in the caller's process.
+
+**Test:** `tests/models/families/pytorch/test_worker_isolation.py`, and `test_patch_of_pytorch_does_not_reach_another_run` in
+`test_pinned_code.py` beside it. `test_patch_outside_the_recorded_namespaces_is_undone` is expected to fail.

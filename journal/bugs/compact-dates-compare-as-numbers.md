@@ -7,6 +7,7 @@ Two-digit years compare as numbers, and identifiers that are valid dates compare
 
 **Cause:** The digits do not show whether they are dates.
 
-**Status:** open. A fix was drafted, but not verified.
+**Fix:** An ordering of an undeclared column is refused if a row has one result as a number and another as a string.
+`data.column_types` decides.
 
-**Test:** None.
+**Test:** `test_values_with_two_orders_need_a_declared_type` in `tests/data/expressions/test_expression_types.py`.

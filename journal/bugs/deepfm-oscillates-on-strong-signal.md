@@ -11,4 +11,8 @@ no pilot round has separated the factors, all 7 do.
 **Fix:** From 5 shards, the collinearities are at least those at which even that case is stable, and every input has a pilot round.
 [The study](../merge-stability.md#parallel-slopes) has the figures and the cost.
 
+A model then found that several epochs, which exclude the pilot round, learned less of an interaction on 32 shards: a normalized
+entropy of 0.879, against 0.813 at 785eb06d. Such jobs now have at least 48 rounds
+(`test_several_epochs_on_small_shards_learn_an_interaction`).
+
 **Test:** `test_small_shards_of_deepfm_retain_the_gain_of_one_shard` in `tests/models/test_merge_stability.py`.

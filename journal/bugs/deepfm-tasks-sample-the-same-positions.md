@@ -1,6 +1,6 @@
 # All tasks of `deepfm` kept the same positions of their negative rows
 
-**Found by:** a model that followed a tester's report of divergence under heavy negative sampling.
+**Found by:** a model that followed another model's report of divergence under heavy negative sampling.
 
 **Symptom:** With `negative_sampling_rate = 0.01`, 6 of 47 random jobs on 4 to 300 shards diverged, and 4 more ended worse than a
 constant (simulated with the product's learner and merge).

@@ -17,3 +17,5 @@ knows, and `schedule.wait_for` reads its marker. The gate refuses a night below 
 `data.train_range` the next night trains the rest.
 
 **Test:** `tests/service/scheduling/test_layouts.py::test_nightly_schedule_waits_exactly_for_a_missing_partition`
+
+In that file, `test_partition_that_is_still_written_is_awaited` is expected to fail.

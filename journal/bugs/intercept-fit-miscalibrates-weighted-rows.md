@@ -25,11 +25,13 @@ weighted intercept (measured, 12 seeds each).
 Of 216 jobs with a constant rate, 64e03f7 took 16 for late labels, and now none is. The cost is that real late labels
 need more evidence: with 1% of the weights at 100, three of eight jobs had 0.95 to 0.96 instead of 1.00 to 1.03.
 
-**Status:** open for the last two distributions, for which no model can promise 5%. On 200,000 new weighted rows, the
+**Earlier status:** open for the last two distributions, for which no model can promise 5%. On 200,000 new weighted rows, the
 true probabilities miss it in 10 and 11 of the 12 seeds. Ignoring or capping the weights is right only if the heaviest
 rows click like the others, which the logs cannot show. With lognormal(3), nine of ten logs of this size have no row
 among the heaviest one in four million. Those rows have 2.1% of the weight, so the same logs fit weighted click rates
 that differ by a quarter.
 
+**Status:** weights that a few rows dominate are refused. A tail just below that threshold is [still open](../weight-kinds.md).
+
 **Test:** `test_heavy_tailed_weights_give_calibrated_predictions` in `tests/service/test_calibration.py`.
-`test_weights_without_a_finite_mean_give_calibrated_predictions` is expected to fail.
+`test_weights_without_a_finite_mean_are_refused_until_they_are_capped` shows the refusal.

@@ -12,5 +12,5 @@ with floats, which cannot be undone: `[{"a": null}, {"a": 1}]` and `[{}, {"a": 1
 
 **Test:** `test_parsed_record_is_scored_like_its_json_text` in `tests/data/expressions/test_expression_sources.py`.
 
-For the open case, `test_json_function_has_one_result_for_json_and_its_struct` in
-`tests/data/features/test_value_identity.py` is expected to fail.
+A struct whose two readings give different results is now refused: `test_json_function_refuses_a_struct_with_two_readings` in
+`tests/data/features/test_value_identity.py`.

@@ -33,5 +33,5 @@ the model. Release 785eb06d promoted it with predictions that were 60% too low. 
 **Status:** open for a start at 70% or later on many small shards. Such a run still fails as diverged: 12 of 12 on 32 shards, and 3 of 12
 on 8. The few remaining rounds overshoot a step of the rate by a factor of 13 or more.
 
-**Test:** `test_deepfm_learns_a_label_that_starts_late` in `tests/models/test_merge_stability.py`. The test after it is
-expected to fail.
+**Test:** `test_deepfm_learns_a_label_that_starts_late` in `tests/models/test_merge_stability.py`. `test_second_label_that_starts_in_the_last_tenth_does_not_diverge`
+and `test_holdout_fraction_of_a_label_that_starts_late_is_calibrated` are expected to fail.

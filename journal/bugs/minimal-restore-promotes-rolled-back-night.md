@@ -9,4 +9,4 @@ and promoted it.
 
 **Fix:** The guide names that prefix, and says to restore `schedules/` last.
 
-**Test:** none, since only the guide changed. The tester's script takes the prefixes from the guide, and passes.
+**Test:** none, since only the guide changed. The script that found it takes the prefixes from the guide, and passes.

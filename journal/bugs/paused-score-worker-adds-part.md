@@ -15,3 +15,4 @@ not name such a part, and `verify` now reports it.
 
 **Test:** `test_exiting_worker_removes_its_late_part_from_the_next_output` and
 `test_verify_reports_a_part_of_another_run_at_the_url` in `tests/service/serving/test_score_ownership.py`.
+For the part that stays, `test_request_of_a_dead_worker_adds_no_part_to_the_next_output` is expected to fail.

@@ -8,7 +8,7 @@ that pandas wrote.
 **Cause:** `data.quoting` applied to every file to score, so the doubled and the surrounding quotes were hashed.
 
 **Fix:** The feature spec records the delimiters of the sampled training files, and a file to score with another
-delimiter has standard quoting. The bug stays open for a standard file with a training delimiter: there the bytes `"24""
+delimiter has standard quoting. The bug first stayed open for a standard file with a training delimiter: there the bytes `"24""
 monitor"` are a literal value of the training log, and `24" monitor` if pandas wrote them. A first fix decided from the
 content, and [misread training files](predict-overrides-declared-quoting.md).
 

@@ -28,7 +28,7 @@ week, for 14 days with 700,000 rows on 8 shards (measured, one run each):
 A cycle must have [the period of a day or a week](clock-fit-cancels-lasting-change.md).
 
 **At a154f47:** open for a cross with such a field, a shuffled order, a single week, a holdout with incomplete labels,
-and `holdout_fraction`, which the test has as an expected failure. Held-out rows lie within the logs, so one offset
+and `holdout_fraction`, which the test had as an expected failure. Held-out rows lie within the logs, so one offset
 cannot calibrate both them and later rows. A second one would change the export's documented formula.
 
 **Status:** fixed by [new bins](../timestamp-bins.md), which replace the fit for the last bin.

@@ -12,4 +12,6 @@ may apply. `resume` and the workers refuse such an unfinished run, and a warm st
 a finished run is still tried, since it verifies digests. Keeping the wrong readers for old specs was rejected, because
 old exports need the corrections too. The cost is that a run whose values happen to be unaffected is refused as well.
 
+A model later found that the rule missed a member below a JSON key with dots. It now covers JSON lines with a name of two or more dots.
+
 **Test:** `tests/released/test_changed_readers.py`

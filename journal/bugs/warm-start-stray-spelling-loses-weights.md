@@ -18,5 +18,5 @@ and `1.1` on the next, so the attempt was dropped.
 
 **Test:** `tests/data/features/test_inherited_notations.py::test_stray_spelling_does_not_change_a_hash`.
 
-For the open case, `test_versions_are_distinct_after_a_night_with_only_the_padded_one` in
-`tests/data/features/test_inherited_notations.py` is expected to fail.
+Such a night is now refused until `data.spellings` decides: `test_versions_are_distinct_after_a_night_with_only_the_padded_one`
+in the same file.

@@ -257,6 +257,18 @@ def test_the_only_selected_day_may_have_little_traffic():
     join_streams(select_events(streams, (is_sampled | ~is_second_day)[streams.event_ids]))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="too few matches remain")
+def test_lost_interval_with_almost_all_events_is_refused():
+    random = np.random.default_rng(0)
+    times = np.append(random.uniform(0, DAY, 1000), 3600 * random.uniform(10, 16, 20_000))
+    ids = np.flatnonzero(random.random(len(times)) < 0.02)
+    event_times = times[ids] + random.exponential(40, len(ids))
+    streams = Streams(times, np.ones(len(times), bool), ids, event_times, 2000, DAY)
+    join_streams(streams)
+    with pytest.raises(InvalidInputError, match="is missing the events"):
+        join_streams(lose_events(streams, 10 * 3600, 16 * 3600, "removed"))
+
+
 @pytest.mark.parametrize("hours", [(30, 30.5), (0, 48)])
 def test_a_chain_needs_only_the_events_of_its_new_rows(hours):
     chain = {"trained_file_count": 1, "trained_end_time": START_TIME + 2 * DAY * 10**6}
@@ -302,6 +314,16 @@ def test_rows_with_truncated_times_may_end_early(unit):
     )
     with pytest.raises(InvalidInputError, match="is missing the events from 2026-03-02 to"):
         join_streams(lose_events(streams, DAY, DAY + unit, "removed"))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the day's rows have no hours")
+def test_dated_rows_may_end_early_on_a_day_with_half_the_rate():
+    streams = generate_steady_streams()._replace(window=DAY + 3600)
+    days = streams.row_times // DAY
+    is_served = (days != 1) | (streams.row_times < 1.6 * DAY)
+    has_event = is_served & ((days != 1) | (np.arange(len(days)) % 2 == 0))
+    streams = select_events(streams, has_event[streams.event_ids])
+    join_streams(streams._replace(row_times=days * DAY, is_selected=is_served))
 
 
 def test_an_empty_part_beside_other_files_declares_nothing():

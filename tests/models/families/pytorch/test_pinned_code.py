@@ -229,6 +229,16 @@ def test_patch_of_pytorch_does_not_reach_another_run(tmp_path, statement):
     assert scatterfit.train_reference(create_job(tmp_path, "dcn")).model_digest == expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="torch.special is not recorded")
+def test_patch_outside_the_recorded_namespaces_is_undone(tmp_path, monkeypatch):
+    original = torch.special.expit
+    monkeypatch.setattr(torch.special, "expit", original)  # Restores it after the test.
+    job = create_job(tmp_path)
+    edit_module(tmp_path, "\nROW_", "\ntorch.special.expit = lambda x: x.tanh()\nROW_")
+    scatterfit.train_reference(job)
+    assert torch.special.expit is original
+
+
 def test_concurrent_imports_get_the_module_of_their_own_directory(tmp_path):
     directories = [tmp_path / str(index) for index in range(4)]
     for index, directory in enumerate(directories):

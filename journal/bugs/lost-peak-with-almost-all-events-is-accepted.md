@@ -1,0 +1,13 @@
+# The join accepts a lost interval that held almost all events
+
+**Found by:** a model that fuzzed whole jobs on raw streams.
+
+**Symptom:** A day had 1,000 rows, and a peak of 20,000 within six hours. After the loss of the peak's events, 10 to 20 of about 400
+remained, and the join accepted them. With about 40 remaining events, it refused two of three losses, and with 150 all three (simulated).
+
+**Cause:** A refusal needs 20 usual and 30 missing matches, and both estimates come from the remaining events.
+
+**Status:** open. The rest equals a complete stream with a low rate, or one whose peak is a bot's.
+[One attempt](late-events-hide-the-only-lost-day.md) refused only one of four such losses.
+
+**Test:** `test_lost_interval_with_almost_all_events_is_refused` in `tests/data/join/test_lost_events.py` is expected to fail.
