@@ -47,6 +47,8 @@ class Submission(msgspec.Struct, frozen=True):
 
 class SubmissionError(msgspec.Struct, frozen=True):
     message: str
+    awaited_series: tuple[str, ...] = ()
+    """If the date waits for partitions, their `Partition.series`."""
 
 
 class SubmissionKeys:

@@ -259,6 +259,20 @@ def test_wait_for_a_partition_ends_only_if_few_runs_had_it(keys, run_count):
             scheduled.run_date(get_date(day + 1))
 
 
+def test_source_that_is_late_is_awaited_after_the_wait_for_another_has_ended():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    for day in range(5):
+        for source in ["web", "app", "old"] if day < 2 else ["web", "app"]:
+            write_hours([24 * day], f"logs/dt=%Y-%m-%d/source={source}/part", ord(source[0]))
+    for day in (1, 2):
+        scheduled.train_date(get_date(day))
+    for day in (3, 4):
+        with pytest.raises(InvalidInputError, match="source=old"):
+            scheduled.submit_date(get_date(day))
+    path = Path(f"logs/dt={get_date(4)}/source=web/part")
+    assert_waits_only_without(scheduled, get_date(5), path)
+
+
 def test_daily_file_beside_24_hours_is_awaited():
     scheduled = ScheduledJob(train="logs/dt={date-1}")
     write_hours(range(48))

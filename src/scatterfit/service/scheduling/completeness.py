@@ -47,9 +47,14 @@ MAX_MISSED_DATE_COUNT = 2
 MAX_MISSED_TIME = datetime.timedelta(hours=6)
 """What only a few runs had is a guess, so that wait ends after both those dates and this time."""
 WEEK = datetime.timedelta(weeks=1)
-WAIT_CAUSE = "missing partitions that the last runs had"
 EARLIEST_DAY_END = 10 * MICROSECONDS_PER_HOUR
 """The UTC time of day at which that date ends in the first time zone, UTC+14."""
+
+
+class MissingPartitionsError(InvalidInputError):
+    """The date waits for partitions of `series`."""
+
+    series: tuple[str, ...] = ()
 
 
 async def check_input_complete(connection: Connection, template: Job, date: RunDate) -> None:
@@ -63,11 +68,13 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
     if config.wait_for_partitions and (
         missing := await _find_missing_partitions(connection, template, job, listing)
     ):
-        raise InvalidInputError(
-            f"waiting for {len(missing)} {WAIT_CAUSE} for their "
+        error = MissingPartitionsError(
+            f"waiting for {len(missing)} missing partitions that the last runs had for their "
             f"dates: {_join_names([part.describe() for part in missing])}. If they will not "
             "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
         )
+        error.series = tuple(sorted({part.series for part in missing}))
+        raise error
     if config.wait_for:
         files = [file for pattern in listing for file, _ in _select_files(job, pattern, listing)]
         await _check_markers(connection.client, config.wait_for, files)
@@ -81,11 +88,11 @@ async def _find_missing_partitions(
     assert date is not None and job.schedule is not None
     earlier = await _read_earlier_runs(connection, template, job)
     has_runs = bool(earlier)
-    # Only runs show how late the logs usually are, so at most one date waits without them.
+    # Only runs show how late the logs usually are, so a series delays one date without them.
     date_count = max(MAX_MISSED_DATE_COUNT, MAX_MISSED_TIME // job.schedule.interval)
-    is_guess = len(earlier) < RECENT_MODEL_COUNT
-    if is_guess and await _has_waited_in_vain(connection, job, date_count if has_runs else 1):
-        return []
+    waived_series: set[str] = set()
+    if len(earlier) < RECENT_MODEL_COUNT:
+        waived_series = await _read_missed_series(connection, job, date_count if has_runs else 1)
     earlier = earlier or await _list_earlier_dates(client, template, date, listing)
     history: set[Partition] = set()
     if has_runs and len(earlier) == 1:  # Two dates cannot tell new regions from export ids.
@@ -98,26 +105,29 @@ async def _find_missing_partitions(
     for offset in (factor * period for period in periods for factor in (1, 1.5, 2)):
         past_date = date - offset // job.schedule.interval * job.schedule.interval
         history |= await _list_dated_partitions(client, load_job(template, past_date))
-    return await _remove_future_hours(client, template, date, list_awaited(history, periods))
+    missing = [part for part in list_awaited(history, periods) if part.series not in waived_series]
+    return await _remove_future_hours(client, template, date, missing)
 
 
-async def _has_waited_in_vain(connection: Connection, job: Job, date_count: int) -> bool:
-    """Return whether each of the `date_count` dates before that of `job` has missed partitions.
+async def _read_missed_series(connection: Connection, job: Job, date_count: int) -> set[str]:
+    """Return the series for which each of the `date_count` dates before `job` has waited in vain.
 
     The error of a date stays after a later attempt has succeeded.
     """
     assert job.run_date is not None and job.schedule is not None
     client = connection.client
+    series = []
     for count in range(1, date_count + 1):
         date = job.run_date - count * job.schedule.interval
         keys = SubmissionKeys(connection.buckets[0], job.name, date)
         try:
             error = await read_record(client, keys.error, SubmissionError)
         except CorruptObjectError:
-            return False
-        if not (error and WAIT_CAUSE in error.message) or await client.head(keys.started_marker):
-            return False
-    return True
+            return set()
+        if not (error and error.awaited_series) or await client.head(keys.started_marker):
+            return set()
+        series.append(set(error.awaited_series))
+    return set.intersection(*series)
 
 
 async def _list_dated_partitions(client: StoreClient, job: Job) -> set[Partition]:

@@ -22,7 +22,7 @@ from scatterfit.protocol.records import (
 )
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection
-from scatterfit.service.scheduling.completeness import check_input_complete
+from scatterfit.service.scheduling.completeness import MissingPartitionsError, check_input_complete
 from scatterfit.service.scheduling.history import find_superseding_run
 from scatterfit.service.submission.preparation import prepare_spec
 from scatterfit.service.submission.start import activate_run, store_run
@@ -52,7 +52,8 @@ async def submit_scheduled_job(connection: Connection, name: str, date: datetime
         )
         await activate_run(connection.platform.create_launcher(), run)
     except ScatterfitError as error:
-        await client.put(keys.error, encode_record(SubmissionError(str(error))))
+        series = error.series if isinstance(error, MissingPartitionsError) else ()
+        await client.put(keys.error, encode_record(SubmissionError(str(error), series)))
         raise
     await client.create(keys.started_marker, b"")
     return run_id
