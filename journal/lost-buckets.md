@@ -50,5 +50,7 @@ so after it is emptied a late worker wins a key whose mirror has other bytes. Ea
 consult two buckets, and `prune` and the sweep would have to delete in both without reviving an object. A store with one bucket
 has no fix at all. Until then, `resume` computes the versions again after the loss of any bucket but the first.
 
-Schedules are not mirrored. They are overwritten and deleted, so the union of two buckets could revive a removed one.
-`schedules --check` fails if none is left.
+## Schedules
+
+Schedules are overwritten and removed, so the union of two buckets could revive a removed one. Their mirror therefore has
+[revisions](bugs/emptied-bucket-deletes-schedules.md).

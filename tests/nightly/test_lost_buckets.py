@@ -295,7 +295,6 @@ def test_committed_version_of_a_run_is_readable_after_one_bucket_is_emptied(buck
     assert asyncio.run(empty_bucket_and_read_slices()) == [b"parameters"] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="schedules have no mirror")
 def test_schedule_exists_after_the_first_bucket_is_emptied():
     platform = IdlePlatform()
     platform.buckets = Deployment(2).buckets

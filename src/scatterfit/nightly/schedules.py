@@ -8,14 +8,23 @@ import msgspec
 from scatterfit.config.job import NAME_PATTERN, Job
 from scatterfit.config.nightly import RunDate, ScheduleConfig, join_date, parse_date, split_date
 from scatterfit.nightly.registry import check_job_name
-from scatterfit.protocol.records import encode_record, read_record
+from scatterfit.protocol.backups import StoredRecord, read_copy
+from scatterfit.protocol.records import decode_record
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
 SCHEDULE_PREFIX = "schedules/"
 
 
-class Schedule(msgspec.Struct, frozen=True):
+class ScheduleRevision(msgspec.Struct, frozen=True, kw_only=True):
+    """The fields that order the records of a name. The record of a removal has no others."""
+
+    revision: int = 0
+    """Increases with each write. 0 in the schedules of earlier releases."""
+    is_removed: bool = False
+
+
+class Schedule(ScheduleRevision, frozen=True):
     job: Job
     """The job with its date templates."""
     first_date: datetime.date
@@ -76,12 +85,15 @@ def get_schedule_location(bucket: str, name: str) -> Location:
     return Location(bucket, SCHEDULE_PREFIX + check_job_name(name))
 
 
-async def write_schedule(client: StoreClient, bucket: str, schedule: Schedule) -> None:
-    await client.put(get_schedule_location(bucket, schedule.job.name), encode_record(schedule))
+def decode_schedule(stored: StoredRecord[ScheduleRevision] | None, key: str) -> Schedule | None:
+    if stored is None or stored.record.is_removed:
+        return None
+    return decode_record(stored.data, Schedule, key)[0]
 
 
 async def read_schedule(client: StoreClient, bucket: str, name: str) -> Schedule | None:
-    return await read_record(client, get_schedule_location(bucket, name), Schedule)
+    location = get_schedule_location(bucket, name)
+    return decode_schedule(await read_copy(client, location, ScheduleRevision), location.key)
 
 
 async def list_submitted_dates(client: StoreClient, bucket: str, name: str) -> set[RunDate]:
@@ -90,7 +102,9 @@ async def list_submitted_dates(client: StoreClient, bucket: str, name: str) -> s
     return {parse_date(info.key.split("/")[2]) for info in listing}
 
 
-async def list_schedule_names(client: StoreClient, bucket: str) -> list[str]:
-    listing = await client.list_objects(Location(bucket, SCHEDULE_PREFIX))
-    names = (info.key.removeprefix(SCHEDULE_PREFIX) for info in listing)
+async def list_schedule_names(
+    client: StoreClient, bucket: str, prefix: str = SCHEDULE_PREFIX
+) -> list[str]:
+    listing = await client.list_objects(Location(bucket, prefix))
+    names = (info.key.removeprefix(prefix) for info in listing)
     return [name for name in names if re.match(NAME_PATTERN, name)]

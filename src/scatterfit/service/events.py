@@ -21,7 +21,12 @@ from scatterfit.core.concurrency import gather
 from scatterfit.errors import ScatterfitError, StoreError
 from scatterfit.fleet.watchdog import check_active_runs, list_active_runs
 from scatterfit.nightly.attempts import claim_attempt
-from scatterfit.nightly.schedules import SubmissionKeys, list_schedule_names, read_schedule
+from scatterfit.nightly.schedule_mirror import (
+    list_mirrored_names,
+    synchronize_marker,
+    synchronize_schedule,
+)
+from scatterfit.nightly.schedules import SubmissionKeys, read_schedule
 from scatterfit.nightly.verdicts import read_promotion
 from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
 from scatterfit.protocol.control import find_last_control_record
@@ -78,6 +83,8 @@ async def handle_action(
 
         date = join_date(action.date, action.hour)
         run_id = await submit_scheduled_job(connection, action.name, date)
+        marker = SubmissionKeys(connection.buckets[0], action.name, date).started_marker
+        await synchronize_marker(connection.client, connection.buckets, marker)
         return f"the run of {action.name} for {format_date(date)} is {run_id}"
     if isinstance(action, Promote):
         from scatterfit.service.runs.promotion import repair_and_promote
@@ -143,18 +150,27 @@ async def check_store(connection: Connection, now: float) -> None:
             return error
         return None
 
+    async def run_checks(*checks: Awaitable[None]) -> None:
+        for error in filter(None, await gather(map(capture_error, checks))):
+            raise error
+
+    async def check_schedule(name: str) -> None:
+        await synchronize_schedule(client, buckets, name)
+        await run_checks(
+            request_submission(connection, name, now), log_outcomes(connection, name, now)
+        )
+
+    async def check_schedules() -> None:
+        await run_checks(*map(check_schedule, await list_mirrored_names(client, buckets)))
+
     client = connection.client
     buckets = connection.buckets
-    names = await list_schedule_names(client, buckets[0])
     run_ids = await list_active_runs(client, buckets)
-    checks = [
+    await run_checks(
         check_active_runs(connection.platform.create_launcher(), client, buckets),
-        *map(partial(request_submission, connection, now=now), names),
-        *map(partial(log_outcomes, connection, now=now), names),
+        check_schedules(),
         *map(partial(request_promotion, connection, now=now), run_ids),
-    ]
-    for error in filter(None, await gather(map(capture_error, checks))):
-        raise error
+    )
 
 
 async def request_submission(connection: Connection, name: str, now: float) -> None:
@@ -165,6 +181,7 @@ async def request_submission(connection: Connection, name: str, now: float) -> N
     if schedule is None or (date := schedule.get_due_date(now)) is None:
         return
     keys = SubmissionKeys(bucket, name, date)
+    await synchronize_marker(client, connection.buckets, keys.started_marker)
     if await client.head(keys.started_marker):
         return
     if await claim_attempt(client, keys.attempt_prefix, now, MAX_SUBMISSION_RETRY_SECONDS):

@@ -4,6 +4,7 @@ import datetime
 import logging
 import os
 import time
+from contextlib import suppress
 
 from scatterfit.config.job import JobSource, list_input_patterns, load_job, load_job_template
 from scatterfit.config.nightly import get_instant, split_date
@@ -14,14 +15,13 @@ from scatterfit.nightly.manual_entries import promote_manually, roll_back_regist
 from scatterfit.nightly.model_pins import open_retained_model
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.retention import add_model_settings, apply_retention
-from scatterfit.nightly.schedules import (
-    Schedule,
-    get_schedule_location,
-    list_schedule_names,
-    list_submitted_dates,
-    read_schedule,
-    write_schedule,
+from scatterfit.nightly.schedule_mirror import (
+    list_mirrored_names,
+    read_latest_schedule,
+    synchronize_schedule,
+    write_revision,
 )
+from scatterfit.nightly.schedules import Schedule, list_submitted_dates
 from scatterfit.platforms.local.external import ExternalStorePlatform
 from scatterfit.platforms.selection import PlatformSource, find_platform
 from scatterfit.protocol.model_copies import read_model
@@ -63,7 +63,7 @@ def schedule(
         client = connection.client
         bucket = connection.buckets[0]
         try:
-            previous = await read_schedule(client, bucket, template.name)
+            previous = await read_latest_schedule(client, connection.buckets, template.name)
             default_date = next_date
             if previous and previous.config.interval == interval:
                 default_date = previous.get_first_date()
@@ -74,7 +74,7 @@ def schedule(
             )
         day, hour = split_date(first_date or default_date)
         stored = Schedule(template, day, bool(template.data.quoting), hour)
-        await write_schedule(client, bucket, stored)
+        await write_revision(client, connection.buckets, template.name, stored, time.time())
         return await describe_schedule(connection, stored, time.time())
 
     if find_platform(platform, template) is None:
@@ -92,10 +92,13 @@ def unschedule(name: str, *, platform: PlatformSource = None) -> None:
     """Remove the schedule of the job `name`. Its runs and its registry stay."""
 
     async def delete_schedule(connection: Connection) -> None:
-        location = get_schedule_location(connection.buckets[0], name)
-        if await connection.client.head(location) is None:
-            raise InvalidJobError(f"job {name} has no schedule")
-        await connection.client.delete([location])
+        client = connection.client
+        with suppress(CorruptObjectError):
+            if await read_latest_schedule(client, connection.buckets, name) is None:
+                # An interrupted removal may have reached only the first bucket.
+                await synchronize_schedule(client, connection.buckets, name)
+                raise InvalidJobError(f"job {name} has no schedule")
+        await write_revision(client, connection.buckets, name, None, time.time())
 
     with open_connection(platform) as connection:
         run_coroutine(delete_schedule(connection))
@@ -106,13 +109,12 @@ def list_schedules(*, platform: PlatformSource = None) -> list[ScheduleStatus]:
 
     async def describe_schedules(connection: Connection) -> list[ScheduleStatus]:
         client = connection.client
-        bucket = connection.buckets[0]
         statuses = []
         with confirm_listings():
-            names = await list_schedule_names(client, bucket)
+            names = await list_mirrored_names(client, connection.buckets)
         for name in names:
             try:
-                if stored := await read_schedule(client, bucket, name):
+                if stored := await read_latest_schedule(client, connection.buckets, name):
                     statuses.append(await describe_schedule(connection, stored, time.time()))
             except CorruptObjectError as error:
                 statuses.append(ScheduleStatus(name=name, error=str(error)))

@@ -1,0 +1,145 @@
+"""Mirrors schedules and their start markers in the second bucket, so that either may be lost.
+
+A schedule is overwritten, so each write has a revision, and a removal is a write too. The copy with
+the higher revision counts. The watchdog synchronizes both copies, and then uses the first bucket's.
+"""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
+
+from msgspec.structs import replace
+
+from scatterfit.core.concurrency import gather
+from scatterfit.errors import BucketNotFoundError, CorruptObjectError, StoreError
+from scatterfit.nightly.schedules import (
+    SCHEDULE_PREFIX,
+    Schedule,
+    ScheduleRevision,
+    decode_schedule,
+    get_schedule_location,
+    list_schedule_names,
+)
+from scatterfit.protocol.backups import StoredRecord, read_copy
+from scatterfit.protocol.records import encode_record
+from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
+
+MIRROR_TIMEOUT_SECONDS = 10.0
+
+Copy = StoredRecord[ScheduleRevision]
+
+_logger = logging.getLogger(__name__)
+
+
+def _list_locations(buckets: Sequence[str], key: str) -> list[Location]:
+    """A mirror's key names the first bucket, because stores may share their second bucket."""
+    mirror_key = key.replace("/", f"/_mirror/{buckets[0]}/", 1)
+    return list(map(Location, buckets, (key, mirror_key)))
+
+
+def _list_schedule_locations(buckets: Sequence[str], name: str) -> list[Location]:
+    return _list_locations(buckets, get_schedule_location(buckets[0], name).key)
+
+
+@asynccontextmanager
+async def _tolerate_outage() -> AsyncIterator[None]:
+    """Leave the block after a `StoreError` or `MIRROR_TIMEOUT_SECONDS`, and log a warning."""
+    try:
+        async with asyncio.timeout(MIRROR_TIMEOUT_SECONDS):
+            yield
+    except (StoreError, TimeoutError) as error:
+        _logger.warning("note: the mirror of the schedules is skipped: %s", str(error) or "timeout")
+
+
+async def _read_copies(
+    client: StoreClient, locations: Sequence[Location]
+) -> dict[Location, Copy | None]:
+    """Return the copies of the buckets that answer, with None for a missing or corrupt one.
+
+    Raises `CorruptObjectError` if a copy is corrupt and none is intact.
+    """
+    copies: dict[Location, Copy | None] = {}
+    errors = []
+
+    async def add_copy(location: Location) -> None:
+        try:
+            copies[location] = await read_copy(client, location, ScheduleRevision)
+        except CorruptObjectError as error:
+            copies[location] = None
+            errors.append(error)
+
+    await add_copy(locations[0])
+    for location in locations[1:]:
+        async with _tolerate_outage():
+            await add_copy(location)
+    if errors and not any(copies.values()):
+        raise errors[0]
+    return copies
+
+
+def _select_latest(copies: dict[Location, Copy | None]) -> Copy | None:
+    """Of equal revisions, that of the first bucket counts."""
+    return max(filter(None, copies.values()), key=lambda copy: copy.record.revision, default=None)
+
+
+async def read_latest_schedule(
+    client: StoreClient, buckets: Sequence[str], name: str
+) -> Schedule | None:
+    locations = _list_schedule_locations(buckets, name)
+    return decode_schedule(_select_latest(await _read_copies(client, locations)), locations[0].key)
+
+
+async def list_mirrored_names(client: StoreClient, buckets: Sequence[str]) -> list[str]:
+    """Return the names that have a record in either bucket, including removed schedules."""
+    names = set(await list_schedule_names(client, buckets[0]))
+    for mirror in _list_locations(buckets, SCHEDULE_PREFIX)[1:]:
+        async with _tolerate_outage():
+            names.update(await list_schedule_names(client, mirror.bucket, mirror.key))
+    return sorted(names)
+
+
+async def write_revision(
+    client: StoreClient, buckets: Sequence[str], name: str, schedule: Schedule | None, now: float
+) -> None:
+    """Replace the schedule in both buckets. None removes it."""
+    locations = _list_schedule_locations(buckets, name)
+    revision = int(now * 1000)  # The time orders this write after a copy that cannot be read.
+    with suppress(CorruptObjectError):
+        if latest := _select_latest(await _read_copies(client, locations)):
+            revision = max(revision, latest.record.revision + 1)
+    record = replace(schedule or ScheduleRevision(is_removed=True), revision=revision)
+    await client.put(locations[0], encode_record(record))
+    for location in locations[1:]:
+        with suppress(BucketNotFoundError):
+            await client.put(location, encode_record(record))
+
+
+async def synchronize_schedule(client: StoreClient, buckets: Sequence[str], name: str) -> None:
+    """Overwrite a missing, corrupt or outdated copy of the schedule with the other one."""
+    if len(buckets) == 1:
+        return
+    copies = await _read_copies(client, _list_schedule_locations(buckets, name))
+    if (latest := _select_latest(copies)) is None:
+        return
+    for location, copy in copies.items():
+        if copy is not None and copy.data == latest.data:
+            continue
+        if location.bucket == buckets[0]:
+            await client.put(location, latest.data)
+        else:
+            async with _tolerate_outage():
+                await client.put(location, latest.data)
+
+
+async def synchronize_marker(client: StoreClient, buckets: Sequence[str], marker: Location) -> None:
+    """Create the empty `marker` in both buckets if either has it."""
+    if len(buckets) == 1:
+        return
+    locations = _list_locations(buckets, marker.key)
+    async with _tolerate_outage():
+        infos = await gather(map(client.head, locations))
+        missing = [location for location, info in zip(locations, infos, strict=True) if not info]
+        if len(missing) == 1:
+            await client.create(missing[0], b"")

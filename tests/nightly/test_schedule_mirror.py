@@ -1,0 +1,147 @@
+"""Schedules after one of two buckets is emptied, restored to an older state, or unavailable."""
+
+import asyncio
+import datetime
+import time
+from contextlib import suppress
+from random import Random
+
+import msgspec
+import pytest
+
+import scatterfit
+from scatterfit.errors import InvalidJobError, StoreError
+from scatterfit.nightly import schedule_mirror
+from scatterfit.nightly.schedules import get_schedule_location, read_schedule
+from scatterfit.protocol.records import encode_record
+from scatterfit.service import events
+from scatterfit.service.connection import open_connection
+from scatterfit.service.scheduling import submission
+from tests.nightly.idle_nights import IdlePlatform, create_job
+from tests.nightly.test_lost_buckets import SnapshotStore
+
+FIRST_DATE = datetime.date(2024, 1, 1)
+
+
+class SchedulePlatform(IdlePlatform):
+    def __init__(self, buckets=("first", "second"), store=None):
+        super().__init__()
+        self.buckets = buckets
+        self.store = store or SnapshotStore()
+        self.actions = []
+
+    async def invoke_action(self, action, *arguments):
+        self.actions.append(action)
+
+    def schedule_job(self, name="clicks", time_of_day="02:00", first_date=FIRST_DATE):
+        job = create_job() | {"name": name, "schedule": {"time": time_of_day}}
+        scatterfit.schedule(job, first_date=first_date, platform=self)
+
+    def list_times(self):
+        return {status.name: status.time for status in scatterfit.list_schedules(platform=self)}
+
+    def run_watchdog(self):
+        """Return the names of the schedules whose submission the watchdog invokes."""
+        self.actions = []
+        with open_connection(self) as connection:
+            asyncio.run(events.check_store(connection, time.time()))
+        return [action.name for action in self.actions]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_last_write_survives_repeated_losses_of_one_bucket(seed, monkeypatch):
+    random = Random(seed)
+    platform = SchedulePlatform()
+    snapshots = [{}]
+    expected = {}
+    now = time.time()
+    for step in range(20):
+        client_time = now + random.uniform(-3600, 3600)
+        monkeypatch.setattr(time, "time", lambda client_time=client_time: client_time)
+        name = random.choice(["clicks", "views"])
+        if name in expected and random.random() < 0.5:
+            scatterfit.unschedule(name, platform=platform)
+            del expected[name]
+        else:
+            expected[name] = f"02:{step:02}"
+            platform.schedule_job(name, expected[name], datetime.date(2100, 1, 1))
+        snapshots.append(dict(platform.store.objects))
+        for bucket in random.sample(platform.buckets, 2):
+            platform.store.restore_bucket(bucket, random.choice(snapshots))
+            assert platform.list_times() == expected
+            platform.run_watchdog()
+
+
+@pytest.mark.parametrize("bucket", ["first", "second"])
+def test_removed_schedule_is_not_submitted_after_a_restore(bucket):
+    platform = SchedulePlatform()
+    platform.schedule_job("clicks")
+    platform.schedule_job("views")
+    snapshot = dict(platform.store.objects)
+    scatterfit.unschedule("views", platform=platform)
+    platform.store.restore_bucket(bucket, snapshot)
+    assert platform.run_watchdog() == ["clicks"]
+    with pytest.raises(InvalidJobError, match="has no schedule"):
+        scatterfit.unschedule("views", platform=platform)
+
+
+def test_watchdog_mirrors_a_schedule_without_a_revision():
+    platform = SchedulePlatform(("first",))
+    platform.schedule_job()
+    with open_connection(platform) as connection:
+        schedule = asyncio.run(read_schedule(connection.client, "first", "clicks"))
+    fields = {"job": schedule.job, "first_date": schedule.first_date}
+    data = encode_record(msgspec.defstruct("ReleasedSchedule", list(fields))(**fields))
+    asyncio.run(platform.store.put(get_schedule_location("first", "clicks"), data))
+    platform.buckets = ("first", "second")
+    platform.run_watchdog()
+    platform.store.restore_bucket("first", {})
+    assert platform.run_watchdog() == ["clicks"]
+
+
+def test_started_date_is_not_submitted_again(monkeypatch):
+    async def create_started_marker(connection, name, date):
+        await connection.client.create(
+            events.SubmissionKeys("first", name, date).started_marker, b""
+        )
+
+    monkeypatch.setattr(submission, "submit_scheduled_job", create_started_marker)
+    platform = SchedulePlatform()
+    platform.schedule_job()
+    platform.run_watchdog()
+    with open_connection(platform) as connection:
+        asyncio.run(events.handle_action(connection, *platform.actions))
+    platform.store.restore_bucket("first", {})
+    assert platform.run_watchdog() == []
+    assert platform.list_times() == {"clicks": "02:00"}
+
+
+@pytest.mark.parametrize("buckets", [("other", "second"), ("second", "other")])
+def test_store_that_shares_the_second_bucket_adopts_no_schedule(buckets):
+    platform = SchedulePlatform()
+    platform.schedule_job()
+    other = SchedulePlatform(buckets, platform.store)
+    assert (other.list_times(), other.run_watchdog()) == ({}, [])
+
+
+@pytest.mark.parametrize("is_hanging", [False, True])
+def test_watchdog_submits_while_the_second_bucket_is_unavailable(is_hanging, monkeypatch):
+    platform = SchedulePlatform()
+    platform.schedule_job()
+
+    def wrap_method(method):
+        async def send_request(location, *arguments):
+            if location.bucket == "second":
+                if is_hanging and location.key.startswith(("schedules/", "submissions/")):
+                    await asyncio.Event().wait()
+                raise StoreError("the bucket is unavailable")
+            return await method(location, *arguments)
+
+        return send_request
+
+    monkeypatch.setattr(schedule_mirror, "MIRROR_TIMEOUT_SECONDS", 0.01)
+    for name in ("get", "head", "put", "create", "list_objects"):
+        monkeypatch.setattr(platform.store, name, wrap_method(getattr(platform.store, name)))
+    with suppress(StoreError):  # The log of outcomes needs the registry's mirror.
+        platform.run_watchdog()
+    assert [action.name for action in platform.actions] == ["clicks"]
