@@ -79,7 +79,7 @@ async def delete_expired_runs(
     async def delete_if_expired(run_id: str) -> None:
         spec = await _read_spec(client, buckets, run_id)
         is_own = run_id in promoted_ids or (spec is not None and spec.job.registry is not None)
-        if is_own and await expire_model(client, buckets[0], run_id, last_number):
+        if is_own and await expire_model(client, buckets[0], run_id, last_number, promoted_ids):
             all_buckets = dict.fromkeys([*buckets, *(spec.buckets if spec else ())])
             await _delete_run(client, list(all_buckets), run_id)
 

@@ -9,6 +9,7 @@ from scatterfit.config.platform import check_function_exists
 from scatterfit.errors import InvalidJobError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.nightly.missing_entries import restore_missing_entries
+from scatterfit.nightly.model_pins import open_retained_model, pin_base
 from scatterfit.planner.choice import list_larger_memory_sizes
 from scatterfit.planner.limits import list_refusals
 from scatterfit.planner.measurements import apply_stored_measurements
@@ -63,10 +64,14 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     while True:
         run_id = create_run_id(job)
         keys = KeyLayout(run_id, connection.buckets[:bucket_count])
+        if job.warm_start_run is not None:
+            await pin_base(connection.client, connection.buckets, job.warm_start_run, run_id)
         if copies := await upload_inputs(connection, keys, inputs):
             break
     if connection.platform.shares_client_disk:
         fill_kernel_cache(job.model)
+    if job.warm_start_run is not None:  # A pause can exceed `BASE_PIN_SECONDS`.
+        await open_retained_model(connection.client, connection.buckets, job.warm_start_run)
     if base_chain is not None:
         await create_both_copies(
             connection.create_billed_client(run_id), keys.chain_copies, base_chain
