@@ -91,3 +91,16 @@ def test_writes_to_a_restored_directory_do_not_overtake_the_lost_revision(tmp_pa
     monkeypatch.setattr("scatterfit.emulator.store.witnesses.fetch_report", lambda *_: True)
     asyncio.run(write_after_restore())
     assert read_revisions(tmp_path).history == []
+
+
+def test_machine_stops_if_its_directory_is_restored_while_its_peer_is_down(tmp_path, monkeypatch):
+    (tmp_path / "staging").mkdir()
+    check = RevisionCheck(tmp_path, ("a",), {"b": "peer"}, generate_credentials())
+    monkeypatch.setattr(check, "_fetch_peer", lambda _: None)
+    add_revision(tmp_path, check.identity.start_id)
+    backup = (tmp_path / "revisions.json").read_bytes()
+    add_revision(tmp_path, check.identity.start_id)
+    asyncio.run(check.check_directory())
+    (tmp_path / "revisions.json").write_bytes(backup)
+    with pytest.raises(EmulatorError, match="lacks writes of its running server"):
+        asyncio.run(check.check_directory())

@@ -67,3 +67,12 @@ def test_no_record_of_a_run_precedes_its_active_marker():
     ]
     later_keys = keys[keys.index("active/run/0000") :]
     assert {"index/run", "runs/run/control/0000.json"} <= set(later_keys)
+
+
+def test_control_record_follows_the_index_marker():
+    fault = Fault("internal_error", "index/run", ("create",), max_count=3)
+    requests = simulate(replace(ONE_LEVEL, faults=(fault,))).history.requests
+    keys = [
+        request.key for request in requests if request.method == "create" and request.status == 200
+    ]
+    assert keys.index("index/run") < keys.index("runs/run/control/0000.json")

@@ -1,13 +1,18 @@
 """A job on raw streams is inspected like its joined logs."""
 
 import asyncio
+from types import SimpleNamespace
+from unittest.mock import Mock
 
+import msgspec
 import pandas as pd
 import pytest
 
 import scatterfit
+from scatterfit.data.join import joined_source, local
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.service.submission import joining
 from scatterfit.service.submission.freezing import freeze_inputs
 from tests.jobs import INSTANT_EMULATOR
 from tests.platforms.test_toy_platform import ToyPlatform
@@ -53,6 +58,23 @@ def test_streams_give_the_model_of_their_joined_logs(labelling, holdout):
     assert result.metrics.log_loss == pytest.approx(expected.metrics.log_loss, rel=0.005)
     assert result.round_count == expected.round_count  # A restart would double it.
     assert result.model_digest == expected.model_digest or labelling != "joined"
+
+
+@pytest.mark.parametrize(("max_file_count", "is_joined"), [(40, True), (10, False)])
+def test_work_of_the_client_is_bounded_for_many_small_files(
+    tmp_path, monkeypatch, max_file_count, is_joined
+):
+    for index in range(30):
+        IMPRESSIONS[index::30].to_parquet(tmp_path / f"part-{index}.parquet")
+    monkeypatch.setattr(joining, "MAX_LOCAL_FILE_COUNT", max_file_count)
+    monkeypatch.setattr(local, "run_join", run_join := Mock(wraps=local.run_join))
+    decoder = Mock(wraps=msgspec.msgpack)
+    monkeypatch.setattr(joined_source, "msgspec", SimpleNamespace(msgpack=decoder))
+    result = train_streams(str(tmp_path), **RANGES)
+    assert run_join.call_count == 1 + is_joined
+    assert decoder.decode.call_count < 30
+    expected = train_streams(ROWS, {}, row_id=None, **RANGES)
+    assert result.labels["clicked"].positive_count == expected.labels["clicked"].positive_count
 
 
 @pytest.mark.parametrize("suffix", ["frame", "csv", "jsonl"])

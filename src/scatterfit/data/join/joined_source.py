@@ -46,7 +46,9 @@ class JoinedSource(LabellingSource):
         self._config = config
         self._file_indices = {file.name: index for index, file in enumerate(join.rows.files)}
         self._offsets = [0, *accumulate(file.size for file in join.rows.files)]
-        self._read_cached_answer = lru_cache(CACHED_ANSWER_COUNT)(read_answer)
+        self._read_cached_answer = lru_cache(CACHED_ANSWER_COUNT)(
+            lambda index: msgspec.msgpack.decode(read_answer(index), type=dict[int, memoryview])
+        )
         self._locks = [threading.Lock() for _ in counts.source_ends]
 
     def get_exact_cutoffs(self) -> dict[str, int]:
@@ -78,7 +80,8 @@ class JoinedSource(LabellingSource):
 
         return MappedCursor(cursor, apply_answers)
 
-    def _read_answer(self, source_index: int) -> Buffer:
+    def _read_answer(self, source_index: int) -> dict[int, memoryview]:
+        """Return the encoded entries by file index."""
         with self._locks[source_index]:
             return self._read_cached_answer(source_index)
 
@@ -88,7 +91,7 @@ class JoinedSource(LabellingSource):
 
         from scatterfit.data.join.record_kernels import decode_entries
 
-        files = msgspec.msgpack.decode(self._read_answer(source_index), type=dict[int, memoryview])
+        files = self._read_answer(source_index)
         data = np.frombuffer(bytes(files.get(file_index, b"")), np.uint8)
         return decode_entries(data, 1 + len(self._config.label_names))
 

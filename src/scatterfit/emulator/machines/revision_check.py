@@ -48,6 +48,8 @@ class RevisionCheck:
         self._confirmations: dict[str, Revisions] = {}
         """By URL, the last answer in which a peer has confirmed the directory."""
         self._modification_times: list[int] | None = None
+        self._change_count = 0
+        """The highest one of this start that the directory has had."""
         self.pending_urls = set(peer_endpoints.values())
         """The peers that have not answered since this machine started."""
 
@@ -57,6 +59,13 @@ class RevisionCheck:
         responses = await asyncio.gather(*(asyncio.to_thread(self._fetch_peer, u) for u in urls))
         peers = {url: peer for url, peer in zip(urls, responses, strict=True) if peer is not None}
         own = await asyncio.to_thread(read_revisions, self._directory)
+        change_count = dict(own.history).get(self.identity.start_id, 0)
+        if change_count < self._change_count:  # Further writes would overtake the lost count.
+            raise EmulatorError(
+                f"{self._directory} lacks writes of its running server: restore the current "
+                "directory while the machine is stopped"
+            )
+        self._change_count = change_count
         confirmations = dict(peers)
         for url, peer in peers.items():
             for bucket in sorted(peer.peers.keys() & self._buckets):
@@ -121,7 +130,7 @@ class RevisionCheck:
         else:
             has_changed = times != self._modification_times
         if has_changed:
-            add_revision(self._directory, self.identity.start_id)
+            add_revision(self._directory, self.identity.start_id, self._change_count)
         self._modification_times = times
 
     def _record_peers(self, peers: dict[str, Revisions]) -> None:

@@ -16,7 +16,12 @@ from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import launch_fleet
 from scatterfit.planner.gate import predict_gate_usage
 from scatterfit.planner.join import plan_join_stage
-from scatterfit.protocol.control import append_control, create_control, create_first_control
+from scatterfit.protocol.control import (
+    Control,
+    append_control,
+    create_control,
+    create_first_control,
+)
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run, commit_initial_version, create_run
@@ -94,12 +99,13 @@ async def activate_run(launcher: WorkerLauncher, run: Run) -> None:
     control = msgspec.structs.replace(control, spent_usd=compute_cost(usage).total)
     # The marker comes first, so that the watchdog knows of every run that any reader finds.
     await client.create(keys.get_active_marker(0), b"")
-    writes = [
-        create_control(run, control),
-        client.create(keys.index_marker, b""),
-        commit_initial_version(run, now),
-    ]
-    stored_control = (await gather(writes))[0]
+
+    async def create_listed_control() -> Control:
+        """Workers start only after this record, so `list` must show the run by then."""
+        await client.create(keys.index_marker, b"")
+        return await create_control(run, control)
+
+    stored_control = (await gather([create_listed_control(), commit_initial_version(run, now)]))[0]
     if stored_control != control:
         return
     try:
