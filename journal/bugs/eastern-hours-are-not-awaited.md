@@ -12,7 +12,7 @@ no longer awaited if the previous date's file of that hour was modified an hour 
 any hour was modified over 15 minutes before its end in UTC, as in an eastern zone, or if none was modified by the due time, as in logs
 that were copied later. Such logs wait until a run on time has replaced the backfill as the last one.
 
-**Cost:** One listing and up to 24 HEAD requests for each attempt that would otherwise wait for future hours.
+**Cost:** For each dated path, one listing and up to 24 HEAD requests in each attempt that would otherwise wait for future hours.
 
 The first use of modification times compared with the hour's start. A model showed that it lost the last hour in UTC+1. Logs in
 UTC+1 that are always 45 minutes late still look like prompt logs in UTC, and are awaited only up to an hour after the due time.

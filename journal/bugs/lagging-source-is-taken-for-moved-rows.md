@@ -11,7 +11,7 @@
 cannot tell a second source from a copy with further rows. The day's [sample](../chain-record.md#sampled-rows) can, so the
 first copy with further rows needs `registry.late_rows` too.
 
-**Cost:** The submission reads the features of a lagging source's new files, up to 1 GiB, and no longer only their times.
+**Cost:** The submission reads the features of a lagging source's new files, up to the file that reaches 1 GiB, and no longer only their times.
 
 **Still open:** That first copy is trained whole, as in 785eb06d, if its day has no sample, many equal rows or weights.
 

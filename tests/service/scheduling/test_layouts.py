@@ -398,6 +398,15 @@ def test_modification_times_of_an_eastern_zone_keep_its_hours_due(time, zone_off
     assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(2)}/hour=23/part"))
 
 
+def test_path_in_utc_does_not_hide_one_in_an_eastern_zone():
+    scheduled = ScheduledJob({"time": "16:00"}, train=["east/dt={date}", "logs/dt={date}"])
+    write_hours_as_they_end(scheduled, range(72), 9, False)
+    Path("logs").rename("east")
+    write_hours_as_they_end(scheduled, range(72), 0, False)
+    scheduled.train_date(get_date(1))
+    assert_waits_only_without(scheduled, get_date(2), Path(f"east/dt={get_date(2)}/hour=23/part"))
+
+
 @pytest.mark.parametrize("publisher", ["a", "e"])
 def test_each_of_many_series_is_awaited(publisher, monkeypatch):
     monkeypatch.setattr("scatterfit.nightly.stored_partitions.MAX_RANGE_COUNT", 2)

@@ -234,8 +234,13 @@ async def _remove_future_hours(
     except InvalidInputError:
         return missing
     time = get_date_time(last_date)
-    files = (item for item in chain(*listing.values()) if item[1] and item[1].start_time >= time)
-    start_times = await find_future_hours(client, files, 1e6 * config.get_due_time(last_date))
+    due_time = 1e6 * config.get_due_time(last_date)
+    future_times = []
+    for items in listing.values():  # Each path may be in another zone.
+        files = [(file, part) for file, part in items if part and part.start_time >= time]
+        if any(part.duration == MICROSECONDS_PER_HOUR for _, part in files):
+            future_times.append(await find_future_hours(client, files, due_time))
+    start_times = set.intersection(*future_times) if future_times else set()
     future = {part for part in hours if part.start_time - MICROSECONDS_PER_DAY in start_times}
     return [part for part in missing if part not in future]
 
