@@ -38,10 +38,10 @@ date after one that has waited in vain does not wait. Logs without dated paths h
 ### The end of a wait
 
 Models that tested the fixes found five more layouts that waited for ever, all by one cause: only a promoted run changes what is
-usual, and the wait prevents that run. So while the runs have fewer than 7 dates, a wait ends after two dates in a row, and at least
+usual, and the wait prevents that run. So while there are fewer than 7 runs, a wait ends after two dates in a row, and at least
 6 hours, have had no run because of it. The first version ended every wait like that, which let the third date of a real outage
 train without its source, and was undone. It also dropped the wait for every other source, so a date's stored error now names
-the series that it lacks, and only those are waived. A partition that 7 dates had is awaited until someone trains by hand, and each missed date
+the series that it lacks, and only those are waived. A partition that 7 runs had, even of fewer dates, is awaited until someone trains by hand, and each missed date
 raises the outcome `missing`. The wait for the marker of `schedule.wait_for` has no end either.
 
 That rule alone would lose two dates of every week to a source without weekends, since blocked dates never enter the baseline. So

@@ -10,4 +10,7 @@
 gone. Nothing is awaited that ends over a day before the job's ranges. Without a range, a day that is deleted between others is
 still awaited until [the wait ends](../complete-input.md#the-end-of-a-wait).
 
+A path with `{date}` lists no older partition, so its first ones are always awaited. A model showed that the first version took
+an overwrite of such a training day for a cleanup.
+
 **Test:** `test_deleted_old_logs_are_not_awaited` in `tests/service/scheduling/test_layouts.py`.

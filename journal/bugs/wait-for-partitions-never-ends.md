@@ -7,7 +7,7 @@ weekends blocked two dates of every week.
 
 **Cause:** Only promoted runs define the usual partitions, and a blocked date has none.
 
-**Fix:** A recurring gap is not awaited. With runs of fewer than 7 dates, a [wait ends](../complete-input.md#the-end-of-a-wait)
+**Fix:** A recurring gap is not awaited. With fewer than 7 runs, a [wait ends](../complete-input.md#the-end-of-a-wait)
 after two dates.
 
 **Test:** `test_wait_for_a_partition_ends_only_if_few_runs_had_it` and the two tests before it in

@@ -10,4 +10,6 @@ filters.
 
 **Fix:** An hour in which the filter adds rows only for another head needs `registry.late_rows`, whatever its counts.
 
+**Cost:** With `"skip"`, the key must stay set until those hours have left the range, because no count records that decision.
+
 **Test:** Seed 506 of `tests/nightly/test_rewritten_chains.py`.

@@ -70,11 +70,12 @@ def _list_transient_names(times: Mapping[str, set[int]], interval: int) -> set[s
 
 
 def list_missing_partitions(
-    run: RunPartitions, earlier: Sequence[RunPartitions]
+    run: RunPartitions, earlier: Sequence[RunPartitions], dated_series: Collection[str]
 ) -> list[Partition]:
     """Return what all `earlier` runs had relative to their dates, and `run` lacks, oldest first.
 
     `earlier` has distinct dates, in order. A gap that the last of them had too is not awaited.
+    The paths of `dated_series` have `{date}`, so `run` does not show their oldest partitions.
     """
     if not earlier:
         return []
@@ -89,7 +90,7 @@ def list_missing_partitions(
         if part not in last:
             return part.start_time >= start_times.get(part.series, math.inf)
         if part.series in first_times:  # A cleanup deletes the oldest partitions.
-            return part.start_time > first_times[part.series]
+            return part.series in dated_series or part.start_time > first_times[part.series]
         return part.series in start_times
 
     missing = set(filter(is_awaited, expected - run.partitions))

@@ -257,6 +257,8 @@ def test_wait_for_a_partition_ends_only_if_few_runs_had_it(keys, run_count):
                 scheduled.submit_date(get_date(day + 1))
         elif day > 1:
             scheduled.run_date(get_date(day + 1))
+        if day == end_day - 1:  # A repeated date is among the last runs.
+            scheduled.train_date(get_date(day + 1))
 
 
 def test_source_that_is_late_is_awaited_after_the_wait_for_another_has_ended():
@@ -271,6 +273,14 @@ def test_source_that_is_late_is_awaited_after_the_wait_for_another_has_ended():
             scheduled.submit_date(get_date(day))
     path = Path(f"logs/dt={get_date(4)}/source=web/part")
     assert_waits_only_without(scheduled, get_date(5), path)
+
+
+def test_training_day_that_was_the_last_holdout_is_awaited():
+    scheduled = ScheduledJob(train="logs/dt={date-2}", holdout="logs/dt={date-1}")
+    write_hours(range(0, 96, 6))
+    for day in (2, 3):
+        scheduled.train_date(get_date(day))
+    assert_waits_only_without(scheduled, get_date(4), Path(f"logs/dt={get_date(2)}/hour=00/part"))
 
 
 def test_daily_file_beside_24_hours_is_awaited():
@@ -396,6 +406,15 @@ def test_modification_times_of_an_eastern_zone_keep_its_hours_due(time, zone_off
     write_hours_as_they_end(scheduled, range(72), zone_offset, False, delayed_hours)
     scheduled.train_date(get_date(1))
     assert_waits_only_without(scheduled, get_date(2), Path(f"logs/dt={get_date(2)}/hour=23/part"))
+
+
+def test_newest_file_of_an_hour_shows_its_zone():
+    scheduled = ScheduledJob({"time": "12:00"}, train="logs/dt={date}")
+    write_hours_as_they_end(scheduled, range(48 + 12), 0, False)
+    write_hours([30], f"{HIVE}-first", 13)
+    os.utime(get_hour(30).strftime(f"{HIVE}-first"), (get_hour(30).timestamp() + 60,) * 2)
+    scheduled.train_date(get_date(1))
+    assert not is_waiting(scheduled, get_date(2))
 
 
 def test_path_in_utc_does_not_hide_one_in_an_eastern_zone():

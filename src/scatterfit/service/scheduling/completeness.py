@@ -86,12 +86,13 @@ async def _find_missing_partitions(
     client = connection.client
     date = job.run_date
     assert date is not None and job.schedule is not None
-    earlier = await _read_earlier_runs(connection, template, job)
+    real_runs = await _read_earlier_runs(connection, template, job)
+    earlier = sorted({run.time: run for run in real_runs}.values())
     has_runs = bool(earlier)
     # Only runs show how late the logs usually are, so a series delays one date without them.
     date_count = max(MAX_MISSED_DATE_COUNT, MAX_MISSED_TIME // job.schedule.interval)
     waived_series: set[str] = set()
-    if len(earlier) < RECENT_MODEL_COUNT:
+    if len(real_runs) < RECENT_MODEL_COUNT:
         waived_series = await _read_missed_series(connection, job, date_count if has_runs else 1)
     earlier = earlier or await _list_earlier_dates(client, template, date, listing)
     history: set[Partition] = set()
@@ -174,14 +175,13 @@ async def _read_earlier_runs(
             (entry.run_date, entry.partitions) if entry.partitions else await read_run(entry.run_id)
             for entry in await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
         ]
-    runs_by_time = {
-        get_date_time(date): decode_partitions(stored, date)
+    return [
+        decode_partitions(stored, date)
         for date, stored in filter(None, runs)
         if get_date_time(date) < get_date_time(job.run_date)
         and (job.hour is not None or not getattr(date, "hour", 0))
         and stored.selection_digest == compute_selection_digest(load_job(template, date))
-    }
-    return sorted(runs_by_time.values())
+    ]
 
 
 async def _list_earlier_dates(
@@ -284,7 +284,8 @@ def _list_awaited_partitions(
     if len(earlier) == 1:  # Two runs show which series advance.
         groups = {s: _get_path_group(job, p) for p in listing for s in sorted(list_series([p]))}
         ended_series = list_ended_series(earlier[0], present, groups, interval)
-    missing = list_missing_partitions(RunPartitions(time, present), earlier)
+    dated_series = list_series(job.data.path_templates)
+    missing = list_missing_partitions(RunPartitions(time, present), earlier, dated_series)
     for period in periods:
         length = period // datetime.timedelta(microseconds=1)
         missing = remove_recurring_gaps(missing, present | generalize_series(history), length)

@@ -1,6 +1,6 @@
 """Tells hours in UTC from those of an eastern zone by the modification times of their files."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from scatterfit.config.times import MICROSECONDS_PER_HOUR
 from scatterfit.core.concurrency import map_concurrently
@@ -21,20 +21,35 @@ async def find_future_hours(
     There are none if an hour was written well before its end in UTC, as in an eastern zone, or if
     none was written by `due_time`, as in logs that were copied later. Times are microseconds.
     """
-    hours = {p.start_time: file for file, p in files if p and p.duration == MICROSECONDS_PER_HOUR}
-
-    async def read_write_time(file: InputFile) -> float:
-        if file.local_status:
-            return file.local_status[0] / 1000
-        info = await client.head(Location(file.bucket, file.path)) if file.bucket else None
-        return 1e6 * info.modified_time if info else 0.0
-
-    times = dict(
-        zip(hours, await map_concurrently(read_write_time, [*hours.values()]), strict=True)
-    )
-    ends = {start: start + MICROSECONDS_PER_HOUR for start in times}
-    is_early = any(time < ends[start] - MAX_EARLY_WRITE for start, time in times.items())
+    hours = [(file, p) for file, p in files if p and p.duration == MICROSECONDS_PER_HOUR]
+    file_times = await _read_write_times(client, [file for file, _ in hours])
+    times: dict[Partition, float] = {}
+    for (_, part), time in zip(hours, file_times, strict=True):
+        times[part] = max(time, times.get(part, time))
+    is_early = any(time < part.end_time - MAX_EARLY_WRITE for part, time in times.items())
     if is_early or min(times.values(), default=due_time) >= due_time:
         return set()
     late_time = due_time + MICROSECONDS_PER_HOUR
-    return {start for start, time in times.items() if ends[start] > due_time and time >= late_time}
+    prompt_starts = {part.start_time for part, time in times.items() if time < late_time}
+    return {part.start_time for part in times if part.end_time > due_time} - prompt_starts
+
+
+async def _read_write_times(client: StoreClient, files: Sequence[InputFile]) -> list[float]:
+    """Return each file's modification time in microseconds, or 0 if it is unknown."""
+    directories = sorted(
+        {
+            Location(file.bucket, file.path[: file.path.rfind("/") + 1])
+            for file in files
+            if file.bucket
+        }
+    )
+    listings = await map_concurrently(client.list_objects, directories)
+    times = {
+        (directory.bucket, info.key): 1e6 * info.modified_time
+        for directory, listing in zip(directories, listings, strict=True)
+        for info in listing
+    }
+    return [
+        file.local_status[0] / 1000 if file.local_status else times.get((file.bucket, file.path), 0)
+        for file in files
+    ]
