@@ -8,7 +8,7 @@
 
 **Fix:** Such a list is a map if an expression's type has members there, or if training has recorded objects without
 any array of arrays (`JSON.nested_array`). Otherwise it is the array that `json.dumps` writes, as in release 785eb06d.
-Deciding by the type of the keys was rejected as a guess.
+Deciding by the type of the keys was rejected as a guess. A column of lists of lists, which refused pairs, reads them too.
 
 **Test:** `test_pairs_are_arrays_where_training_had_arrays` in `tests/data/expressions/test_format_independence.py`.
 

@@ -236,14 +236,15 @@ def test_model_of_json_objects_reads_maps(expressions):
 
 @pytest.mark.parametrize("first_value", [300, "a"])
 @pytest.mark.parametrize(
-    "expression", ["slot['sizes'][1][2]", "slot->>'$.sizes[0][1]'", "slots[1]['sizes'][1][2]"]
+    "expression",
+    ["slot['sizes'][1][2]", "slot->>'$.sizes[0][1]'", "slots[1]['sizes'][1][2]", "sizes[1][2]"],
 )
 def test_pairs_are_arrays_where_training_had_arrays(expression, first_value):
     records = []
     for index in range(300):
         second_value = index % 3 * type(first_value)(1)
         slot = {"sizes": [(first_value, second_value)] * 2}
-        records.append({"label": index % 3 % 2, "id": 1, "slot": slot, "slots": [slot]})
+        records.append({"label": index % 3 % 2, "id": 1, "slot": slot, "slots": [slot], **slot})
     Path("logs.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
     job = create_job("logs.jsonl", ["x"], derived={"x": expression})
     scatterfit.train_reference(job, "model")

@@ -23,7 +23,13 @@ from scatterfit.data.formats.frames.json_objects import (
     convert_pair_lists,
     format_objects,
 )
-from scatterfit.data.formats.frames.members import ABSENT, get_member, is_json_text, is_missing
+from scatterfit.data.formats.frames.members import (
+    ABSENT,
+    get_member,
+    is_json_text,
+    is_missing,
+    is_pair_list,
+)
 from scatterfit.data.formats.frames.object_columns import (
     JSON_TEXT,
     ObjectFields,
@@ -130,6 +136,8 @@ def _convert_member(
     is_untyped = has_label and name not in features.column_types
     if is_untyped and name in list_input_names(list_job_steps(config, has_label)):
         return _convert_column(values, [])  # For a segment whose expression training has not used.
+    if features.column_types.get(name, "").endswith("[][]"):  # Its pairs are lists, and no map.
+        values = [list(map(list, v)) if is_pair_list(v) else v for v in values]
     if name in features.column_types and is_json_column(features, name):
         is_list = features.column_types[name].endswith("]")
         paths = select_paths(features.object_paths, name)
