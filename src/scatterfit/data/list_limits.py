@@ -1,12 +1,10 @@
 """Bounds the list values of hashed rows, which a cross can make far larger than their input."""
 
-from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 import numpy as np
 
 from scatterfit.core.rows import RowBatch
-from scatterfit.errors import InvalidInputError
 
 
 def sample_list_values(batch: RowBatch, max_length: int) -> RowBatch:
@@ -20,16 +18,3 @@ def sample_list_values(batch: RowBatch, max_length: int) -> RowBatch:
     indices = (lengths.cumsum() - lengths)[lists] + ranks * lengths[lists] // counts[lists]
     sampled_lengths = np.minimum(batch.list_lengths, max_length)
     return replace(batch, list_lengths=sampled_lengths, list_hashes=batch.list_hashes[indices])
-
-
-def limit_list_values(batches: Iterable[RowBatch], max_count: int) -> Iterator[RowBatch]:
-    """Yield `batches`, and raise `InvalidInputError` once they exceed `max_count` list values."""
-    count = 0
-    for batch in batches:
-        count += 0 if batch.list_hashes is None else len(batch.list_hashes)
-        if count > max_count:
-            raise InvalidInputError(
-                f"the lists of the request and their crosses have more than the limit of "
-                f"{max_count} values; send fewer rows"
-            )
-        yield batch

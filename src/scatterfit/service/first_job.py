@@ -8,6 +8,7 @@ import pyarrow as pa
 import tomli_w
 
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, MAX_FIELD_COUNT
+from scatterfit.data.arrow.columns import STRING_TYPES
 from scatterfit.data.date_notations import find_time_unit, is_time_name
 from scatterfit.data.formats.stored_schema import SERIALIZED_LIST_TYPE
 from scatterfit.data.schema import fold_name, format_names, parse_partitions
@@ -49,6 +50,9 @@ def format_first_job(pattern: str, label: str, file_name: str, schema: pa.Schema
     features = {role: roles.pop(role) for role in FEATURE_ROLES if role in roles}
     if not features:
         raise InvalidInputError(f"{file_name}: no column besides {label!r} can be a feature")
+    names = features.get("categorical", ())
+    if versions := [name for name in names if _is_version(fields[fold_name(name)])]:
+        data["spellings"] = dict.fromkeys(versions, "distinct")
     notes = (f"# Left out as {role}: {', '.join(map(ascii, roles[role]))}\n" for role in roles)
     return HEADER + "".join(notes) + tomli_w.dumps({"data": data | features})
 
@@ -62,9 +66,19 @@ def _is_fraction_type(kind: pa.DataType) -> bool:
     return bool(pa.types.is_floating(kind) or pa.types.is_decimal(kind))
 
 
+def _split_words(name: str) -> str:
+    return " ".join(_WORD.findall(name)).lower() or name
+
+
+def _is_version(field: pa.Field) -> bool:
+    """The strings `2.1` and `2.10` of such a column are two values, even in separate files."""
+    kind = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+    return kind in STRING_TYPES and "version" in _split_words(field.name).split()
+
+
 def _choose_role(field: pa.Field) -> str:
     """An integer is categorical by default, because binning an identifier loses all of it."""
-    words = " ".join(_WORD.findall(field.name)).lower() or field.name
+    words = _split_words(field.name)
     kind = field.type
     if kind == SERIALIZED_LIST_TYPE:
         return "serialized lists (split them in data.derived)"

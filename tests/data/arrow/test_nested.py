@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow import row_hashing
+from scatterfit.data.arrow.columns import replace_views
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.features.resolution import create_feature_spec
@@ -299,3 +300,25 @@ def test_rows_that_are_sorted_by_their_only_list_are_shuffled():
 def test_invalid_cross_is_rejected(crosses, message):
     with pytest.raises(ValueError, match=message):
         DataConfig(train=(), categorical=("a",), crosses=crosses)
+
+
+def test_views_are_replaced_in_slices_at_every_depth():
+    lists = pa.ListViewArray.from_arrays(
+        [3, 0, 0, 1],
+        [1, 2, 2, 3],
+        pa.array(list("abcd"), pa.string_view()),
+        mask=pa.array([False, False, True, False]),
+    )
+    mask = pa.array([False, True, False, False])
+    arrays = [
+        lists,
+        pa.StructArray.from_arrays([lists], ["words"], mask=mask),
+        pa.ListArray.from_arrays([0, 1, 1, 3, 4], lists, mask=mask),
+        pa.FixedSizeListArray.from_arrays(lists, 1, mask=mask),
+        pa.MapArray.from_arrays([0, 1, 1, 3, 4], list("wxyz"), lists, mask=mask),
+    ]
+    for array in (array[start:] for array in arrays for start in range(5)):
+        replaced = replace_views(array)
+        replaced.validate(full=True)
+        assert "view" not in str(replaced.type)
+        assert replaced.to_pylist() == array.to_pylist()

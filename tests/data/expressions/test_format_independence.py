@@ -163,13 +163,17 @@ def describe_values(expressions):
     return {f"x{i}": f"concat('<', ({text})::VARCHAR, '>')" for i, text in enumerate(expressions)}
 
 
-def compute_expected_rows(table, derived, condition):
+def write_expected_rows(table, derived, condition):
     columns = ", ".join(f"{text} AS {name}" for name, text in derived.items())
     database = duckdb.connect(config={"threads": 1})
     database.register("source", table)
     database.execute("CREATE TABLE logs AS FROM source")
     expected = database.sql(f"SELECT label, id, {columns} FROM logs WHERE {condition}")
     pq.write_table(expected.to_arrow_table(), "expected.parquet")
+
+
+def compute_expected_rows(table, derived, condition):
+    write_expected_rows(table, derived, condition)
     return read_hashed_rows(create_job("expected.parquet", derived))
 
 
@@ -254,11 +258,11 @@ def test_nested_parent_of_the_null_type_has_missing_fields(empty_value):
 def test_job_of_init_trains(name):
     WRITERS[name](generate_table(0, ["checks", "items"] * (name == "iceberg")))
     job = tomllib.loads(scatterfit.init("logs", "label")) | {"training": {"tune": False}}
+    assert scatterfit.train_reference(job).row_count == pytest.approx(0.9 * ROW_COUNT, rel=0.03)
     if name == "iceberg":  # Its stored `version` is 2.1 in one file, and 2.10 in another.
+        assert job["data"].pop("spellings") == {"version": "distinct"}
         with pytest.raises(scatterfit.InvalidInputError, match=r'Set data\.spellings\."version"'):
             scatterfit.train_reference(job)
-        job["data"]["spellings"] = {"version": "distinct"}
-    assert scatterfit.train_reference(job).row_count == pytest.approx(0.9 * ROW_COUNT, rel=0.03)
 
 
 def test_views_are_read_at_every_depth():

@@ -100,6 +100,12 @@ def test_unrelated_private_directory_is_ignored(tmp_path, monkeypatch):
         (["day_0"], ["day_0.part"]),
         (["day.csv"], ["day.csv.1a2B3c4D", "next.csv.gz.0f9E8d7C"]),
         (["day.csv.x7Kq2mZp", "next.csv.1a2B3c4D"], []),
+        (["day.csv.69a3f1c0", "day.csv.20260301"], ["next.csv.1a2B3c4D", "last.csv.0f9E8d7C"]),
+        pytest.param(
+            ["day.csv"],
+            ["next.csv.1a2b3c4d"],
+            marks=pytest.mark.xfail(strict=True, reason="the suffix may be a complete file's hash"),
+        ),
         (["clicks/0.json"], ["+tmp/clicks/1_tmp.json"]),
         (["0.part", "1.part", "day.csv", "day.csv.20260301", "next.json.9f86d081"], []),
         (["clicks.log", "clicks.log.69a3f1c0", "clicks.log.69A3F1C1", "clicks.eu.part"], []),

@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from scatterfit.config.features import FEATURE_VERSION
+from scatterfit.data.arrow.lists import flatten_lists
 from scatterfit.data.features import column_kernels, notations
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
 from scatterfit.data.features.notations import VERSION_1, VERSION_MASK
@@ -248,16 +249,40 @@ def _convert_entries(
 def replace_views(array: pa.Array) -> pa.Array:
     """Return `array` without a view type, for which Arrow's `take` and `filter` have no kernel."""
     kind = replace_view_types(array.type)
-    return array if kind == array.type else array.cast(kind)
+    if kind == array.type:
+        return array
+    if not kind.num_fields:
+        return array.cast(kind)
+    # Arrow's cast of a list view returns invalid offsets, so nested arrays are rebuilt.
+    mask = array.is_null()
+    if pa.types.is_struct(kind):
+        members = [replace_views(array.field(index)) for index in range(kind.num_fields)]
+        return pa.StructArray.from_arrays(members, fields=list(kind), mask=mask)
+    if pa.types.is_map(kind):
+        offsets, entries = flatten_lists(array.view(pa.list_(array.type.field(0))))
+        keys, values = replace_views(entries).flatten()
+        return pa.MapArray.from_arrays(offsets, keys, values, kind, mask=mask)
+    offsets, elements = flatten_lists(array)
+    return pa.LargeListArray.from_arrays(offsets, replace_views(elements), kind, mask=mask)
+
+
+def replace_table_views(table: pa.Table) -> pa.Table:
+    """Like `replace_views`, for each column."""
+    schema = pa.schema(replace_view_types(pa.struct(table.schema)))
+    columns = [
+        pa.chunked_array(list(map(replace_views, column.chunks)), kind)
+        for column, kind in zip(table.columns, schema.types, strict=True)
+    ]
+    return pa.table(columns, schema=schema)
 
 
 def replace_view_types(kind: pa.DataType) -> pa.DataType:
-    """Return `kind` with large strings and binaries instead of their views, at every depth."""
+    """Return `kind` with large strings, binaries and lists instead of views, at every depth."""
     if pa.types.is_dictionary(kind):
         return pa.dictionary(kind.index_type, replace_view_types(kind.value_type), kind.ordered)
     fields = list(map(kind.field, range(kind.num_fields)))
     replaced = [field.with_type(replace_view_types(field.type)) for field in fields]
-    if replaced == fields:
+    if replaced == fields and not isinstance(kind, pa.ListViewType | pa.LargeListViewType):
         return _LARGE_TYPES.get(kind.id, kind)
     if pa.types.is_map(kind):
         return pa.map_(*replaced[0].type)

@@ -90,6 +90,18 @@ def check_list_columns(arrays: Arrays, context: HashingContext) -> None:
         raise ListColumnError(context.file_name, names)
 
 
+def iterate_list_sizes(
+    arrays: Arrays, row_count: int, features: FeatureSpec
+) -> Iterator[NDArray[np.float64]]:
+    """Yield for each list field the most values that each row can have, without hashing any."""
+    for field in features.list_fields:
+        product = np.ones(row_count)
+        for name in field.members or [field.name]:
+            if is_list_type(arrays[name].type):
+                product *= np.maximum(get_list_lengths(arrays[name]), 1)
+        yield product
+
+
 def split_rows(arrays: Arrays, row_count: int, features: FeatureSpec) -> Iterator[slice]:
     """Yield ranges of rows that each have about `MAX_BATCH_LIST_VALUE_COUNT` list values or less.
 
@@ -98,13 +110,8 @@ def split_rows(arrays: Arrays, row_count: int, features: FeatureSpec) -> Iterato
     if not features.list_fields or not row_count:
         yield slice(0, row_count)
         return
-    counts = np.zeros(row_count)
-    for field in features.list_fields:
-        product = np.ones(row_count)
-        for name in field.members or [field.name]:
-            if is_list_type(arrays[name].type):
-                product *= np.maximum(get_list_lengths(arrays[name]), 1)
-        counts += np.minimum(product, MAX_BATCH_LIST_VALUE_COUNT)
+    products = iterate_list_sizes(arrays, row_count, features)
+    counts = sum(np.minimum(product, MAX_BATCH_LIST_VALUE_COUNT) for product in products)
     totals = np.cumsum(counts)
     limits = np.arange(MAX_BATCH_LIST_VALUE_COUNT, totals[-1], MAX_BATCH_LIST_VALUE_COUNT)
     cuts = sorted({0, *np.searchsorted(totals, limits).tolist(), row_count})

@@ -31,6 +31,7 @@ from scatterfit.data.arrow.row_hashing import (
     RowFailure,
     RowHasher,
     check_list_columns,
+    iterate_list_sizes,
     split_rows,
 )
 from scatterfit.data.arrow.row_times import convert_times, drop_excluded_rows, rank_times
@@ -84,8 +85,14 @@ class TableConverter:
         has_label: bool,
         file_format: Format = "parquet",
         hashed_names: Collection[str] = (),
+        max_list_value_count: int | None = None,
     ) -> None:
-        """`hashed_names` are some of `list_plain_names`, which the caller hashes and validates."""
+        """`hashed_names` are some of `list_plain_names`, which the caller hashes and validates.
+
+        `max_list_value_count` limits the values of the lists and their crosses in all batches.
+        """
+        self._max_list_value_count = max_list_value_count
+        self._list_value_count = 0
         self._name = name
         self._config = config
         self._format = file_format
@@ -150,6 +157,7 @@ class TableConverter:
         for arrays, source_rows in starmap(self._apply_time_ranges, selections):
             row_count = len(source_rows) - 1
             check_list_columns(arrays, self._context)
+            self._count_list_values(arrays, row_count)
             for rows in split_rows(arrays, row_count, self._context.features):
                 indices = source_rows[rows]
                 part = {name: array[rows] for name, array in arrays.items()}
@@ -197,6 +205,17 @@ class TableConverter:
             [convert_times(p[str(self._config.time)], kind)[0] for p, _ in parts]
         )
         return int(np.isnan(times).sum()) / max(len(times), 1)
+
+    def _count_list_values(self, arrays: Arrays, row_count: int) -> None:
+        if self._max_list_value_count is None:
+            return
+        sizes = iterate_list_sizes(arrays, row_count, self._context.features)
+        self._list_value_count += sum(int(size.sum()) for size in sizes)
+        if self._list_value_count > self._max_list_value_count:
+            raise InvalidInputError(
+                f"the lists of the request and their crosses have more than the limit of "
+                f"{self._max_list_value_count} values; send fewer rows"
+            )
 
     def _select_rows(
         self, batch: pa.RecordBatch, arrays: Arrays, failures: list[RowFailure]
@@ -296,11 +315,16 @@ def _count_malformed_rows(failures: list[RowFailure], start: int, end: int, max_
     raise MalformedRowError(row, failure.describe(int(failure.rows.searchsorted(row))))
 
 
-def iterate_table_batches(table: Any, config: DataConfig, columns: Columns) -> Iterator[RowBatch]:
+def iterate_table_batches(
+    table: Any, config: DataConfig, columns: Columns, max_list_value_count: int | None = None
+) -> Iterator[RowBatch]:
     """Yield every row of a data frame, an Arrow stream or a mapping of columns, without labels."""
     with translate_conversion_errors(TABLE_NAME):
         batches = read_frame(table, TABLE_NAME, config, has_label=False)
-        converter = TableConverter(batches.schema.names, TABLE_NAME, config, columns, False)
+        names = batches.schema.names
+        converter = TableConverter(
+            names, TABLE_NAME, config, columns, False, max_list_value_count=max_list_value_count
+        )
         batches = check_frame_batches(batches, table, config, columns, has_label=False)
         yield from converter.convert_batches(batches, 0, 0)
 

@@ -19,6 +19,7 @@ _SUFFIXED_FILE = re.compile(
     r".*\.(csv|tsv|txt|log|json|jsonl|ndjson|parquet|pq|gz|zst|bz2|xz)\.(part|(?P<id>\w{8}))",
     re.IGNORECASE,
 )
+_HEXADECIMAL = re.compile(r"[\dA-Fa-f]+")
 _STAGING_DIRECTORY = "+tmp"
 """Of Kafka's HDFS sink."""
 _TRANSACTION_FILE = re.compile(r"(?P<directory>.*/)(?P<name>part-[^/]*?tid-(?P<id>\d+)-[^/]*)")
@@ -55,11 +56,13 @@ def remove_unfinished_files(
 def _find_downloads(names: set[str]) -> set[str]:
     """Return the temporary `names`, whose target exists or has a known format.
 
-    Beside other suffixes of 8 characters, that of the AWS CLI may be a complete file's random id.
+    Beside suffixes of 8 characters that the AWS CLI cannot have written, one in its notation may be
+    a complete file's random id.
     """
     matches = list(filter(None, map(_DOWNLOAD.fullmatch, names)))
     others = names.difference(match.string for match in matches) if matches else ()
-    has_ids = any(match and match["id"] for match in map(_SUFFIXED_FILE.fullmatch, others))
+    suffixes = (match["id"] for match in map(_SUFFIXED_FILE.fullmatch, others) if match)
+    has_ids = any(suffix and not _HEXADECIMAL.fullmatch(suffix) for suffix in suffixes)
 
     def has_known_format(name: str) -> bool:
         match = _SUFFIXED_FILE.fullmatch(name)

@@ -27,7 +27,6 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.formats.frames.short_forms import convert_rows
-from scatterfit.data.list_limits import limit_list_values
 from scatterfit.data.profile.observed_values import apply_profile
 from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError, InvalidJobError
@@ -199,10 +198,17 @@ class TrainedModel:
             return None
         return create_request_predictor(self.predictor)
 
-    def _read_batches(self, source: PredictionInput, quoting: Quoting | None) -> Iterator[RowBatch]:
+    def _read_batches(
+        self,
+        source: PredictionInput,
+        quoting: Quoting | None,
+        max_list_value_count: int | None = None,
+    ) -> Iterator[RowBatch]:
         description = self.description
         options = get_row_options(description.model)
-        batches = iterate_input_batches(source, description.data, options, quoting, self.open_files)
+        batches = iterate_input_batches(
+            source, description.data, options, quoting, self.open_files, max_list_value_count
+        )
         return self._shift_detector.observe_batches(batches)
 
     @cached_property
@@ -257,7 +263,7 @@ def predict_request(
     """
     if (predictions := model._predict_request(columns, None)) is not None:
         return predictions
-    batches = limit_list_values(model._read_batches(columns, None), max_list_value_count)
+    batches = model._read_batches(columns, None, max_list_value_count)
     return predict_batches(model, batches)
 
 

@@ -63,11 +63,12 @@ def iterate_input_batches(
     options: RowOptions = DEFAULT_OPTIONS,
     quoting: Quoting | None = None,
     open_files: FileOpener = open_local_files,
+    max_list_value_count: int | None = None,
 ) -> Iterator[RowBatch]:
     """Yield the rows of a table, or of the files that `open_files` lists, in order.
 
     Each file may have any format and needs no label. Raises `InvalidInputError` for a malformed
-    row, and if the files have no row at all.
+    row, if the files have no row at all, and if the lists of a table exceed `max_list_value_count`.
     """
     config = prepare_config(config)
     columns = get_columns(config, options)
@@ -75,7 +76,7 @@ def iterate_input_batches(
     if is_table(source):
         from scatterfit.data.formats.tables import iterate_table_batches
 
-        yield from iterate_table_batches(source, config, columns)
+        yield from iterate_table_batches(source, config, columns, max_list_value_count)
         return
     patterns = resolve_patterns(source)
     config = apply_quoting(config, quoting)

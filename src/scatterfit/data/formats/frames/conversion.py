@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names
 from scatterfit.data.arrow.column_selection import ColumnSelector
-from scatterfit.data.arrow.columns import replace_view_types
+from scatterfit.data.arrow.columns import replace_table_views
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.formats.frames.json_objects import convert_map_entries, format_objects
 from scatterfit.data.formats.frames.members import ABSENT, get_member, is_json_text, is_missing
@@ -151,7 +151,7 @@ def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
     """Write the columns that the job trains on to the Parquet file `path`."""
     with translate_conversion_errors(name), translate_os_errors(name):
         table = read_frame(frame, name, config, has_label=True).read_all()
-        table = table.cast(pa.schema(replace_view_types(pa.struct(table.schema))))
+        table = replace_table_views(table)
         # Row groups affect the digest of a large input, so they are those of `to_parquet`.
         pq.write_table(table, path)
 
