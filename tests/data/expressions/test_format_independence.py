@@ -238,6 +238,41 @@ def test_model_of_json_objects_reads_maps(expressions):
         assert model.predict(source).tolist() == expected, form
 
 
+def test_json_paths_enter_an_array_of_objects():
+    table = generate_table(0)
+    write_json_lines(table, Path("logs"))
+    expressions = [
+        "items->>'$[0].name'",
+        "items->1->>'discount'",
+        "json_extract_string(items, '$[*].name')",
+        "items[1]->>'name'",
+        "(items->>'$[0].name') || items[2].name",
+        "list_transform(items, lambda x: x->>'name')",
+        "len(list_filter(items, lambda x: x.name = 'vip')) + json_array_length(items)",
+        "list_reverse(items)->>'$[0].name'",
+        "segments->>'$[0]'",
+    ]
+    derived = describe_values(expressions)
+    job = create_job("logs", derived, derived=derived)
+    assert read_hashed_rows(job) == compute_expected_rows(table, derived, "true")
+    scatterfit.train_reference(job, "model")
+    model = scatterfit.load_model("model")
+    expected = model.predict("logs").tolist()
+    for source in (table, pl.from_arrow(table), table.to_pylist(), table[:1].to_pylist()):
+        assert model.predict(source).tolist() == expected[: len(source)]
+
+
+def test_list_of_structs_that_has_widened_the_integers_of_json_is_refused():
+    rows = [{"label": i % 2, "id": i, "items": [{"price": [1, 1.5][i % 2]}]} for i in range(99)]
+    Path("logs").write_text("".join(json.dumps(row) + "\n" for row in rows))
+    derived = describe_values(["items->>'$[0].price'"])
+    scatterfit.train_reference(create_job("logs", derived, derived=derived), "model")
+    model = scatterfit.load_model("model")
+    assert model.predict(rows).tolist() == model.predict("logs").tolist()
+    with pytest.raises(scatterfit.InvalidInputError, match=r"does not tell 1 from 1\.0"):
+        model.predict(pa.Table.from_pylist(rows))
+
+
 @pytest.mark.parametrize("empty_value", [None, [], [None]])
 def test_nested_parent_of_the_null_type_has_missing_fields(empty_value):
     value = {"country": "a"} if empty_value is None else [{"country": "a"}]

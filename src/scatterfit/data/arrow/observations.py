@@ -44,6 +44,11 @@ def observe_columns(
             yield ObservedValues("object_paths", name, paths)
         if file_format == "jsonl" and (name in string_names or "." in name):
             yield ObservedValues("object_paths", name.partition(".")[0], ["JSON"])
+        if file_format == "jsonl" and name in string_names and is_list_type(array.type):
+            elements = array.flatten()
+            if elements.type in STRING_TYPES:
+                kinds = {*_list_member_kinds(name, elements, features)} - {JSON_OBJECT_PATH}
+                yield ObservedValues("object_paths", name, kinds)
         if name not in string_names or array.type not in STRING_TYPES:
             continue
         if file_format == "jsonl":

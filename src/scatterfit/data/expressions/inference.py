@@ -20,6 +20,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, InputType
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.config.sql.syntax import rewrite_for_version_2
+from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.row_hashing import RowFailure
 from scatterfit.data.expressions.comparisons import (
     is_invalid_for_numbers,
@@ -55,6 +56,7 @@ Sample = Mapping[str, tuple[pa.Array, Origin]]
 
 _INSTANT = "TIMESTAMP WITH TIME ZONE"
 _WIDTH = re.compile(r"\bU?(TINY|SMALL|BIG|HUGE)?INT(EGER)?\b|(?<=DECIMAL\()\d+")
+_JSON_OPERATION = re.compile("json|->", re.IGNORECASE)
 _NUMBER_TYPE = re.compile(r"\w*INT(EGER)?|DECIMAL\(\d+,\d+\)|FLOAT|DOUBLE")
 _NUMBER_TYPES = ("BIGINT", "HUGEINT", "DOUBLE")
 _ALTERNATIVE_TYPES = ("VARCHAR", "BIGINT", "BOOLEAN", _INSTANT)
@@ -134,6 +136,7 @@ def infer_types(
         features = _select_trial(needed, trials, failures) if len(trials) > 1 else trials[0]
         if inherited and features != trials[0]:
             _check_equal_values(needed, trials[0], features, failures)
+        features = _adopt_json_lists(needed, features, failures, structures, config.column_types)
     struct_names = {
         name
         for types in features.expression_types.values()
@@ -143,6 +146,41 @@ def infer_types(
     structures = {name: text for name, text in structures.items() if text and name in struct_names}
     features = replace(features, object_structures=structures)
     return _widen_types(steps, features, failures, config.column_types) if base else features
+
+
+def _adopt_json_lists(
+    steps: list[Step],
+    features: FeatureSpec,
+    failures: list[ExpressionError],
+    structures: Mapping[str, str],
+    fixed_names: Collection[str],
+) -> FeatureSpec:
+    """Let the JSON functions in the last of `steps` read an array of objects as `JSON[]`.
+
+    They would take the objects in a `VARCHAR[]` for strings, which have no members.
+    """
+    step = steps[-1]
+    if not _JSON_OPERATION.search(step.expression.sql):
+        return features
+    types = features.expression_types[step.key]
+    json_types = {
+        name: replace(input_type, name=input_type.name.replace("VARCHAR", "JSON"))
+        for name, input_type in types.items()
+        if input_type.name.startswith("VARCHAR[]")
+        and structures.get(name)
+        and name not in fixed_names
+        and any(_has_unquoted_values(*failure.sample[name]) for failure in failures)
+    }
+    changed = features.expression_types | {step.key: types | json_types}
+    trial = replace(features, expression_types=changed)
+    return _select_trial(steps, [trial, features], failures) if json_types else features
+
+
+def _has_unquoted_values(array: pa.Array, origin: Origin) -> bool:
+    """The decoder of JSON lines uses `pa.string()` if all values are JSON strings."""
+    while is_list_type(array.type):
+        array = array.flatten()
+    return origin == "json" and array.type == pa.large_string()
 
 
 def _widen_types(

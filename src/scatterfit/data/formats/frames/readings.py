@@ -12,6 +12,7 @@ import pyarrow as pa
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.columns import STRING_TYPES, get_plain_values
+from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.observations import INTEGER_MEMBER, NULL_MEMBER, list_null_words
 from scatterfit.data.batches import compute_field_hashes
 from scatterfit.data.schema import fold_name
@@ -92,14 +93,17 @@ def _iterate_null_readings(name: str, array: pa.Array, features: FeatureSpec) ->
 
 
 def _iterate_json_readings(name: str, array: pa.Array, features: FeatureSpec) -> Iterator[Reading]:
-    if not pa.types.is_struct(array.type) or array.null_count == len(array):
+    is_list = is_list_type(array.type)
+    object_type = array.type.value_type if is_list else array.type
+    if not pa.types.is_struct(object_type) or array.null_count == len(array):
         return
     for kind, (difference, sql) in _JSON_READINGS.items():
         if f"{fold_name(name)}.{kind}" in features.object_paths:
             from scatterfit.data.expressions.queries import TypedArray, run_query
 
             objects = array.drop_null()
-            texts = run_query(sql, [TypedArray(objects)], len(objects)).array
+            query = f"list_transform(c0, lambda x: {sql.replace('c0', 'x')})" if is_list else sql
+            texts = run_query(query, [TypedArray(objects)], len(objects)).array
             problem = (
                 f"is a struct, which does not tell {difference}, as an expression did in "
                 "training; pass JSON text or dicts"

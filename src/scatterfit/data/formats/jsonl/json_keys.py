@@ -47,12 +47,14 @@ def find_absent_keys(
         add_paths(row, has_content)
         if expected_names <= has_content.keys():
             return ()
+    if not has_content:  # The decoder reports malformed and overlong records.
+        return ()
     empty_parents = tuple(f"{path}." for path, is_filled in has_content.items() if not is_filled)
     absent_names = sorted(
         key for key in expected_names - has_content.keys() if not key.startswith(empty_parents)
     )
     missing_names = [key for key in absent_names if not is_optional(key, config)]
-    if missing_names and has_content:
+    if missing_names:
         raise InvalidInputError(
             f"{name}: no row in the first {len(head)} bytes has the key "
             f"{format_names(missing_names)}. The keys are {format_names(list(has_content))}. If "
