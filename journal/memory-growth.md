@@ -30,7 +30,8 @@ A size that `resume` sets counts like one in the job: `Control.is_memory_declare
 The watchdog used to watch a restarted worker only for the inactivity timeout of at most 30 s, so a detached fleet that died later
 reported no cause, and stalled. It now watches until the round commits, for up to 240 s of its lifetime. Tasks of 58 to 184 s then
 got larger workers, and those of 230 s did not (simulated). The cost is the watchdog's time and its unit of the quota for the
-first round after a restart.
+first round after a restart. At first the longer watch also delayed the restart's marker, so the next check repeated the restart
+of a frozen fleet (`test_frozen_detached_fleet_is_restarted_once`).
 
 A kill later than that still has no observer. Growing after any second restart without output would be a guess, and comes after
 the stall timeout.
@@ -39,3 +40,9 @@ the stall timeout.
 
 `tests/simulation/test_memory_growth.py` kills every worker below a size, with each kind of observer.
 `python -m benchmarks.planned_memory` compares the planned and the measured memory of random jobs.
+
+Eight such jobs ran with a registry, 10 million values a night, up to 1,000 columns and lists of up to 1,000 ids (measured, one run
+each, on a loaded machine). They covered `fm`, `linear` and `deepfm` with both updates, and `dcn`. Seven finished both nights, of
+which the second was a warm start with another shard count, their gates and `score`. `dcn` on 1,000 columns of random labels failed
+as diverged. The peak was up to 14% above the prediction. In an earlier run, `fm` on 1,000 columns peaked at 881 MB with 832 MB planned, and finished after
+11 invocations instead of 6.
