@@ -1,7 +1,7 @@
 """Selects the columns that a job names from record batches. Only imported for table input."""
 
 from collections.abc import Iterator, Sequence
-from itertools import takewhile
+from itertools import chain, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -66,14 +66,13 @@ class ColumnSelector:
         self._paths = {
             name: source for name, source in self.sources.items() if isinstance(source, ColumnPath)
         }
-        indices = {path.column_index for path in self._paths.values()}
+        members = find_flattened_members(names, config)
+        self.flattened_members = {name: members[name] for name in members if name in self.sources}
+        """By selected object that an expression reads, the flat columns of its members."""
+        self.member_indices = {names.index(key) for key in chain(*self.flattened_members.values())}
+        indices = self.member_indices | {path.column_index for path in self._paths.values()}
         self.column_names = [names[index] for index in sorted(indices)]
         """The top-level columns that `select_columns` needs."""
-        features = get_features(config)
-        self.flattened_members = find_flattened_members(
-            names if features.accepts_any_format else (), features
-        )
-        """In rows to score, by object that an expression reads, the flat columns of its members."""
 
     def select_columns(self, batch: pa.RecordBatch) -> dict[str, pa.Array]:
         """Return an array for each selected name. A missing optional column has the null type."""
@@ -87,10 +86,14 @@ class ColumnSelector:
                 readings = list(self._iterate_readings(name, array.type, source.field_name))
                 path, is_complete = self._choose_reading(name, array, readings)
                 default = get_serving_values(self._config).get(name)
-                array = self._extract_field(array, path, is_complete, default)
+                is_feature = self._names[source.column_index] in self._config.list_field_names()
+                if default and is_feature and not (path or is_complete):
+                    array = pa.repeat(default, len(array))  # `ad` is no parent of `ad.size`.
+                else:
+                    array = self._extract_field(array, path, is_complete, default)
             arrays[name] = array
-        for name in filter(arrays.__contains__, self.flattened_members):
-            for member_name in self.flattened_members[name]:
+        for name, member_names in self.flattened_members.items():
+            for member_name in member_names:
                 check_flattened_member(arrays[name], name, member_name, batch, self._file_name)
         return arrays
 
@@ -105,11 +108,11 @@ class ColumnSelector:
             *_, reading = self._iterate_readings(name, schema.field(index).type, field_name)
             path, is_complete = _require_path(reading)
             fields = tuple(takewhile(lambda part: not isinstance(part, _MapKey), path))
-            # A serving value needs the lengths of the lists above it.
             is_read = is_complete or reading.has_no_fields
-            is_read |= bool(path) and name in get_serving_values(self._config)
+            # A serving value needs the nulls and the list lengths of its parents.
+            is_read |= name in get_serving_values(self._config)
             paths.append((index, fields if is_read or fields != path else None))
-        return paths
+        return paths + [(index, ()) for index in sorted(self.member_indices)]
 
     def describe_column(self, name: str) -> str:
         """Return what an error message calls the column `name`."""
@@ -194,10 +197,8 @@ class ColumnSelector:
     ) -> pa.Array:
         """A field is null where a parent is null. The field of a list of structs is a list.
 
-        A map that lacks the key has the serving value `default`, as do all rows of such a struct.
+        A map or a struct that lacks the key has the serving value `default`.
         """
-        if default and not (path or is_complete) and _lacks_objects(array.type):
-            default = None
         if path and _has_key(array.type, path[0]):
             members = look_up_key(array, path[0])
             values = self._extract_field(members, path[1:], is_complete, default)
@@ -211,13 +212,13 @@ class ColumnSelector:
             # Before feature version 3, the field of a null list was an empty list.
             has_nulls = array.null_count and get_features(self._config).version >= 3
             mask = array.is_null() if has_nulls else None
-            lists = pa.LargeListArray.from_arrays(offsets, values, mask=mask)
-            has_default = default and not is_complete
-            return _fill_rows(lists, array.is_null(), str(default)) if has_default else lists
+            return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
         if not path:
             if is_complete:
                 return array
-            return pa.repeat(default, len(array)) if default else pa.nulls(len(array))
+            if not default:
+                return pa.nulls(len(array))
+            return pc.if_else(array.is_null(nan_is_null=True), None, pa.scalar(default))
         field = pc.struct_field(array, [array.type.get_field_index(path[0])])
         return self._extract_field(field, path[1:], is_complete, default)
 
@@ -226,13 +227,6 @@ def _require_path(reading: _Reading) -> tuple[FieldPath, bool]:
     if reading.error:
         raise InvalidInputError(reading.error)
     return reading.path, reading.is_complete
-
-
-def _lacks_objects(kind: pa.DataType) -> bool:
-    """Return whether `kind` is what a reader infers from parents that are all null."""
-    while is_list_type(kind):
-        kind = kind.value_type
-    return bool(pa.types.is_null(kind) or pa.types.is_floating(kind))  # pandas has NaN.
 
 
 def _fill_rows(array: pa.Array, mask: pa.Array, text: str) -> pa.Array:
