@@ -9,7 +9,7 @@
 **Fix:** The check retains 64 evenly spaced values of a list. `serve` refuses a request whose lists and crosses exceed 2²⁵ values,
 which also covers lists that expressions create. The first version counted the hashed values, so a refusal cost as much as the
 largest valid request: 1.2 CPU seconds and 64 MiB (measured). The lengths are now multiplied before a batch is hashed, so
-repeated and null elements count too.
+repeated and null elements count too. That refusal takes 0.36 CPU seconds, for converting the repeated lists (measured).
 
 **Test:** `test_drift_check_retains_few_hashes_of_a_long_cross` in `tests/service/serving/test_inference_protocol.py`,
 and `test_request_whose_crosses_exceed_the_limit_is_refused`. `tests/service/serving/test_memory_cap.py` sends ten kinds of
