@@ -57,7 +57,7 @@ class Submission(msgspec.Struct, frozen=True):
 class SubmissionError(msgspec.Struct, frozen=True):
     message: str
     awaited_series: tuple[str, ...] = ()
-    """If the date waits for partitions, their `Partition.series`."""
+    """If the date waits for partitions, the `Partition.series` of all that it lacks."""
 
 
 class SubmissionKeys:

@@ -275,6 +275,19 @@ def test_source_that_is_late_is_awaited_after_the_wait_for_another_has_ended():
     assert_waits_only_without(scheduled, get_date(5), path)
 
 
+def test_sources_that_end_on_consecutive_dates_are_not_awaited_in_turn():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    for source, day_count in {"web": 6, "app": 3, "old": 2}.items():
+        hours = range(0, 24 * day_count, 24)
+        write_hours(hours, f"logs/dt=%Y-%m-%d/source={source}/part", ord(source[0]))
+    for day in (1, 2):
+        scheduled.train_date(get_date(day))
+    for day in (3, 4, 5):
+        with pytest.raises(InvalidInputError, match="waiting for"):
+            scheduled.submit_date(get_date(day))
+    assert not is_waiting(scheduled, get_date(6))
+
+
 def test_training_day_that_was_the_last_holdout_is_awaited():
     scheduled = ScheduledJob(train="logs/dt={date-2}", holdout="logs/dt={date-1}")
     write_hours(range(0, 96, 6))

@@ -52,7 +52,7 @@ EARLIEST_DAY_END = 10 * MICROSECONDS_PER_HOUR
 
 
 class MissingPartitionsError(InvalidInputError):
-    """The date waits for partitions of `series`."""
+    """The date waits. `series` has all that lack partitions, so that a waived one stays so."""
 
     series: tuple[str, ...] = ()
 
@@ -65,12 +65,14 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
         return
     job = load_job(template, date)
     listing = await _list_partitions(connection.client, list_input_patterns(job.data))
-    if config.wait_for_partitions and (
-        missing := await _find_missing_partitions(connection, template, job, listing)
-    ):
+    missing: list[Partition] = []
+    waived_series: set[str] = set()
+    if config.wait_for_partitions:
+        missing, waived_series = await _find_missing_partitions(connection, template, job, listing)
+    if awaited := [part for part in missing if part.series not in waived_series]:
         error = MissingPartitionsError(
-            f"waiting for {len(missing)} missing partitions that the last runs had for their "
-            f"dates: {_join_names([part.describe() for part in missing])}. If they will not "
+            f"waiting for {len(awaited)} missing partitions that the last runs had for their "
+            f"dates: {_join_names([part.describe() for part in awaited])}. If they will not "
             "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
         )
         error.series = tuple(sorted({part.series for part in missing}))
@@ -82,7 +84,8 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
 
 async def _find_missing_partitions(
     connection: Connection, template: Job, job: Job, listing: Listing
-) -> list[Partition]:
+) -> tuple[list[Partition], set[str]]:
+    """Also return the series that are no longer awaited."""
     client = connection.client
     date = job.run_date
     assert date is not None and job.schedule is not None
@@ -101,13 +104,13 @@ async def _find_missing_partitions(
         history.update(*(run.partitions for run in runs))
     list_awaited = partial(_list_awaited_partitions, template, job, listing, earlier, has_runs)
     if not list_awaited(history, ()):
-        return []
+        return [], waived_series
     periods = [WEEK] if job.hour is None else [datetime.timedelta(1), WEEK]
     for offset in (factor * period for period in periods for factor in (1, 1.5, 2)):
         past_date = date - offset // job.schedule.interval * job.schedule.interval
         history |= await _list_dated_partitions(client, load_job(template, past_date))
-    missing = [part for part in list_awaited(history, periods) if part.series not in waived_series]
-    return await _remove_future_hours(client, template, date, missing)
+    missing = await _remove_future_hours(client, template, date, list_awaited(history, periods))
+    return missing, waived_series
 
 
 async def _read_missed_series(connection: Connection, job: Job, date_count: int) -> set[str]:
