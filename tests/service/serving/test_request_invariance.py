@@ -14,8 +14,10 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 import scatterfit
+from scatterfit.data.features.columns import is_flat_column
 from scatterfit.errors import InvalidInputError
 from scatterfit.service.serving.inference_protocol import decode_request, describe_signature
 from tests.service.serving.logs import export_model, generate_rows
@@ -362,6 +364,82 @@ def test_null_feature_does_not_replace_the_serving_value_of_a_flat_column_with_i
     expected = model.predict(columns | {"ad.size": "a.com"})
     for source in (columns, pd.DataFrame(columns), pa.table(columns)):
         np.testing.assert_array_equal(model.predict(source), expected)
+
+
+def iterate_forms(records):
+    """Yield `records` in each form that keeps their values, with or without a shared key order."""
+    table = pa.Table.from_pylist(records)
+    pq.write_table(table, "rows.parquet")
+    yield from (records, table, table.to_pydict(), pd.DataFrame(records), pl.from_arrow(table))
+    yield from ("rows.parquet", write_records("rows.jsonl", records))
+    yield [record | {f"other_{index}": 1} for index, record in enumerate(records)]
+
+
+def assert_predictions_in_any_form(model, records, expected):
+    for indices in (range(len(records)), *([index] for index in range(len(records)))):
+        for source in iterate_forms([records[index] for index in indices]):
+            np.testing.assert_array_equal(model.predict(source), expected[indices], str(source))
+
+
+def train_position_model(rows, file_format, **keys):
+    rows.to_csv("train.csv", index=False)
+    rows.to_parquet("train.parquet")
+    rows.to_json("train.jsonl", orient="records", lines=True)
+    data = {"numeric": [], "categorical": ["ad", "page.position"]}
+    data |= {"train": rows if file_format == "frame" else f"train.{file_format}"}
+    return export_model("model", data | {"serving_values": {"page.position": 1}} | keys)
+
+
+PAGE_USES = {
+    "unread": {},
+    "feature": {"categorical": ["page", "page.position"]},
+    "cross": {"crosses": [["ad", "page"]]},
+    "expression": {"categorical": ["x", "page.position"], "derived": {"x": "lower(page)"}},
+}
+
+
+@pytest.mark.parametrize("use", PAGE_USES)
+@pytest.mark.parametrize("file_format", ["csv", "jsonl", "parquet", "frame"])
+def test_value_without_an_object_is_no_parent_of_a_flat_column(file_format, use):
+    rows = generate_rows(600)
+    rows = rows.assign(page=rows.site[100:], **{"page.position": rows.ad % 3})
+    model = train_position_model(rows, file_format, **PAGE_USES[use])
+    columns = [["a.com", None, ""]]
+    columns += [[7, None], [["a", None], [], None]] * (use == "unread")
+    for pages in columns:
+        records = [{"ad": 1, "page": page} for page in pages]
+        expected = model.predict([record | {"page.position": 1} for record in records])
+        assert_predictions_in_any_form(model, records, expected)
+    if use == "unread":
+        records = [{"ad": 1, "page": page} for page in ({"position": 2}, {"position": None}, None)]
+        expected = model.predict({"ad": 1, "page.position": [2, None, 1]})
+        assert_predictions_in_any_form(model, records, expected)
+
+
+NO_PARENTS = pytest.mark.xfail(strict=True, reason="feature version 5 records no parents")
+
+
+@pytest.mark.parametrize(
+    "use", ["feature", "cross", "expression", pytest.param("unread", marks=NO_PARENTS)]
+)
+def test_scalar_is_no_parent_in_feature_version_5(use):
+    rows = generate_rows(600)
+    rows = rows.assign(page=rows.site[100:], **{"page.position": rows.ad % 3})
+    config = train_position_model(rows, "csv", **PAGE_USES[use]).description.data
+    config = replace(config, features=replace(config.features, version=5))
+    assert is_flat_column(config, "page.position")
+
+
+@pytest.mark.parametrize("file_format", ["jsonl", "parquet", "frame"])
+def test_trained_parent_hides_the_serving_value_only_where_it_is_null(file_format):
+    rows = generate_rows(600)
+    rows = rows.assign(page=[{"position": ad % 3} if ad % 4 else None for ad in rows.ad])
+    model = train_position_model(rows, file_format)
+    expected = model.predict({"ad": 1, "page.position": [1, None]})
+    assert expected[0] != expected[1]
+    for page in ("a.com", 7, {"other": 1}):
+        records = [{"ad": 1, "page": page}, {"ad": 1, "page": None}]
+        assert_predictions_in_any_form(model, records, expected)
 
 
 def test_flat_column_with_the_prefix_of_an_expression_input_is_no_member():

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.columns import replace_views
@@ -18,7 +19,7 @@ from scatterfit.data.arrow.maps import (
     is_map_type,
     look_up_key,
 )
-from scatterfit.data.features.columns import ends_with_map_key, get_features
+from scatterfit.data.features.columns import ends_with_map_key, get_features, is_flat_column
 from scatterfit.data.schema import (
     ColumnFinder,
     ColumnPath,
@@ -86,16 +87,22 @@ class ColumnSelector:
                 readings = list(self._iterate_readings(name, array.type, source.field_name))
                 path, is_complete = self._choose_reading(name, array, readings)
                 default = get_serving_values(self._config).get(name)
-                is_feature = self._names[source.column_index] in self._config.list_field_names()
-                if default and is_feature and not (path or is_complete):
-                    array = pa.repeat(default, len(array))  # `ad` is no parent of `ad.size`.
-                else:
-                    array = self._extract_field(array, path, is_complete, default)
+                values = self._extract_field(array, path, is_complete, default)
+                if default and is_flat_column(self._config, name):
+                    is_parent = _find_objects(array)
+                    values = values if is_parent.any() else pa.nulls(len(array))
+                    values = _fill_rows(values, pa.array(~is_parent), default)
+                array = values
             arrays[name] = array
         for name, member_names in self.flattened_members.items():
             for member_name in member_names:
                 check_flattened_member(arrays[name], name, member_name, batch, self._file_name)
         return arrays
+
+    def list_parent_names(self, schema: pa.Schema) -> list[str]:
+        """Return the nested top-level columns inside which a selected name is looked up."""
+        names = {self._names[index] for index, field_name in self._paths.values() if field_name}
+        return [name for name in names if pa.types.is_nested(schema.field(name).type)]
 
     def list_field_paths(self, schema: pa.Schema) -> list[tuple[int, FieldPath | None]]:
         """Return the column index and the struct fields below it, for each name that is stored.
@@ -227,6 +234,16 @@ def _require_path(reading: _Reading) -> tuple[FieldPath, bool]:
     if reading.error:
         raise InvalidInputError(reading.error)
     return reading.path, reading.is_complete
+
+
+def _find_objects(array: pa.Array) -> NDArray[np.bool_]:
+    """Return which values of `array` are a struct or a map, or a list that contains one."""
+    if pa.types.is_struct(array.type) or is_map_type(array.type):
+        return np.asarray(array.is_valid())
+    if not is_list_type(array.type):
+        return np.zeros(len(array), np.bool_)
+    offsets, elements = flatten_lists(array)
+    return np.diff(np.flatnonzero(_find_objects(elements)).searchsorted(offsets)) > 0
 
 
 def _fill_rows(array: pa.Array, mask: pa.Array, text: str) -> pa.Array:

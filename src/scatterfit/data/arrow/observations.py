@@ -1,12 +1,12 @@
 """What the columns of training have, and a data frame or Python objects cannot represent."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from scatterfit.config.data import Format
+from scatterfit.config.data import DataConfig, Format
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.profile import ObservedValues
 from scatterfit.core.rows import ValueSample
@@ -19,6 +19,7 @@ from scatterfit.data.features.columns import (
     LIST_PATH,
     MISSING_PATH,
     NESTED_ARRAY_PATH,
+    PARENT_PATH,
 )
 from scatterfit.data.features.fractions import list_watched_names, observe_fractions
 from scatterfit.data.features.notations import NULL_MARKERS
@@ -70,6 +71,13 @@ def observe_inputs(arrays: Arrays, features: FeatureSpec) -> Iterator[ObservedVa
         paths = [MISSING_PATH] * _has_nulls(array) + [LIST_PATH] * is_list_type(array.type)
         if paths:
             yield ObservedValues("object_paths", fold_name(name), paths)
+
+
+def observe_parents(keys: Iterable[str], config: DataConfig) -> Iterator[ObservedValues]:
+    """Yield the `object_paths` of those of the parents `keys` that have a serving value below."""
+    for key in map(fold_name, keys):
+        if any(fold_name(name).startswith(f"{key}.") for name in config.serving_values):
+            yield ObservedValues("object_paths", key, [PARENT_PATH])
 
 
 def _has_nulls(array: pa.Array) -> bool:

@@ -1,5 +1,6 @@
 """The feature columns of a row."""
 
+import re
 from collections.abc import Collection, Mapping
 from typing import Any
 
@@ -18,6 +19,8 @@ JSON_OBJECT_PATH = "JSON.object"
 """This follows a column of JSON lines whose objects an expression reads."""
 NESTED_ARRAY_PATH = "JSON.nested_array"
 """This follows such a column if one of its objects has an array of arrays."""
+PARENT_PATH = "PARENT"
+"""This follows a column in whose objects training found a name that has a serving value."""
 
 
 class ListColumnError(InvalidInputError):
@@ -59,6 +62,26 @@ def ends_with_map_key(config: DataConfig, name: str) -> bool:
     features = get_features(config)
     is_object = features.column_types.get(name, "").startswith(("MAP(", "STRUCT("))
     return is_object and features.version < 6
+
+
+def is_flat_column(config: DataConfig, name: str) -> bool:
+    """Return whether training is known to have had no parent of `name`, which has a serving value.
+
+    Only a value with an object is then a parent, and null is not.
+    """
+    features = get_features(config)
+    prefixes = [name[:index] for index, character in enumerate(name) if character == "."]
+    paths = features.object_paths
+    if features.version >= 6:
+        return not any(f"{fold_name(prefix)}.{PARENT_PATH}" in paths for prefix in prefixes)
+    # Earlier versions record no parents, but a column whose values the model reads is none.
+    value_names = {*config.list_feature_columns()}.difference(config.derived)
+    value_names.update(
+        key
+        for key, kind in features.column_types.items()
+        if not re.search(r"STRUCT\(|MAP\(", kind) and f"{fold_name(key)}.JSON" not in paths
+    )
+    return not value_names.isdisjoint(prefixes)
 
 
 def is_sparse_column(config: DataConfig, name: str) -> bool:

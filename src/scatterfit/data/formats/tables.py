@@ -21,6 +21,7 @@ from scatterfit.data.arrow.observations import (
     observe_categories,
     observe_columns,
     observe_inputs,
+    observe_parents,
     observe_spellings,
 )
 from scatterfit.data.arrow.parquet_projection import list_added_names
@@ -151,6 +152,7 @@ class TableConverter:
         if self._context.has_label:
             observed += observe_columns(batch, features, bool(self._evaluator), self._format)
             observed += observe_inputs(stored, features)
+            observed += observe_parents(self.selector.list_parent_names(batch.schema), self._config)
         offset = 0
         failures: list[RowFailure] = []
         selections = self._select_rows(batch, dict(stored), failures)

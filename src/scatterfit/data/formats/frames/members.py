@@ -20,7 +20,7 @@ class MemberSelector:
     """Selects one column, and records what the caller needs to tell whether its key is valid."""
 
     default: str | None
-    """The member of an object that lacks the key."""
+    """The member of an object that lacks the key, and of a scalar."""
     map_paths: Collection[str]
     """The suffixes of the column's name that start with a key of a map, whose case matters."""
     is_json: bool
@@ -53,7 +53,7 @@ class MemberSelector:
         is_blank = isinstance(value, str | bytes) and not value
         if not is_blank and (self.scalar_parent is None or is_json_text(value)):
             self.scalar_parent = value
-        return None
+        return self.default
 
     def _select_from_object(self, value: Mapping[Any, Any], path: str, is_list: bool) -> Any:
         """A key that contains dots takes precedence over the path that it spells."""
@@ -94,6 +94,14 @@ def get_member(value: Mapping[Any, Any], name: str, ignores_case: bool) -> Any:
         if normalize_key(_format_key(key)) == name:
             return member
     return ABSENT
+
+
+def has_object(value: Any) -> bool:
+    """Return whether `value` is a dict or a map, or a list that contains one."""
+    if isinstance(value, list | tuple | np.ndarray):
+        items = value.tolist() if isinstance(value, np.ndarray) else value
+        return is_pair_list(items) or any(map(has_object, items or ()))
+    return isinstance(value, Mapping)
 
 
 def _format_key(key: Any) -> str:

@@ -26,6 +26,8 @@ from scatterfit.errors import InvalidInputError
 MAX_SPAN_COUNT = 1 << 20
 """Bounds the rows of a batch times its keys."""
 
+_NULL_INITIALS = tuple(b"nN")
+"""The first bytes of `null` and `NaN`."""
 _LINE_FEED = re.compile(b"\n")
 _COMPLETE_LINES = re.compile(b"(?s:.*\n)?")
 
@@ -85,10 +87,12 @@ class JsonDecoder:
         lists_keys: bool = False,
         rename_detector: RenameDetector | None = None,
         default_values: Mapping[str, str] | None = None,
+        flat_names: Collection[str] = (),
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
 
         In `number_names`, an object or an array stays text, which makes only its row invalid.
+        `flat_names` are those of `default_values` for which `is_flat_column` holds.
         """
         self._number_names = number_names
         self._lists_keys = lists_keys
@@ -99,6 +103,7 @@ class JsonDecoder:
         self._defaults = default_values or {}
         self._partition_names = list(find_partition_values(file_name, names))
         self._serving_names = self._defaults.keys() - self._partition_names
+        self._flat_prefixes = {key for name in flat_names for key in _list_parent_keys(name)}
         self._input_names = set(input_types)
         self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
         self._absent_names = absent_names
@@ -180,30 +185,34 @@ class JsonDecoder:
         members: Mapping[str, Integers],
         tree: _KeyTree,
         list_names: set[str],
-        is_object: NDArray[np.bool_] | bool,
+        is_present: NDArray[np.bool_] | bool,
     ) -> dict[str, pa.Array]:
         """A key that contains dots takes precedence over the path that it spells.
 
-        A serving value replaces only a key that an object lacks, and neither null nor its members.
+        A serving value replaces only a key that an object lacks, or a member of a scalar, and
+        neither null nor its members.
         """
         columns: dict[str, pa.Array] = {}
+        parents = dict(members)
+        for key in self._flat_prefixes.intersection(members) if tree is self._tree else ():
+            parents[key] = np.where(_find_objects(text, members[key]), members[key], 0)
 
         def add_values(name: str, values: pa.Array, spans: Integers) -> None:
             if (nested := columns.get(name)) is not None and name in self._serving_names:
                 nested = pc.if_else(spans == 0, nested, None)
             columns[name] = values if nested is None else _coalesce_arrays(values, nested)
 
-        for key, child in tree.list_children(members).items():
-            for name, values in self._decode_parents(text, members[key], child, list_names).items():
-                add_values(name, values, members[key])
+        for key, child in tree.list_children(parents).items():
+            for name, values in self._decode_parents(text, parents[key], child, list_names).items():
+                add_values(name, values, parents[key])
         for name, path in tree.paths.items():
             spans = members[path]
             if name not in columns or spans.any():
                 add_values(name, self._decode_values(text, spans, name), spans)
             if name in self._serving_names:
-                is_absent = is_object & (spans == 0)
+                is_absent = is_present & (spans == 0)
                 for key in _list_parent_keys(path):
-                    is_absent &= members[key] == 0
+                    is_absent &= parents[key] == 0
                 columns[name] = self._fill_default(columns[name], name, is_absent)
         return columns
 
@@ -225,8 +234,8 @@ class JsonDecoder:
         spans = np.empty((len(tree.keys), len(parents)), np.int64)
         json_kernels.scan_objects(text, parents, tree.table, spans)
         members = dict(zip(tree.keys, spans, strict=True))
-        is_object = (parents != 0) & (text[parents >> 32] == OPEN_BRACE)
-        columns = self._decode_members(text, members, tree, list_names, is_object)
+        is_present = (parents != 0) & ~is_array & ~np.isin(text[parents >> 32], _NULL_INITIALS)
+        columns = self._decode_members(text, members, tree, list_names, is_present)
         for name in list_names.intersection(columns):
             empty_lists = _create_lists(offsets, pa.nulls(len(elements), "large_string"), is_array)
             columns[name] = _coalesce_arrays(columns[name], empty_lists)
@@ -247,6 +256,14 @@ class JsonDecoder:
         if has_unquoted:
             self._unquoted_names.add(name)
         return pa.Array.from_buffers(pa.large_string(), len(values), [*map(pa.py_buffer, buffers)])
+
+
+def _find_objects(text: Bytes, values: Integers) -> NDArray[np.bool_]:
+    """Return which of the spans `values` are an object, or an array that contains one."""
+    offsets, elements, is_array = json_kernels.split_arrays(text, values)
+    if not is_array.any():
+        return np.asarray((values != 0) & (text[values >> 32] == OPEN_BRACE))
+    return np.diff(np.flatnonzero(_find_objects(text, elements)).searchsorted(offsets)) > 0
 
 
 def _find_absences(
