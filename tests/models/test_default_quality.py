@@ -5,7 +5,7 @@ import pandas as pd
 import pytest
 
 import scatterfit
-from scatterfit.errors import InvalidInputError, ModelError
+from scatterfit.errors import InvalidInputError
 from tests.service.submission.test_repeated_features import NAMES, label_rows, measure_gain
 
 
@@ -23,16 +23,6 @@ def generate_rows(row_count, value_count, seed, effect):
 def test_model_of_random_labels_is_not_worse_than_a_constant():
     train, holdout = generate_rows(3000, 100, 0, 0), generate_rows(50_000, 100, 1, 0)
     assert measure_gain(train, holdout) > -0.002
-
-
-@pytest.mark.xfail(strict=True, raises=ModelError, reason="the embeddings' rate is too high")
-def test_default_dcn_on_300_fields_does_not_diverge():
-    pytest.importorskip("torch")
-    random = np.random.default_rng(0)
-    rows = pd.DataFrame(random.integers(100, size=(2000, 300))).add_prefix("field_")
-    labels = random.random(len(rows)) < 0.04 + 0.12 * (rows.field_0 % 2)
-    data = {"train": rows.assign(label=labels), "categorical": list(rows)}
-    scatterfit.train_reference({"data": data, "model": {"type": "dcn"}})
 
 
 @pytest.mark.parametrize("layout", ["4 files", "16 files", "shuffled", "cumulative"])

@@ -17,6 +17,13 @@ from scatterfit.models.interface.defaults import resolve_parameter_count
 MIN_DEFAULT_PARAMETER_COUNT = 100_000
 MAX_DEFAULT_PARAMETER_COUNT = 50_000_000
 DEFAULT_PARAMETERS_PER_FEATURE = 2
+MAX_CONSTANT_RATE_FIELD_COUNT = 100
+EMBEDDING_LEARNING_RATE_SUM = 2.0
+"""The logit sums the embeddings of all fields, so one step changes it in proportion to their count.
+
+Above `MAX_CONSTANT_RATE_FIELD_COUNT`, the default rate is this value divided by the field count.
+See journal/bugs/dcn-diverges-on-hundreds-of-fields.md.
+"""
 
 
 class DcnSettings(NetworkSettings, frozen=True):
@@ -45,6 +52,10 @@ class DcnFamily(NetworkFamily):
             parameter_count=resolve_parameter_count(model, sizes.embedding_width, count),
             arguments=msgspec.json.decode(msgspec.json.encode(sizes)),
         )
+        field_count = summary.total_field_count
+        if training.embedding_learning_rate is None and field_count > MAX_CONSTANT_RATE_FIELD_COUNT:
+            rate = EMBEDDING_LEARNING_RATE_SUM / field_count
+            training = replace(training, embedding_learning_rate=rate)
         return super().resolve_defaults(model, training, summary, shard_count)
 
     def get_layer_sizes(self, model: ModelConfig) -> LayerSizes:

@@ -1,0 +1,95 @@
+"""The default embedding learning rate on hundreds of fields."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import scatterfit
+from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.core.rows import InputSummary
+from scatterfit.errors import ModelError
+from scatterfit.models.interface.defaults import resolve_model
+
+torch = pytest.importorskip("torch")
+
+DCN_MODEL = {"type": "dcn"}
+LINEAR_MODEL = {"type": "torch", "builder": f"{__name__}:build_linear_module"}
+
+
+class LinearModule(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.table = torch.nn.EmbeddingBag(2**17, 1, mode="sum", _weight=torch.zeros(2**17, 1))
+        self.bias = torch.nn.Parameter(torch.tensor(-2.0))
+
+    def forward(self, numeric, hashes):
+        return self.table(hashes % 2**17)[:, 0] + self.bias
+
+
+def build_linear_module(summary):
+    return LinearModule(), torch.nn.BCEWithLogitsLoss()
+
+
+def generate_rows(row_count, field_count, seed):
+    """Only `field_0` affects the label."""
+    random = np.random.default_rng(seed)
+    rows = pd.DataFrame(random.integers(100, size=(row_count, field_count))).add_prefix("field_")
+    return rows.assign(label=random.random(row_count) < 0.04 + 0.12 * (rows.field_0 % 2))
+
+
+def measure_holdout_gain(
+    directory, model, categorical_count, numeric_count=0, shard_count=1, row_count=2000
+):
+    """Return the log loss of a constant minus that of the model, on independent rows."""
+    field_count = categorical_count + numeric_count
+    rows, holdout = (generate_rows(row_count, field_count, seed) for seed in (0, 1))
+    names = list(rows.drop(columns="label"))
+    data = {"train": rows, "numeric": names[:numeric_count], "categorical": names[numeric_count:]}
+    job = {"data": data, "model": model, "training": {"shard_count": shard_count}}
+    scatterfit.train_reference(job, directory)
+    predictions = scatterfit.load_model(directory, trust_code=True).predict(holdout)
+    constant_loss, model_loss = (
+        -np.log(np.where(holdout.label, probability, 1 - probability)).mean()
+        for probability in (rows.label.mean(), predictions)
+    )
+    return constant_loss - model_loss
+
+
+@pytest.mark.parametrize(
+    ("categorical_count", "numeric_count", "shard_count"), [(300, 0, 1), (50, 250, 4)]
+)
+def test_default_dcn_does_not_diverge(tmp_path, categorical_count, numeric_count, shard_count):
+    gain = measure_holdout_gain(tmp_path, DCN_MODEL, categorical_count, numeric_count, shard_count)
+    assert gain > -0.005
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(AssertionError, ModelError), reason="a module's default rate is constant"
+)
+def test_module_that_sums_500_fields_does_not_diverge(tmp_path):
+    assert measure_holdout_gain(tmp_path, LINEAR_MODEL, 500) > -0.005
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the embeddings fit label noise")
+def test_dcn_on_100_fields_is_not_worse_than_a_constant(tmp_path):
+    assert measure_holdout_gain(tmp_path, DCN_MODEL, 100, row_count=10_000) > -0.005
+
+
+@pytest.mark.parametrize(
+    ("model", "field_count", "numeric_count", "list_count", "job_rate", "expected_rate"),
+    [
+        (DCN_MODEL, 1, 0, 0, None, 0.05),
+        (DCN_MODEL, 100, 50, 0, None, 0.05),
+        (DCN_MODEL, 100, 50, 100, None, 0.01),
+        (DCN_MODEL, 1000, 500, 0, None, 0.002),
+        (DCN_MODEL, 1000, 500, 0, 0.05, 0.05),
+        (LINEAR_MODEL, 1000, 500, 0, None, 0.05),
+    ],
+)
+def test_default_rate_follows_the_field_count(
+    model, field_count, numeric_count, list_count, job_rate, expected_rate
+):
+    summary = InputSummary(field_count, numeric_count, 10_000, 0.1, list_count=list_count)
+    training = TrainingConfig(embedding_learning_rate=job_rate)
+    _, training = resolve_model(ModelConfig(**model), training, summary)
+    assert training.embedding_learning_rate == expected_rate
