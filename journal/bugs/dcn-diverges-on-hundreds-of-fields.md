@@ -15,8 +15,8 @@
 against the same error, so the logit moves in proportion to the field count times the embedding rate, which was always 0.05.
 A dense rate of 0.001 or 0.0001 did not help.
 
-**Fix:** Above 100 fields, the default `training.embedding_learning_rate` is 2 divided by the field count. A list counts as one field.
-The spec stores the resolved rate, so stored runs keep theirs, and jobs of up to 100 fields keep 0.05. A warm start does not inherit
+**Fix:** Above 40 fields, the default `training.embedding_learning_rate` is 2 divided by the field count. A list counts as one field.
+The spec stores the resolved rate, so stored runs keep theirs, and jobs of up to 40 fields keep 0.05. A warm start does not inherit
 the rate: it resolves the new default, also on a base of an earlier release.
 
 **Options:** The gain is the log loss of a constant minus that of the model on independent rows. Up to 20 fields have a signal, and the
@@ -32,7 +32,9 @@ true probabilities gain 0.05 (uniform) or 0.07 (Zipf). Measured once each, on on
 | 1,000 | 10,000 | Uniform | | -0.013 | 0.000 |
 | 1,000 | 10,000 | Zipf | | 0.006 | 0.011 |
 
-5 / fields is continuous at 100 fields, but is worse in every case. 2 / fields falls from 0.05 to 0.02 there.
+5 / fields is continuous at 100 fields, but is worse in every case. 2 / fields first started there too, and now starts at 40, where it is
+continuous. On 60 and 100 Zipf fields, of which 5 or all have a signal, with 10,000 and 60,000 rows and two new seeds, it beat 0.05 in all 16 jobs, by
+0.005 to 0.096 of normalized entropy (measured).
 
 **Check:** None of 72 jobs of 10,000 rows failed, on 1 and 32 shards with three seeds: 101, 200 and 1,000 fields (uniform, Zipf, or
 uniform with 10% lists of 10 ids), and 1, 10 and 100 fields (uniform, with lists). Above 100 fields, the lowest gain was -0.002, on
@@ -42,4 +44,4 @@ uniform with 10% lists of 10 ids), and 1, 10 and 100 fields (uniform, with lists
 **Test:** `test_default_dcn_does_not_diverge` and `test_default_rate_follows_the_field_count` in
 `tests/models/families/pytorch/test_many_fields.py`.
 
-**Cost:** New digests for default `dcn` jobs of over 100 fields. More than 200,000 rows were not measured.
+**Cost:** New digests for default `dcn` jobs of over 40 fields. More than 200,000 rows were not measured.

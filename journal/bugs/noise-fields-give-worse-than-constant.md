@@ -18,7 +18,7 @@ With Zipf values, all three types beat the constant on 1,000 fields.
 **Cause:** Probably each field's parameters fit the label noise, and these errors add up over the fields. The divergence guard scores
 training rows.
 
-**Status:** open. For `dcn`, a rate of 2 divided by the field count gains 0.014, 0.016 and 0.012 on 60, 80 and 100 fields. Applying it from
-41 fields on would change the digests of those jobs, so it starts at 101. Nothing was tried for `fm` and `deepfm`.
+**Status:** fixed for `dcn`, whose rate of 2 divided by the field count gains 0.014, 0.016 and 0.012 on 60, 80 and 100 fields. Open for
+`fm` and `deepfm`, for which nothing was tried.
 
-**Test:** `test_dcn_on_100_fields_is_not_worse_than_a_constant` in `tests/models/families/pytorch/test_many_fields.py` is expected to fail.
+**Test:** `test_dcn_on_100_fields_is_not_worse_than_a_constant` in `tests/models/families/pytorch/test_many_fields.py`. The test of `fm` beside it is expected to fail.

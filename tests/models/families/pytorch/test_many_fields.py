@@ -70,16 +70,21 @@ def test_module_that_sums_500_fields_does_not_diverge(tmp_path):
     assert measure_holdout_gain(tmp_path, LINEAR_MODEL, 500) > -0.005
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the embeddings fit label noise")
 def test_dcn_on_100_fields_is_not_worse_than_a_constant(tmp_path):
     assert measure_holdout_gain(tmp_path, DCN_MODEL, 100, row_count=10_000) > -0.005
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parameters fit label noise")
+def test_fm_on_1000_fields_is_not_worse_than_a_constant(tmp_path):
+    assert measure_holdout_gain(tmp_path, {"type": "fm"}, 500, 500, row_count=5000) > -0.002
 
 
 @pytest.mark.parametrize(
     ("model", "field_count", "numeric_count", "list_count", "job_rate", "expected_rate"),
     [
         (DCN_MODEL, 1, 0, 0, None, 0.05),
-        (DCN_MODEL, 100, 50, 0, None, 0.05),
+        (DCN_MODEL, 40, 20, 0, None, 0.05),
+        (DCN_MODEL, 100, 50, 0, None, 0.02),
         (DCN_MODEL, 100, 50, 100, None, 0.01),
         (DCN_MODEL, 1000, 500, 0, None, 0.002),
         (DCN_MODEL, 1000, 500, 0, 0.05, 0.05),

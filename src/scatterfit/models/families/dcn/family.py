@@ -17,7 +17,7 @@ from scatterfit.models.interface.defaults import resolve_parameter_count
 MIN_DEFAULT_PARAMETER_COUNT = 100_000
 MAX_DEFAULT_PARAMETER_COUNT = 50_000_000
 DEFAULT_PARAMETERS_PER_FEATURE = 2
-MAX_CONSTANT_RATE_FIELD_COUNT = 100
+MAX_CONSTANT_RATE_FIELD_COUNT = 40
 EMBEDDING_LEARNING_RATE_SUM = 2.0
 """The logit sums the embeddings of all fields, so one step changes it in proportion to their count.
 
