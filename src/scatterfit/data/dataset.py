@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import msgspec
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.input_files import InputFile
+from scatterfit.core.input_files import FileRange, InputFile
 from scatterfit.core.rows import Columns, InputSummary, RowOptions
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import Layout, RowRequest
@@ -40,6 +40,9 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     """Like `has_times`, see `Columns`."""
     has_row_counts: bool = False
     """Whether the tasks report `RowCounts`, which only the record of a chain needs."""
+    file_scales: tuple[int, ...] = ()
+    """For each file, its positions per stored byte, so that equal intervals of mixed formats have
+    about equally many rows. Empty if each byte is one position."""
 
     @property
     def columns(self) -> Columns:
@@ -70,6 +73,17 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     def parsed_row_size(self) -> int:
         """The mean bytes of a parsed row with its list values."""
         return self.columns.record_size + math.ceil(4 * self.summary.mean_list_value_count)
+
+
+def scale_range_size(file_range: FileRange, file_scales: Sequence[int]) -> int:
+    """Return the number of positions of `file_range`. See `Dataset.file_scales`."""
+    return file_range.size * (file_scales[file_range.file_index] if file_scales else 1)
+
+
+def scale_file_sizes(files: Sequence[InputFile], file_scales: Sequence[int]) -> list[int]:
+    """Return the number of positions of each file. See `Dataset.file_scales`."""
+    scales = file_scales or [1] * len(files)
+    return [file.size * scale for file, scale in zip(files, scales, strict=True)]
 
 
 def describe_files(files: Sequence[InputFile]) -> str:

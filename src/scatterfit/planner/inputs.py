@@ -8,7 +8,7 @@ from fractions import Fraction
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary
 from scatterfit.data.arrow.usage import list_plain_names, needs_arrow
-from scatterfit.data.dataset import Dataset
+from scatterfit.data.dataset import Dataset, scale_file_sizes
 from scatterfit.data.formats.interface import Layout
 from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.order.alignment import list_file_ends
@@ -81,6 +81,8 @@ class DatasetProfile:
     """How often each byte of a file is downloaded."""
     file_ends: tuple[Fraction, ...] = field(default=(), compare=False)
     """Those with which the shards' blocks are aligned."""
+    max_byte_ratio: float = 1.0
+    """The stored bytes of an interval in the format with the largest rows, relative to the mean."""
 
     @property
     def start_seconds(self) -> float:
@@ -169,7 +171,14 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
         has_expressions=expression_count > 0,
         is_resident=dataset.is_resident,
         file_ends=list_file_ends(dataset),
+        max_byte_ratio=_compute_max_byte_ratio(dataset),
     )
+
+
+def _compute_max_byte_ratio(dataset: Dataset) -> float:
+    if not (scales := dataset.file_scales):
+        return 1.0
+    return sum(scale_file_sizes(dataset.files, scales)) / dataset.size / min(scales)
 
 
 def count_file_gets(layout: Layout, file_size: int) -> int:

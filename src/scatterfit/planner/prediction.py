@@ -434,8 +434,9 @@ class _RunModel:
         payloads = self._max_payloads
         share = self._max_fraction / fleet.shard_count
         skipped_share = train.stream_count * train.unit_fraction
-        read_share = 1 if train.is_resident else min(1, share + skipped_share)
-        parsed_share = share + SKIPPED_UNIT_FRACTION * (read_share - share)
+        byte_share = max(share, min(1, share * train.max_byte_ratio))
+        read_share = 1 if train.is_resident else min(1, byte_share + skipped_share)
+        parsed_share = byte_share + SKIPPED_UNIT_FRACTION * (read_share - byte_share)
         row_seconds = max(
             self._pilot_seconds,
             fleet.estimate_cpu_time(share * train.row_count * self._model.train_seconds_per_row),

@@ -121,6 +121,20 @@ def test_tasks_have_each_row_once_with_or_without_cursors(encodings, training, e
         assert [row for rows in tasks for row in rows] == EXPECTED_ROWS
 
 
+@settings(deadline=None, derandomize=True, max_examples=30)
+@given(st.lists(st.sampled_from(list(ENCODERS)), min_size=2, max_size=4), trainings, st.data())
+def test_tasks_have_each_row_once_with_any_file_scales(encodings, training, data):
+    dataset, storage = create_dataset(encodings)
+    scales = tuple(data.draw(st.integers(1, 9999)) for _ in encodings)
+    dataset = replace(dataset, file_scales=scales)
+    if data.draw(st.booleans()):
+        dataset = replace(dataset, order=data.draw(draw_order(dataset.files)))
+    dataset = msgspec.json.decode(msgspec.json.encode(dataset), type=Dataset)
+    tasks = read_tasks(dataset, training, storage, is_cached=True, reads_ahead=True)
+    assert tasks == read_tasks(dataset, training, storage, is_cached=False)
+    assert count_rows(tasks) == count_rows([EXPECTED_ROWS])
+
+
 @pytest.mark.parametrize("encoding", ["gzip", "zstd", "parquet"])
 def test_a_shard_that_continues_downloads_each_byte_once(encoding):
     dataset, storage = create_dataset([encoding] * 2)

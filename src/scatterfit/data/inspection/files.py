@@ -90,6 +90,7 @@ def _inspect_once(
         is_exact=sampler.is_exact,
         is_resident=sampler.is_exact,
         layout=sampler.layout,
+        file_scales=sampler.file_scales,
     )
     if order_seed is not None or columns.list_count:  # The lists of a holdout may be longer.
         stride = 1 + rows.row_count // SKEW_ROW_COUNT

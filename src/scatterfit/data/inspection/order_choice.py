@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileSource
-from scatterfit.data.dataset import Dataset, describe_files
+from scatterfit.data.dataset import Dataset, describe_files, scale_range_size
 from scatterfit.data.inspection.grouping import GroupingResult, detect_grouping
 from scatterfit.data.inspection.partition_drift import check_integer_partitions
 from scatterfit.data.inspection.sortedness import are_labels_sorted, are_values_sorted
@@ -240,9 +240,13 @@ def _spread_excluded_rows(dataset: Dataset, samples: Sequence[RowSample]) -> Row
             bounds += [positions[0], positions[-1]]
     if dataset.is_resident or sum(bounds[2::2]) - sum(bounds[1::2]) < MIN_EXCLUDED_FRACTION:
         return None
-    stream = Stream(list_whole_ranges(dataset.files), {})
+    stream = Stream(list_whole_ranges(dataset.files), {}, dataset.file_scales)
     parts = (stream.list_ranges(*pair) for pair in pairwise(map(Fraction, [*bounds, 1])))
-    ranges = tuple((r, index % 2, r.size) for index, part in enumerate(parts) for r in part)
+    ranges = tuple(
+        (r, index % 2, scale_range_size(r, dataset.file_scales))
+        for index, part in enumerate(parts)
+        for r in part
+    )
     return RowOrder(ranges=ranges, reason="the filter or range excludes most of the input")
 
 

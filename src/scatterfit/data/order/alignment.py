@@ -18,7 +18,7 @@ from scatterfit.core.schedule import (
     get_shard_span,
     is_pilot_round,
 )
-from scatterfit.data.dataset import Dataset
+from scatterfit.data.dataset import Dataset, scale_file_sizes
 
 MIN_LARGE_FILE_SIZE = 256 << 20
 """A worker skips the start of a smaller file while it waits at the barriers."""
@@ -30,7 +30,7 @@ def list_file_ends(dataset: Dataset) -> tuple[Fraction, ...]:
     is_large = layout.is_streamed and layout.unit_size >= MIN_LARGE_FILE_SIZE
     if not is_large or dataset.order.is_mixed:
         return ()
-    offsets = list(accumulate(file.size for file in dataset.files if file.size))
+    offsets = list(accumulate(filter(None, scale_file_sizes(dataset.files, dataset.file_scales))))
     return tuple(Fraction(offset, offsets[-1]) for offset in offsets)
 
 

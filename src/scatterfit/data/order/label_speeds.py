@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.input_files import FileRange
-from scatterfit.data.dataset import Dataset, describe_files
+from scatterfit.data.dataset import Dataset, describe_files, scale_range_size
 from scatterfit.data.order.label_ranges import LabelRange
 from scatterfit.data.row_order import RowOrder
 from scatterfit.errors import InvalidInputError
@@ -35,7 +35,9 @@ def compute_durations(
         if r.label in (0, 1):
             streams[order.locate_file(r.file_range.file_index)][r.label].append(r)
     durations: dict[FileRange, int] = {}
-    counts = [_match_values(a, b, durations) for a, b in streams.values() if a and b]
+    counts = [
+        _match_values(a, b, train.file_scales, durations) for a, b in streams.values() if a and b
+    ]
     value_count, matched_count, lag = np.sum([(0, 0, 0), *counts], axis=0)
     if matched_count < MIN_MATCHED_FRACTION * value_count:
         text = ", ".join(map(repr, names))
@@ -49,14 +51,20 @@ def compute_durations(
 
 
 def _match_values(
-    negatives: list[LabelRange], positives: list[LabelRange], durations: dict[FileRange, int]
+    negatives: list[LabelRange],
+    positives: list[LabelRange],
+    file_scales: Sequence[int],
+    durations: dict[FileRange, int],
 ) -> tuple[int, int, float]:
     """Add the negative rows beside each range to `durations`.
 
     Returns how often a value starts, how often it does in both labels, and the sum of their lags.
     """
     rows = [np.cumsum([0, *(r.row_count for r in rs)]) for rs in (negatives, positives)]
-    offsets = [np.cumsum([0, *(r.file_range.size for r in rs)]) for rs in (negatives, positives)]
+    offsets = [
+        np.cumsum([0, *(scale_range_size(r.file_range, file_scales) for r in rs)])
+        for rs in (negatives, positives)
+    ]
     candidates = defaultdict(list)
     for index in _list_value_starts(negatives, rows[0]):
         candidates[negatives[index].time_hash].append(index)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from scatterfit.core.input_files import FileRange
 from scatterfit.core.schedule import Interval
-from scatterfit.data.dataset import Dataset
+from scatterfit.data.dataset import Dataset, scale_range_size
 from scatterfit.data.row_order import SPREAD_SUBGROUP
 
 STREAM_COUNT = 8
@@ -44,10 +44,16 @@ class Window(NamedTuple):
 class Stream:
     """The concatenation of ranges."""
 
-    def __init__(self, ranges: Sequence[FileRange], durations: Mapping[FileRange, int]) -> None:
+    def __init__(
+        self,
+        ranges: Sequence[FileRange],
+        durations: Mapping[FileRange, int],
+        file_scales: Sequence[int] = (),
+    ) -> None:
         self.ranges = [file_range for file_range in ranges if file_range.size]
-        self.size = sum(file_range.size for file_range in ranges)
-        self._offsets = [0, *accumulate(durations.get(r, r.size) for r in self.ranges)]
+        sizes = [scale_range_size(file_range, file_scales) for file_range in self.ranges]
+        self.size = sum(sizes)
+        self._offsets = [0, *accumulate(map(durations.get, self.ranges, sizes))]
 
     def list_ranges(self, start: Fraction, end: Fraction) -> list[FileRange]:
         """Return the ranges between two positions from 0 to 1."""
@@ -66,11 +72,12 @@ class Stream:
 
 
 class ReadPlan:
-    """Divides an input that is not resident. Positions run from 0 to 1 over its stored bytes."""
+    """Divides an input that is not resident. Positions run from 0 to 1 over its scaled bytes."""
 
     def __init__(self, dataset: Dataset, shard_count: int) -> None:
         self._order = dataset.order
         self._durations = {file_range: duration for file_range, _, duration in self._order.ranges}
+        self._file_scales = dataset.file_scales
         self._size = dataset.size
         self._shard_count = shard_count
         self._unit_size = dataset.layout.unit_size
@@ -78,7 +85,7 @@ class ReadPlan:
         self._window_count = Fraction(row_count * dataset.parsed_row_size / WINDOW_SIZE)
         self._periods = [list(map(self._create_group, g)) for g in _group_ranges(dataset)]
         spread_ranges = [r for r, subgroup, _ in self._order.ranges if subgroup == SPREAD_SUBGROUP]
-        self._spread_streams = [Stream(spread_ranges, {})] * bool(spread_ranges)
+        self._spread_streams = [Stream(spread_ranges, {}, self._file_scales)] * bool(spread_ranges)
         offsets = [0, *accumulate(sum(group.size for group in groups) for groups in self._periods)]
         self._positions = [Fraction(offset, offsets[-1]) for offset in offsets]
 
@@ -116,7 +123,11 @@ class ReadPlan:
         groups = self._periods[period_index]
         count = max(1, STREAM_COUNT // len(groups)) if self._order.shuffles_blocks else 1
         blocks = [group.list_ranges(*part) for group in groups]
-        return [Stream(r[index::count], self._durations) for r in blocks for index in range(count)]
+        return [
+            Stream(r[index::count], self._durations, self._file_scales)
+            for r in blocks
+            for index in range(count)
+        ]
 
     def _list_window_bounds(self, interval: Interval, span: Interval) -> Sequence[Fraction]:
         if not self._order.is_mixed:
@@ -132,7 +143,7 @@ class ReadPlan:
 
     def _create_group(self, ranges: list[FileRange]) -> Stream:
         blocks = self._permute_blocks(ranges) if self._order.shuffles_blocks else ranges
-        return Stream(blocks, self._durations)
+        return Stream(blocks, self._durations, self._file_scales)
 
     def _permute_blocks(self, ranges: list[FileRange]) -> list[FileRange]:
         """In the order of the golden ratio, any few consecutive blocks are evenly spread."""

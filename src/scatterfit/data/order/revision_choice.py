@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from scatterfit.core.input_files import FileRange
 from scatterfit.core.label_counts import compute_unweighted_rate
 from scatterfit.core.rows import InputSummary
-from scatterfit.data.dataset import Dataset
+from scatterfit.data.dataset import Dataset, scale_range_size
 from scatterfit.data.order.label_ranges import LabelRange, get_rarer_label
 from scatterfit.data.order.label_speeds import compute_durations
 from scatterfit.data.order.revision import InputRevision
@@ -85,5 +85,5 @@ def _list_parts(
     for (_, subgroup), group in groupby(ranges, lambda r: (r.file_range.file_index, r.label)):
         members = [r.file_range for r in group]
         part = members[0]._replace(end=members[-1].end)
-        parts.append((part, subgroup, part.size))
+        parts.append((part, subgroup, scale_range_size(part, train.file_scales)))
     return tuple(parts)

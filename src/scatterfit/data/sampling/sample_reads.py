@@ -15,6 +15,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, count_dropped_rows, select_rows
+from scatterfit.data.dataset import scale_file_sizes, scale_range_size
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.sampling.sample_scales import RowSample
@@ -118,12 +119,13 @@ def read_parts(
     concurrency: int,
     max_size: float = math.inf,
     are_parts_short: bool = True,
+    file_scales: Sequence[int] = (),
 ) -> list[list[RowSample]]:
     """Raises `SizeLimitError` if the parsed rows exceed `max_size` bytes.
 
     Cheap reads come first, because an error in them makes inspection start again.
     """
-    offsets = [0, *accumulate(file.size for file in files)]
+    offsets = [0, *accumulate(scale_file_sizes(files, file_scales))]
     limit = SizeLimit(max_size)
     # A short sample takes many short calls, for which threads would only contend for the GIL.
     slots = _DecoderSlots(source, 1 if are_parts_short else concurrency)
@@ -146,7 +148,8 @@ def read_parts(
             deque(cursor.read_rows(start, start), 0)  # Text skips rows in parallel.
             with slots.hold_slot():
                 batches = list(limit_batches(cursor.read_rows(start, end), read.row_stride))
-            position = (offsets[file_index] + start) / offsets[-1]
+            offset = scale_range_size(FileRange(file_index, 0, start), file_scales)
+            position = (offsets[file_index] + offset) / offsets[-1]
             rows = collect_batches(batches, request.columns)
             size = end - start
             samples.append(RowSample(file_index, position, read.row_stride, rows, size, is_probe))

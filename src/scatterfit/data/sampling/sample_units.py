@@ -14,6 +14,7 @@ from random import Random
 from typing import NamedTuple
 
 from scatterfit.core.input_files import FileRange, InputFile
+from scatterfit.data.dataset import scale_file_sizes
 from scatterfit.data.formats.interface import Layout
 from scatterfit.data.order.plan import split_range
 from scatterfit.data.sampling.strata import sum_by_key
@@ -64,15 +65,15 @@ def estimate_head_size(layout: Layout) -> float:
     return min(max_size, layout.unit_size * layout.read_fraction)
 
 
-def draw_positions(files: Sequence[InputFile], count: int) -> list[Position]:
-    """Return positions by stored size. With jitter, no periodic input can alias."""
-    offsets = [0, *accumulate(file.size for file in files)]
+def draw_positions(sizes: Sequence[int], count: int) -> list[Position]:
+    """Return positions by the files' `sizes`. With jitter, no periodic input can alias."""
+    offsets = [0, *accumulate(sizes)]
     generator = Random(0)
     positions = []
     for index in range(count):
         offset = int(offsets[-1] * (index + generator.random()) / count)
         file_index = bisect_right(offsets, offset) - 1
-        positions.append((file_index, (offset - offsets[file_index]) / files[file_index].size))
+        positions.append((file_index, (offset - offsets[file_index]) / sizes[file_index]))
     return positions
 
 
@@ -132,13 +133,15 @@ class UnitLocator(NamedTuple):
         return [last if 2 * last.download_size >= chosen[0].download_size else chosen[0]]
 
 
-def weigh_units(units: list[Unit], files: Sequence[InputFile], strata: Sequence[int]) -> list[Unit]:
+def weigh_units(
+    units: list[Unit], files: Sequence[InputFile], strata: Sequence[int], file_scales: Sequence[int]
+) -> list[Unit]:
     """Set `represented_size`, so that the units of a stratum stand for exactly its bytes.
 
     A draw stands for an equal share of the input, and a file without a draw for itself.
     """
     sizes = sum_by_key(strata, [file.size for file in files])
-    draw_size = sum(sizes.values()) / sum(unit.draw_count for unit in units)
+    draw_size = sum(scale_file_sizes(files, file_scales)) / sum(unit.draw_count for unit in units)
     drawn_indices = {unit.bounds.file_index for unit in units if unit.draw_count}
     unit_counts = Counter(unit.bounds.file_index for unit in units)
     own_sizes = []
@@ -149,7 +152,8 @@ def weigh_units(units: list[Unit], files: Sequence[InputFile], strata: Sequence[
             unit.bounds.size if index in drawn_indices else files[index].size / unit_counts[index]
         )
         own_sizes.append(size)
-        weights.append(max(1, unit.draw_count * draw_size - size))
+        scale = file_scales[index] if file_scales else 1
+        weights.append(max(1, unit.draw_count * draw_size / scale - size))
     keys = [strata[unit.bounds.file_index] for unit in units]
     own_totals = sum_by_key(keys, own_sizes)
     totals = sum_by_key(keys, weights)

@@ -9,6 +9,7 @@ from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from heapq import nlargest
 from itertools import accumulate, chain
 from operator import attrgetter
@@ -16,11 +17,12 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import FileSource, InputFile
-from scatterfit.data.dataset import describe_files, name_row_selection
+from scatterfit.data.dataset import describe_files, name_row_selection, scale_file_sizes
 from scatterfit.data.features.columns import get_columns, remove_fields
 from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
 from scatterfit.data.order.plan import split_range
 from scatterfit.data.reader import list_whole_ranges
+from scatterfit.data.sampling.file_scales import estimate_file_scales
 from scatterfit.data.sampling.homogeneity import are_samples_alike
 from scatterfit.data.sampling.sample_reads import (
     SizeLimit,
@@ -44,7 +46,7 @@ from scatterfit.data.sampling.sample_units import (
     estimate_head_size,
     weigh_units,
 )
-from scatterfit.data.sampling.strata import choose_probed_files, number_partitions
+from scatterfit.data.sampling.strata import choose_probed_files, number_partitions, refine_strata
 from scatterfit.data.sources.caching import CachingSource
 from scatterfit.data.sources.content import PlainContent, open_content, read_head
 from scatterfit.data.sources.reading import CONCURRENCY, map_ahead
@@ -98,8 +100,11 @@ class Sampler:
         """Whether the samples are both heads and deep units, either of which may be one-sided."""
         self.is_reduced = False
         """Whether the samples come from the fewer draws of `ROW_GROUP_DIVISOR`."""
+        self.file_scales: tuple[int, ...] = ()
+        """See `Dataset.file_scales`. Empty for an exact sample, or an `effort` below 1."""
         self._efforts = [effort, MAX_EFFORT]
         self._file_layouts: dict[int, Layout] = {}
+        self._has_estimated_scales = effort < 1
         self._head_size = 1.0
         self._are_heads_typical = True
         self._search_stride = 1
@@ -125,6 +130,8 @@ class Sampler:
                 return self._read_all_rows(request)
             except SizeLimitError:
                 self.is_exact = False
+        if not self._has_estimated_scales:
+            self._set_file_scales(request)
         while True:
             samples = self._sample_rows(request, self._efforts[0])
             row_count = sum(sample.rows.row_count for sample in samples if not sample.is_probe)
@@ -141,7 +148,7 @@ class Sampler:
         """After `read_samples`, decode up to about `row_count` rows that all have one scale."""
         units = self._choose_units(request, 1, 2 * row_count / SAMPLE_COUNT)
         if are_units_sorted or not self._are_heads_typical:
-            units = discount_heads(units, number_partitions(self.files, SAMPLE_COUNT))
+            units = self._discount_heads(units)
         fraction = row_count * self.layout.row_size / self.size
         reads = []
         for index, unit in enumerate(unit for unit in units if unit.represented_size):
@@ -180,7 +187,8 @@ class Sampler:
 
     @property
     def _concurrency(self) -> int:
-        count = CONCURRENCY if self.is_exact or self.layout.is_streamed else ROW_GROUP_CONCURRENCY
+        is_streamed = self.layout.is_streamed and not self.file_scales
+        count = CONCURRENCY if self.is_exact or is_streamed else ROW_GROUP_CONCURRENCY
         return self._limit_concurrency(count)
 
     def _get_divisor(self, layout: Layout, effort: float) -> int:
@@ -210,6 +218,17 @@ class Sampler:
         typical = replace(typical, expansion=statistics.median(expansions or [1]), unit_offsets=())
         self.layout = typical.copy_memory_sizes(self._file_layouts.values())
         self._head_size = max(1, estimate_head_size(self.layout))
+
+    def _set_file_scales(self, request: RowRequest) -> None:
+        describe = partial(self._describe_files, request=request)
+        self.file_scales = estimate_file_scales(self.files, describe)
+        self._has_estimated_scales = True
+        if self.file_scales:  # Most draws may have another format than most bytes.
+            self._head_size = max(1, *map(estimate_head_size, self._file_layouts.values()))
+
+    def _discount_heads(self, units: list[Unit]) -> list[Unit]:
+        partitions = number_partitions(self.files, SAMPLE_COUNT)
+        return discount_heads(units, refine_strata(partitions, self.file_scales))
 
     def _check_uncompressed_size(self) -> None:
         limit = SizeLimit(1.5 * SMALL_INPUT_SIZE)
@@ -269,6 +288,7 @@ class Sampler:
                     count,
                     MAX_KEPT_SIZE,
                     are_parts_short=False,
+                    file_scales=self.file_scales,
                 )
                 return list(chain.from_iterable(found))
             self._search_stride *= SEARCH_STRIDE_FACTOR
@@ -299,7 +319,7 @@ class Sampler:
             self.require_all_draws()
             return self._sample_rows(request, effort)
         if not self._are_heads_typical:
-            units = discount_heads(units, number_partitions(self.files, SAMPLE_COUNT))
+            units = self._discount_heads(units)
         unit_samples = scale_samples(units, unit_samples)
         typical = average_layouts(self.layout, units, unit_samples)
         self.layout = typical.copy_memory_sizes(self._file_layouts.values())
@@ -329,7 +349,9 @@ class Sampler:
         sample_count = math.ceil(SAMPLE_COUNT * effort)
         affordable_count = MAX_DOWNLOAD_SIZE * effort / self._head_size
         count = int(min(sample_count, max(MIN_DRAW_COUNT * min(1, effort), affordable_count)))
-        positions = draw_positions(files, math.ceil(count / divisor))
+        positions = draw_positions(
+            scale_file_sizes(files, self.file_scales), math.ceil(count / divisor)
+        )
         first_index, last_index = (bisect_right(self._offsets, i) - 1 for i in (0, self.size - 1))
         ends = [(first_index, 0.0), (last_index, 1.0)] if effort >= 1 else []
         if ends and divisor > 1:  # All units must be alike, so the ends can count as draws.
@@ -338,13 +360,14 @@ class Sampler:
         strata: Sequence[int] = [0] * len(files)
         if effort >= 1:
             strata = range(len(files)) if len(files) <= count else number_partitions(files, count)
+            strata = refine_strata(strata, self.file_scales)
             probe_count = 1 if divisor > 1 else count // 4
             indices.update(choose_probed_files(files, strata, indices, probe_count))
             indices.update((first_index, last_index))
         layouts = self._describe_files(indices, request)
         locator = UnitLocator(files, layouts, row_count * sample_count / len(positions))
         units = locator.choose_units(positions, ends, MAX_DOWNLOAD_SIZE * effort / divisor)
-        return weigh_units(units, files, strata)
+        return weigh_units(units, files, strata, self.file_scales)
 
     def _read_parts(
         self,
@@ -354,7 +377,14 @@ class Sampler:
         are_parts_short: bool = True,
     ) -> list[list[RowSample]]:
         return read_parts(
-            self.files, self.source, request, reads, self._concurrency, max_size, are_parts_short
+            self.files,
+            self.source,
+            request,
+            reads,
+            self._concurrency,
+            max_size,
+            are_parts_short,
+            self.file_scales,
         )
 
 

@@ -19,6 +19,14 @@ def number_partitions(files: Sequence[InputFile], max_count: int) -> list[int]:
     return numbers
 
 
+def refine_strata(strata: Sequence[int], file_scales: Sequence[int]) -> Sequence[int]:
+    """Return strata in which all files have one scale, so that any of their bytes are alike."""
+    if not file_scales:
+        return strata
+    numbers: dict[tuple[int, int], int] = {}
+    return [numbers.setdefault(key, len(numbers)) for key in zip(strata, file_scales, strict=True)]
+
+
 def choose_probed_files(
     files: Sequence[InputFile], strata: Sequence[int], drawn_indices: Collection[int], count: int
 ) -> list[int]:
