@@ -34,3 +34,4 @@ a group whose bytes per row differ from the median by a factor of 4. The join's 
 
 **Tests:** `tests/data/sampling/test_file_scales.py`, in which `test_wider_rows_of_the_same_format_are_divided_by_rows` is expected
 to fail, and `test_tasks_have_each_row_once_with_any_file_scales` in `tests/data/order/test_plan.py`.
+The expected failure in `tests/data/test_mixed_formats.py` has two formats without suffixes.

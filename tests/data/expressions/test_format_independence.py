@@ -163,13 +163,17 @@ def describe_values(expressions):
     return {f"x{i}": f"concat('<', ({text})::VARCHAR, '>')" for i, text in enumerate(expressions)}
 
 
-def compute_expected_rows(table, derived, condition):
+def write_expected_rows(table, derived, condition):
     columns = ", ".join(f"{text} AS {name}" for name, text in derived.items())
     database = duckdb.connect(config={"threads": 1})
     database.register("source", table)
     database.execute("CREATE TABLE logs AS FROM source")
     expected = database.sql(f"SELECT label, id, {columns} FROM logs WHERE {condition}")
     pq.write_table(expected.to_arrow_table(), "expected.parquet")
+
+
+def compute_expected_rows(table, derived, condition):
+    write_expected_rows(table, derived, condition)
     return read_hashed_rows(create_job("expected.parquet", derived))
 
 
@@ -234,16 +238,52 @@ def test_model_of_json_objects_reads_maps(expressions):
         assert model.predict(source).tolist() == expected, form
 
 
+def test_json_paths_enter_an_array_of_objects():
+    table = generate_table(0)
+    write_json_lines(table, Path("logs"))
+    expressions = [
+        "items->>'$[0].name'",
+        "items->1->>'discount'",
+        "json_extract_string(items, '$[*].name')",
+        "items[1]->>'name'",
+        "(items->>'$[0].name') || items[2].name",
+        "list_transform(items, lambda x: x->>'name')",
+        "len(list_filter(items, lambda x: x.name = 'vip')) + json_array_length(items)",
+        "list_reverse(items)->>'$[0].name'",
+        "segments->>'$[0]'",
+    ]
+    derived = describe_values(expressions)
+    job = create_job("logs", derived, derived=derived)
+    assert read_hashed_rows(job) == compute_expected_rows(table, derived, "true")
+    scatterfit.train_reference(job, "model")
+    model = scatterfit.load_model("model")
+    expected = model.predict("logs").tolist()
+    for source in (table, pl.from_arrow(table), table.to_pylist(), table[:1].to_pylist()):
+        assert model.predict(source).tolist() == expected[: len(source)]
+
+
+def test_list_of_structs_that_has_widened_the_integers_of_json_is_refused():
+    rows = [{"label": i % 2, "id": i, "items": [{"price": [1, 1.5][i % 2]}]} for i in range(99)]
+    Path("logs").write_text("".join(json.dumps(row) + "\n" for row in rows))
+    derived = describe_values(["items->>'$[0].price'"])
+    scatterfit.train_reference(create_job("logs", derived, derived=derived), "model")
+    model = scatterfit.load_model("model")
+    assert model.predict(rows).tolist() == model.predict("logs").tolist()
+    with pytest.raises(scatterfit.InvalidInputError, match=r"does not tell 1 from 1\.0"):
+        model.predict(pa.Table.from_pylist(rows))
+
+
 @pytest.mark.parametrize("first_value", [300, "a"])
 @pytest.mark.parametrize(
-    "expression", ["slot['sizes'][1][2]", "slot->>'$.sizes[0][1]'", "slots[1]['sizes'][1][2]"]
+    "expression",
+    ["slot['sizes'][1][2]", "slot->>'$.sizes[0][1]'", "slots[1]['sizes'][1][2]", "sizes[1][2]"],
 )
 def test_pairs_are_arrays_where_training_had_arrays(expression, first_value):
     records = []
     for index in range(300):
         second_value = index % 3 * type(first_value)(1)
         slot = {"sizes": [(first_value, second_value)] * 2}
-        records.append({"label": index % 3 % 2, "id": 1, "slot": slot, "slots": [slot]})
+        records.append({"label": index % 3 % 2, "id": 1, "slot": slot, "slots": [slot], **slot})
     Path("logs.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
     job = create_job("logs.jsonl", ["x"], derived={"x": expression})
     scatterfit.train_reference(job, "model")
@@ -251,6 +291,18 @@ def test_pairs_are_arrays_where_training_had_arrays(expression, first_value):
     expected = model.predict("logs.jsonl").tolist()
     assert len(set(expected)) == 3
     assert model.predict(records).tolist() == expected
+
+
+@pytest.mark.xfail(strict=True, reason="no record tells which member had arrays of arrays")
+def test_pairs_are_a_map_beside_a_member_with_arrays():
+    slots = [{"sizes": [[300, 250]], "tags": {"color": color}} for color in "abc" * 100]
+    records = [{"label": i % 3 % 2, "id": 1, "slot": slot} for i, slot in enumerate(slots)]
+    Path("logs.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
+    job = create_job("logs.jsonl", ["x"], derived={"x": "slot->>'$.tags.color'"})
+    scatterfit.train_reference(job, "model")
+    model = scatterfit.load_model("model")
+    request = [{"id": 1, "slot": {"tags": [("color", "a")]}}]
+    assert model.predict(request).tolist() == model.predict(records[:1]).tolist()
 
 
 @pytest.mark.parametrize("empty_value", [None, [], [None]])
@@ -273,11 +325,11 @@ def test_nested_parent_of_the_null_type_has_missing_fields(empty_value):
 def test_job_of_init_trains(name):
     WRITERS[name](generate_table(0, ["checks", "items"] * (name == "iceberg")))
     job = tomllib.loads(scatterfit.init("logs", "label")) | {"training": {"tune": False}}
+    assert scatterfit.train_reference(job).row_count == pytest.approx(0.9 * ROW_COUNT, rel=0.03)
     if name == "iceberg":  # Its stored `version` is 2.1 in one file, and 2.10 in another.
+        assert job["data"].pop("spellings") == {"version": "distinct"}
         with pytest.raises(scatterfit.InvalidInputError, match=r'Set data\.spellings\."version"'):
             scatterfit.train_reference(job)
-        job["data"]["spellings"] = {"version": "distinct"}
-    assert scatterfit.train_reference(job).row_count == pytest.approx(0.9 * ROW_COUNT, rel=0.03)
 
 
 def test_views_are_read_at_every_depth():

@@ -52,7 +52,7 @@ EARLIEST_DAY_END = 10 * MICROSECONDS_PER_HOUR
 
 
 class MissingPartitionsError(InvalidInputError):
-    """The date waits for partitions of `series`."""
+    """The date waits. `series` has all that lack partitions, so that a waived one stays so."""
 
     series: tuple[str, ...] = ()
 
@@ -65,12 +65,14 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
         return
     job = load_job(template, date)
     listing = await _list_partitions(connection.client, list_input_patterns(job.data))
-    if config.wait_for_partitions and (
-        missing := await _find_missing_partitions(connection, template, job, listing)
-    ):
+    missing: list[Partition] = []
+    waived_series: set[str] = set()
+    if config.wait_for_partitions:
+        missing, waived_series = await _find_missing_partitions(connection, template, job, listing)
+    if awaited := [part for part in missing if part.series not in waived_series]:
         error = MissingPartitionsError(
-            f"waiting for {len(missing)} missing partitions that the last runs had for their "
-            f"dates: {_join_names([part.describe() for part in missing])}. If they will not "
+            f"waiting for {len(awaited)} missing partitions that the last runs had for their "
+            f"dates: {_join_names([part.describe() for part in awaited])}. If they will not "
             "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
         )
         error.series = tuple(sorted({part.series for part in missing}))
@@ -82,16 +84,18 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
 
 async def _find_missing_partitions(
     connection: Connection, template: Job, job: Job, listing: Listing
-) -> list[Partition]:
+) -> tuple[list[Partition], set[str]]:
+    """Also return the series that are no longer awaited."""
     client = connection.client
     date = job.run_date
     assert date is not None and job.schedule is not None
-    earlier = await _read_earlier_runs(connection, template, job)
+    real_runs = await _read_earlier_runs(connection, template, job)
+    earlier = sorted({run.time: run for run in real_runs}.values())
     has_runs = bool(earlier)
     # Only runs show how late the logs usually are, so a series delays one date without them.
     date_count = max(MAX_MISSED_DATE_COUNT, MAX_MISSED_TIME // job.schedule.interval)
     waived_series: set[str] = set()
-    if len(earlier) < RECENT_MODEL_COUNT:
+    if len(real_runs) < RECENT_MODEL_COUNT:
         waived_series = await _read_missed_series(connection, job, date_count if has_runs else 1)
     earlier = earlier or await _list_earlier_dates(client, template, date, listing)
     history: set[Partition] = set()
@@ -100,13 +104,13 @@ async def _find_missing_partitions(
         history.update(*(run.partitions for run in runs))
     list_awaited = partial(_list_awaited_partitions, template, job, listing, earlier, has_runs)
     if not list_awaited(history, ()):
-        return []
+        return [], waived_series
     periods = [WEEK] if job.hour is None else [datetime.timedelta(1), WEEK]
     for offset in (factor * period for period in periods for factor in (1, 1.5, 2)):
         past_date = date - offset // job.schedule.interval * job.schedule.interval
         history |= await _list_dated_partitions(client, load_job(template, past_date))
-    missing = [part for part in list_awaited(history, periods) if part.series not in waived_series]
-    return await _remove_future_hours(client, template, date, missing)
+    missing = await _remove_future_hours(client, template, date, list_awaited(history, periods))
+    return missing, waived_series
 
 
 async def _read_missed_series(connection: Connection, job: Job, date_count: int) -> set[str]:
@@ -174,14 +178,13 @@ async def _read_earlier_runs(
             (entry.run_date, entry.partitions) if entry.partitions else await read_run(entry.run_id)
             for entry in await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
         ]
-    runs_by_time = {
-        get_date_time(date): decode_partitions(stored, date)
+    return [
+        decode_partitions(stored, date)
         for date, stored in filter(None, runs)
         if get_date_time(date) < get_date_time(job.run_date)
         and (job.hour is not None or not getattr(date, "hour", 0))
         and stored.selection_digest == compute_selection_digest(load_job(template, date))
-    }
-    return sorted(runs_by_time.values())
+    ]
 
 
 async def _list_earlier_dates(
@@ -234,8 +237,13 @@ async def _remove_future_hours(
     except InvalidInputError:
         return missing
     time = get_date_time(last_date)
-    files = (item for item in chain(*listing.values()) if item[1] and item[1].start_time >= time)
-    start_times = await find_future_hours(client, files, 1e6 * config.get_due_time(last_date))
+    due_time = 1e6 * config.get_due_time(last_date)
+    future_times = []
+    for items in listing.values():  # Each path may be in another zone.
+        files = [(file, part) for file, part in items if part and part.start_time >= time]
+        if any(part.duration == MICROSECONDS_PER_HOUR for _, part in files):
+            future_times.append(await find_future_hours(client, files, due_time))
+    start_times = set.intersection(*future_times) if future_times else set()
     future = {part for part in hours if part.start_time - MICROSECONDS_PER_DAY in start_times}
     return [part for part in missing if part not in future]
 
@@ -279,7 +287,8 @@ def _list_awaited_partitions(
     if len(earlier) == 1:  # Two runs show which series advance.
         groups = {s: _get_path_group(job, p) for p in listing for s in sorted(list_series([p]))}
         ended_series = list_ended_series(earlier[0], present, groups, interval)
-    missing = list_missing_partitions(RunPartitions(time, present), earlier)
+    dated_series = list_series(job.data.path_templates)
+    missing = list_missing_partitions(RunPartitions(time, present), earlier, dated_series)
     for period in periods:
         length = period // datetime.timedelta(microseconds=1)
         missing = remove_recurring_gaps(missing, present | generalize_series(history), length)

@@ -213,6 +213,21 @@ def test_overlong_record_is_not_skipped(separator):
         read_all(storage, replace(CONFIG, max_skipped_row_count=5))
 
 
+@pytest.mark.parametrize("compress", [bytes, gzip.compress])
+def test_long_first_record_is_read_and_checked(compress):
+    rows = [ROW | {"trace": "x" * 1_200_000}, ROW]
+    storage = MemoryStorage(compress(encode_json_lines(rows)))
+    assert list_rows([read_all(storage)]) == compute_expected_rows(rows)
+    with pytest.raises(InvalidInputError, match="has the key 'other'"):
+        read_all(storage, replace(CONFIG, categorical=("ad_id", "other")))
+
+
+def test_overlong_first_record_is_refused():
+    text = encode_json_lines([ROW | {"trace": "x" * (MAX_JSON_ROW_SIZE + (2 << 20))}, ROW])
+    with pytest.raises(InvalidInputError, match="the row is longer than the limit of 16777216"):
+        read_all(MemoryStorage(text))
+
+
 @pytest.mark.parametrize("partition", ["site=a", "Site=a"])
 def test_prediction_needs_no_label_and_reads_partition_directories(tmp_path, partition):
     path = tmp_path / partition / "rows.json"

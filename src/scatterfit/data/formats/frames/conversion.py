@@ -16,14 +16,20 @@ import pyarrow.parquet as pq
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names
 from scatterfit.data.arrow.column_selection import ColumnSelector
-from scatterfit.data.arrow.columns import replace_view_types
+from scatterfit.data.arrow.columns import replace_table_views
 from scatterfit.data.features.columns import JSON_OBJECT_PATH, NESTED_ARRAY_PATH, get_features
 from scatterfit.data.formats.frames.json_objects import (
     convert_map_entries,
     convert_pair_lists,
     format_objects,
 )
-from scatterfit.data.formats.frames.members import ABSENT, get_member, is_json_text, is_missing
+from scatterfit.data.formats.frames.members import (
+    ABSENT,
+    get_member,
+    is_json_text,
+    is_missing,
+    is_pair_list,
+)
 from scatterfit.data.formats.frames.object_columns import (
     JSON_TEXT,
     ObjectFields,
@@ -71,9 +77,8 @@ def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa
     def select_names(names: list[str]) -> list[str]:
         selected_names = list_source_names(config, has_label)
         selector = ColumnSelector(names, name, config, selected_names)
-        flat_names = chain.from_iterable(selector.flattened_members.values())
         # If no column is needed, one still gives the number of rows.
-        return list(dict.fromkeys([*selector.column_names, *flat_names])) or names[:1]
+        return selector.column_names or names[:1]
 
     paths = get_features(config).object_paths
     if is_data_frame(frame, "polars"):
@@ -131,6 +136,8 @@ def _convert_member(
     is_untyped = has_label and name not in features.column_types
     if is_untyped and name in list_input_names(list_job_steps(config, has_label)):
         return _convert_column(values, [])  # For a segment whose expression training has not used.
+    if features.column_types.get(name, "").endswith("[][]"):  # Its pairs are lists, and no map.
+        values = [list(map(list, v)) if is_pair_list(v) else v for v in values]
     if name in features.column_types and is_json_column(features, name):
         is_list = features.column_types[name].endswith("]")
         paths = select_paths(features.object_paths, name)
@@ -161,7 +168,7 @@ def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
     """Write the columns that the job trains on to the Parquet file `path`."""
     with translate_conversion_errors(name), translate_os_errors(name):
         table = read_frame(frame, name, config, has_label=True).read_all()
-        table = table.cast(pa.schema(replace_view_types(pa.struct(table.schema))))
+        table = replace_table_views(table)
         # Row groups affect the digest of a large input, so they are those of `to_parquet`.
         pq.write_table(table, path)
 

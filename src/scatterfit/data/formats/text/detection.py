@@ -15,15 +15,12 @@ from scatterfit.data.formats.delimited.headers import (
     split_first_row,
 )
 from scatterfit.data.formats.delimited.quoting import needs_quotes
-from scatterfit.data.formats.jsonl.json_keys import (
-    add_usual_keys,
-    find_absent_keys,
-    iterate_records,
-)
+from scatterfit.data.formats.jsonl.json_keys import add_usual_keys, find_absent_keys
 from scatterfit.data.formats.text.other_formats import check_format
 from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
     MAX_COLUMN_COUNT,
+    MAX_JSON_ROW_SIZE,
     MAX_ROW_SIZE,
     Schema,
     accepts_any_format,
@@ -49,7 +46,19 @@ def read_schema(content: Content, config: DataConfig, is_prediction: bool) -> Sc
     text = content.read_head(FIRST_READ_SIZE)
     if config.format == "jsonl" or not _has_header(text):
         text = content.read_head(HEAD_SIZE)
+        if _has_only_partial_record(text):
+            text = content.read_head(MAX_JSON_ROW_SIZE + HEAD_SIZE)
+            line_end = text.find(b"\n", HEAD_SIZE)
+            text = text if line_end < 0 else text[: line_end + HEAD_SIZE]
     return detect_schema(text, content.name, config, is_prediction)
+
+
+def _has_only_partial_record(head: bytes) -> bool:
+    """Return whether the first JSON record continues after `head`, so that no key is known."""
+    text = head[_skip_blank_lines(head) :]
+    if len(head) < HEAD_SIZE or not _JSON_OBJECT.match(text) or b"\n" in text:
+        return False
+    return not _skip_json_value(text.lstrip(b"\x1e"))
 
 
 def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: bool) -> Schema:
@@ -77,10 +86,9 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     if declared_format == "jsonl" or _is_json(text[start : start + 2 * MAX_ROW_SIZE], config):
         if declared_format not in (None, "jsonl"):
             raise InvalidInputError(f"{name}: JSON lines, but data.format is {config.format!r}")
-        _check_nested_records(text[:FIRST_READ_SIZE], name, config)
-        absent_keys = find_absent_keys(text[:HEAD_SIZE], name, config, not is_prediction)
+        absent_keys = find_absent_keys(text, name, config, not is_prediction)
         if not is_prediction:
-            json_schema = add_usual_keys(json_schema, text[:HEAD_SIZE], name, config)
+            json_schema = add_usual_keys(json_schema, text, name, config)
         is_sequential = len(first_line) > MAX_ROW_SIZE
         return replace(json_schema, is_sequential=is_sequential, absent_keys=absent_keys)
     if _has_cr_line_ends(text[start : start + MAX_ROW_SIZE]):
@@ -97,16 +105,6 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     if schema.may_be_unquoted and needs_quotes(text[:FIRST_READ_SIZE], schema):
         return replace(schema, may_be_unquoted=False)
     return schema
-
-
-def _check_nested_records(head: bytes, name: str, config: DataConfig) -> None:
-    """Refuse JSON lines to score whose first records have flattened an expression's object."""
-    features = config.features
-    if features and features.accepts_any_format and features.column_types:
-        from scatterfit.data.arrow.flattened_members import check_flattened_record  # Loads pyarrow.
-
-        for record in iterate_records(head.decode(errors="replace")):
-            check_flattened_record(record, features, name)
 
 
 def _detect_header(
