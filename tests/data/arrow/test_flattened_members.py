@@ -31,9 +31,9 @@ def write_input(file_format, records):
     return frame if file_format == "frame" else "logs"
 
 
-def train_model(source, expression, names=()):
+def train_model(source, expression, names=(), **keys):
     data = {"numeric": [], "categorical": ["ad", "x", *names], "derived": {"x": expression}}
-    return export_model("model", data | {"train": source})
+    return export_model("model", data | {"train": source} | keys)
 
 
 @pytest.mark.parametrize("file_format", ["jsonl", "csv", "parquet", "delta", "frame"])
@@ -46,6 +46,37 @@ def test_last_row_with_a_flattened_member_is_refused(file_format):
         train_model(source, expression)
     with pytest.raises(scatterfit.InvalidInputError, match=MESSAGE):
         model.predict(source)
+
+
+@pytest.mark.parametrize("file_format", ["jsonl", "csv", "parquet", "frame"])
+@pytest.mark.parametrize(
+    ("condition", "is_refused"),
+    [
+        ("ad < 9", False),
+        ("nullif(ad, 9) >= 0", False),
+        ("ad < 9 AND x = 'a'", False),
+        ("ad < 9 AND page IS NOT NULL", False),
+        ("ad > 0", True),
+        ("x = 'a'", True),
+        ("page IS NOT NULL", True),
+        ("ad < 9 OR page->>'$.kind' = 'a'", True),
+    ],
+)
+def test_flattened_row_is_accepted_if_the_filter_drops_it_with_any_object(
+    file_format, condition, is_refused
+):
+    def predict_records(records):
+        source = write_input(file_format, records)
+        model = train_model(source, "page->>'$.kind'", filter=condition)
+        return model.predict(write_input(file_format, RECORDS[:15]))
+
+    records = [FLAT_RECORD | {"ad": 9}, *RECORDS[:300]]
+    if is_refused:
+        with pytest.raises(scatterfit.InvalidInputError, match=MESSAGE):
+            predict_records(records)
+    else:
+        nested = [{"label": 0, "ad": 9, "page": {"kind": "a"}}, *RECORDS[:300]]
+        np.testing.assert_allclose(predict_records(records), predict_records(nested), rtol=1e-5)
 
 
 def test_late_json_record_with_a_flattened_member_is_not_scored():
@@ -63,6 +94,15 @@ def test_expression_may_read_both_forms(file_format):
     source = write_input(file_format, [*RECORDS, FLAT_RECORD | {"ad": 1}])
     predictions = train_model(source, "coalesce(page['kind'], \"page.kind\")").predict(source)
     assert predictions[-1] == predictions[1] != predictions[6]
+
+
+def test_expression_that_reads_both_forms_may_ignore_a_fill_value():
+    records = [row | {"page.kind": (row["page"] or {}).get("kind", "unknown")} for row in RECORDS]
+    model = train_model(
+        write_input("parquet", records[:300]), 'if(page IS NULL, NULL, "page.kind")'
+    )
+    expected = train_model(write_input("parquet", RECORDS[:300]), "page['kind']").predict(RECORDS)
+    np.testing.assert_allclose(model.predict(records), expected, rtol=1e-5)
 
 
 def test_unused_column_with_the_prefix_of_an_input_may_have_any_objects():
@@ -99,3 +139,14 @@ def test_keys_of_a_whole_json_object_tell_its_flattened_members(flat_name):
             train_model(source, "page IS NULL")
     else:
         assert len(train_model(source, "page IS NULL").predict(source)) == 301
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=scatterfit.InvalidInputError,
+    reason="a fill value cannot be told from the member of a flattened row",
+)
+def test_flat_copy_may_have_a_fill_value_beside_a_null_object():
+    records = [row | {"page.kind": (row["page"] or {}).get("kind", "unknown")} for row in RECORDS]
+    model = train_model(write_input("parquet", records[:300]), "page['kind']")
+    np.testing.assert_array_equal(model.predict(records[:15]), model.predict(RECORDS[:15]))

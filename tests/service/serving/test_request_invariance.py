@@ -430,6 +430,17 @@ def test_scalar_is_no_parent_in_feature_version_5(use):
     assert is_flat_column(config, "page.position")
 
 
+@pytest.mark.parametrize("file_format", ["jsonl", "parquet"])
+def test_list_feature_is_no_parent_of_a_flat_column(file_format):
+    rows = generate_rows(600)
+    pages = [["a", "b"][: ad % 3] for ad in rows.ad]
+    rows = rows.assign(page=pages, **{"page.position": rows.ad % 3})
+    model = train_position_model(rows, file_format, **PAGE_USES["feature"])
+    records = [{"page": page} for page in (["a", "b"], [], None)]
+    expected = model.predict([record | {"page.position": 1} for record in records])
+    assert_predictions_in_any_form(model, records, expected)
+
+
 @pytest.mark.parametrize("file_format", ["jsonl", "parquet", "frame"])
 def test_trained_parent_hides_the_serving_value_only_where_it_is_null(file_format):
     rows = generate_rows(600)
@@ -453,6 +464,14 @@ def test_flat_column_with_the_prefix_of_an_expression_input_is_no_member():
     for train in (rows, "rows.jsonl"):
         model = export_model("model", data | {"train": train})
         np.testing.assert_array_equal(model.predict(rows), model.predict(train))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an object is its stored text")
+def test_object_as_a_string_does_not_depend_on_json_whitespace():
+    records = [{"label": index % 2, "items": [{"id": index % 2}]} for index in range(300)]
+    data = {"numeric": [], "categorical": ["x"], "derived": {"x": "concat(items[1], 'a')"}}
+    model = export_model("model", data | {"train": write_records("rows.jsonl", records)})
+    np.testing.assert_array_equal(model.predict(records), model.predict("rows.jsonl"))
 
 
 def nest_value(rng, keys, value):

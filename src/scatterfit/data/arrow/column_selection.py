@@ -1,6 +1,6 @@
 """Selects the columns that a job names from record batches. Only imported for table input."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import chain, takewhile
 from typing import NamedTuple
 
@@ -11,7 +11,11 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.arrow.columns import replace_views
-from scatterfit.data.arrow.flattened_members import check_flattened_member, find_flattened_members
+from scatterfit.data.arrow.flattened_members import (
+    FlattenedRows,
+    find_flattened_members,
+    find_flattened_rows,
+)
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
 from scatterfit.data.arrow.maps import (
     find_lacking_maps,
@@ -94,10 +98,16 @@ class ColumnSelector:
                     values = _fill_rows(values, pa.array(~is_parent), default)
                 array = values
             arrays[name] = array
+        return arrays
+
+    def iterate_flattened_rows(
+        self, batch: pa.RecordBatch, arrays: Mapping[str, pa.Array]
+    ) -> Iterator[FlattenedRows]:
+        """Yield the rows of each of `flattened_members`. `arrays` are from `select_columns`."""
         for name, member_names in self.flattened_members.items():
             for member_name in member_names:
-                check_flattened_member(arrays[name], name, member_name, batch, self._file_name)
-        return arrays
+                indices = find_flattened_rows(arrays[name], batch.column(member_name))
+                yield FlattenedRows(name, member_name, indices)
 
     def list_parent_names(self, schema: pa.Schema) -> list[str]:
         """Return the nested top-level columns inside which a selected name is looked up."""

@@ -6,9 +6,12 @@ The object cannot be rebuilt, because a null one and an empty one have the same 
 
 import re
 from collections.abc import Iterable
+from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
@@ -16,6 +19,14 @@ from scatterfit.data.arrow.columns import STRING_TYPES, get_plain_values, replac
 from scatterfit.data.features.columns import JSON_OBJECT_PATH
 from scatterfit.data.schema import fold_name, get_serving_values, list_job_steps, list_source_names
 from scatterfit.errors import InvalidInputError
+
+
+class FlattenedRows(NamedTuple):
+    """The rows of a batch whose object `name` is null beside a value in `member_name`."""
+
+    name: str
+    member_name: str
+    indices: NDArray[np.int64]
 
 
 def find_flattened_members(names: Iterable[str], config: DataConfig) -> dict[str, list[str]]:
@@ -96,16 +107,14 @@ def _is_object_column(config: DataConfig, name: str) -> bool:
     return is_typed or f"{fold_name(name)}.{JSON_OBJECT_PATH}" in paths
 
 
-def check_flattened_member(
-    objects: pa.Array, name: str, member_name: str, batch: pa.RecordBatch, file_name: str
-) -> None:
-    """Raise `InvalidInputError` if `member_name` has a value where `objects` has none."""
-    members = replace_views(batch.column(member_name))
-    members = get_plain_values(members.filter(objects.is_null(nan_is_null=True)))
+def find_flattened_rows(objects: pa.Array, members: pa.Array) -> NDArray[np.int64]:
+    """Return the indices of the rows in which `members` has a value and `objects` has none."""
+    indices = np.flatnonzero(objects.is_null(nan_is_null=True))
+    members = get_plain_values(replace_views(members).take(indices))
+    has_value = pc.invert(members.is_null(nan_is_null=True))
     if members.type in STRING_TYPES:
-        members = members.filter(pc.not_equal(members.cast(pa.large_binary()), b""))
-    if members.is_null(nan_is_null=True).false_count:
-        raise create_flattened_error(file_name, name, member_name)
+        has_value = pc.not_equal(members.cast(pa.large_binary()), b"").fill_null(False)
+    return indices[np.flatnonzero(has_value)]
 
 
 def create_flattened_error(file_name: str, name: str, member_name: str) -> InvalidInputError:

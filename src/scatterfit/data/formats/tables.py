@@ -11,11 +11,16 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig, Format
+from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import ColumnTypeError, replace_views
 from scatterfit.data.arrow.entry_hashes import EntryCache
-from scatterfit.data.arrow.flattened_members import find_flattened_members
+from scatterfit.data.arrow.flattened_members import (
+    FlattenedRows,
+    create_flattened_error,
+    find_flattened_members,
+)
 from scatterfit.data.arrow.half_floats import has_half_floats, widen_half_floats
 from scatterfit.data.arrow.observations import (
     observe_categories,
@@ -149,6 +154,7 @@ class TableConverter:
         features = self._context.features
         observed: list[object] = []
         stored = self.selector.select_columns(batch)
+        self.check_flattened_rows(batch, self.selector.iterate_flattened_rows(batch, stored))
         if self._context.has_label:
             observed += observe_columns(batch, features, bool(self._evaluator), self._format)
             observed += observe_inputs(stored, features)
@@ -188,6 +194,27 @@ class TableConverter:
                 )
                 observed = []
                 offset = end
+
+    def check_flattened_rows(
+        self, batch: pa.RecordBatch, flattened_rows: Iterable[FlattenedRows]
+    ) -> None:
+        """Refuse such rows of `batch`, unless they are excluded whatever their object is."""
+        for name, member_name, indices in flattened_rows:
+            if not len(indices):
+                continue
+            selections = self._select_rows(batch, self.selector.select_columns(batch), [])
+            kept = [rows[:-1] for _, rows in starmap(self._apply_time_ranges, selections)]
+            is_kept = np.isin(indices, np.concatenate(kept)).any()
+            if is_kept or self._may_keep_rows(batch, indices, name):
+                raise create_flattened_error(self._name, name, member_name)
+
+    def _may_keep_rows(self, batch: pa.RecordBatch, indices: Indices, name: str) -> bool:
+        """Return whether the filter may keep one of the rows `indices` with another `name`."""
+        if name not in list_input_names(list_steps(self._config, (), has_filter=True)):
+            return False
+        arrays = [replace_views(array).take(indices) for array in batch.columns]
+        rows = pa.record_batch(arrays, batch.schema.names)
+        return None in self.list_filter_outcomes(rows, {name: np.ones(len(rows), np.bool_)})
 
     def list_filter_outcomes(
         self, batch: pa.RecordBatch, absences: Mapping[str, NDArray[np.bool_]]
@@ -351,8 +378,10 @@ def check_frame_batches(
     if not isinstance(table, Mapping):  # Its types are the caller's, and no reader's.
         batches = check_lossy_types(batches, config, library)
     for batch in batches:
-        # Selecting the columns refuses flattened members.
         if has_readings(features) or find_flattened_members(batch.schema.names, config):
-            arrays = create_converter(batch).selector.select_columns(batch)
+            converter = create_converter(batch)
+            arrays = converter.selector.select_columns(batch)
+            flattened_rows = converter.selector.iterate_flattened_rows(batch, arrays)
+            converter.check_flattened_rows(batch, flattened_rows)
             check_readings(arrays, features, library, convert_rows)
         yield batch

@@ -3,7 +3,7 @@
 import json
 import re
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 
 import numpy as np
@@ -11,20 +11,19 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
-from scatterfit.data.arrow.flattened_members import create_flattened_error, find_flattened_members
+from scatterfit.data.arrow.flattened_members import FlattenedRows, find_flattened_members
 from scatterfit.data.formats.jsonl.json_keys import iterate_records
 
 _KEY_END = rb'(?:[^"\\\n]|\\.)*+"(?=\s*+:\s*+(?!null|""))'
 
 
-def check_flattened_records(
+def iterate_flattened_records(
     text: memoryview,
     offsets: NDArray[np.int64],
     arrays: Mapping[str, pa.Array],
     config: DataConfig,
-    file_name: str,
-) -> None:
-    """Like `check_flattened_member`, for the JSON records at `offsets`, with the objects `arrays`.
+) -> Iterator[FlattenedRows]:
+    """Like `find_flattened_rows`, for the JSON records at `offsets`, with the objects `arrays`.
 
     Only a record with a null object and the text of a flat key is parsed again.
     """
@@ -38,10 +37,12 @@ def check_flattened_records(
                 continue
             rows = np.unique(bounds.searchsorted(starts, "right") - 1)
             rows = rows[rows >= 0]
+            indices = []
             for row in rows[is_null[rows]]:
                 record_text = str(text[bounds[row] : bounds[row + 1]], "utf-8", "replace")
                 if next(iterate_records(record_text), {}).get(key) not in (None, ""):
-                    raise create_flattened_error(file_name, name, key)
+                    indices.append(row)
+            yield FlattenedRows(name, key, np.array(indices, np.int64))
 
 
 def _find_flat_keys(text: memoryview, name: str) -> dict[str, list[int]]:

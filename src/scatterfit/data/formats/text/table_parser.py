@@ -27,7 +27,7 @@ from scatterfit.data.formats.delimited.parser import (
     TextParser,
     create_tokenizer,
 )
-from scatterfit.data.formats.jsonl.flattened_keys import check_flattened_records
+from scatterfit.data.formats.jsonl.flattened_keys import iterate_flattened_records
 from scatterfit.data.formats.jsonl.json_keys import (
     MAX_RARE_SHARE,
     has_new_key,
@@ -149,12 +149,13 @@ class TableParser(Parser):
             )
         if not rows.size and not rows.error:
             return create_empty_batch(self.columns), 0
-        if objects := {name: arrays[name] for name in self._object_names if name in arrays}:
-            view = memoryview(text)[: rows.size]
-            check_flattened_records(view, rows.row_offsets, objects, self._config, self._name)
         converter = stages.get_converter(frozenset(stages.column_names).difference(arrays))
         # A job that reads only partition directories still needs the row count.
         table = pa.record_batch(arrays or {"": pa.nulls(len(rows.row_offsets))})
+        if objects := {name: arrays[name] for name in self._object_names if name in arrays}:
+            view = memoryview(text)[: rows.size]
+            flattened = iterate_flattened_records(view, rows.row_offsets, objects, self._config)
+            converter.check_flattened_rows(table, flattened)
         plain = PlainColumns(rows.hashes, rows.codes) if rows.hashes.shape[1] else None
         try:
             batch = converter.convert_batch(table, max_skipped_count - rows.skipped_count, plain)

@@ -1,0 +1,23 @@
+# Rows that the filter drops were refused as flattened
+
+**Found by:** a model that tested the fixes after release 785eb06d.
+
+**Symptom:** Training with `device['os']` was refused for legacy rows with only the flat column `device.os`, although
+the filter dropped them.
+
+**Cause:** The check ran while the columns were selected, before the filter.
+
+**Fix:** `TableConverter.check_flattened_rows` decides for all formats. It refuses a row that the filter and the time
+ranges keep, and one for which a filter that reads the object has no definite result. Checking only the kept rows was
+rejected, because a filter on the object would silently drop every flattened row.
+
+**Test:** `test_flattened_row_is_accepted_if_the_filter_drops_it_with_any_object` in
+`tests/data/arrow/test_flattened_members.py`.
+
+**Cost:** The expressions of a batch with flattened rows are evaluated once more for each flat column, and such JSON
+records are parsed again.
+
+**Still open:** A flat copy with a fill value such as `unknown` beside a null object is refused. No fix was found that
+keeps the check: logs that migrate from the flat column through both forms have the same shape, and their flat value
+is the member. Accepting it would train those rows as null. An expression that reads both forms decides, such as
+`if(device IS NULL, NULL, "device.os")`.
