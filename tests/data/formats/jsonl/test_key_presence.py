@@ -1,5 +1,6 @@
 """A key of the weight or the filter that disappears within a file of JSON records."""
 
+import importlib
 import json
 import random
 from itertools import product
@@ -235,6 +236,8 @@ def draw_condition(generator, depth):
 
 @pytest.mark.parametrize("seed", range(30))
 def test_lost_keys_are_refused_if_their_values_can_change_the_result_of_duckdb(monkeypatch, seed):
+    # A first import of `table_parser` during the patch would keep the patched value.
+    importlib.import_module("scatterfit.data.formats.text.table_parser")
     monkeypatch.setattr(key_presence, "MAX_GAP_ROW_COUNT", 2)
     condition = f"kind = 0 OR ({draw_condition(random.Random(seed), 3)})"
     query = f"SELECT 1 FROM (VALUES (?, ?::BOOL, ?::INT)) t(kind, bot, price) WHERE {condition}"
