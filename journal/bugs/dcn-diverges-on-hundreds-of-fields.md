@@ -16,8 +16,8 @@ against the same error, so the logit moves in proportion to the field count time
 A dense rate of 0.001 or 0.0001 did not help.
 
 **Fix:** Above 40 fields, the default `training.embedding_learning_rate` is 2 divided by the field count. A list counts as one field.
-The spec stores the resolved rate, so stored runs keep theirs, and jobs of up to 40 fields keep 0.05. A warm start does not inherit
-the rate: it resolves the new default, also on a base of an earlier release.
+The spec stores the resolved rate, so stored runs keep theirs, and jobs of up to 40 fields keep 0.05. A warm start keeps a higher rate
+of its base. Without that, a model found that a chain of 785eb06d with 152 fields lost 0.012 of normalized entropy in each of its next two nights.
 
 **Options:** The gain is the log loss of a constant minus that of the model on independent rows. Up to 20 fields have a signal, and the
 true probabilities gain 0.05 (uniform) or 0.07 (Zipf). Measured once each, on one shard:

@@ -171,7 +171,10 @@ def adopt_base(
     """
     job = _adopt_layout(job, base)
     _log_feature_changes(job, base)
-    has_pilot_key = "pilot_fraction" in load_family(job.model).settings_type.__struct_fields__
+    family = load_family(job.model)
+    training = family.inherit_training(job.training, base.spec.job.training, base_summary)
+    job = replace(job, training=training)
+    has_pilot_key = "pilot_fraction" in family.settings_type.__struct_fields__
     if has_pilot_key and job.training.pilot_fraction is None:  # The base has trained factors.
         job = replace(job, training=replace(job.training, pilot_fraction=0.0))
     # A model's constant bias follows from this rate, and is not part of any slice.

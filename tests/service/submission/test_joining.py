@@ -12,7 +12,6 @@ import scatterfit
 from scatterfit.data.join import joined_source, local
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError, InvalidJobError
-from scatterfit.service.submission import joining
 from scatterfit.service.submission.freezing import freeze_inputs
 from tests.jobs import INSTANT_EMULATOR
 from tests.platforms.test_toy_platform import ToyPlatform
@@ -60,21 +59,24 @@ def test_streams_give_the_model_of_their_joined_logs(labelling, holdout):
     assert result.model_digest == expected.model_digest or labelling != "joined"
 
 
-@pytest.mark.parametrize(("max_file_count", "is_joined"), [(40, True), (10, False)])
-def test_work_of_the_client_is_bounded_for_many_small_files(
-    tmp_path, monkeypatch, max_file_count, is_joined
-):
+def test_answer_is_decoded_once_for_many_small_files(tmp_path, monkeypatch):
     for index in range(30):
         IMPRESSIONS[index::30].to_parquet(tmp_path / f"part-{index}.parquet")
-    monkeypatch.setattr(joining, "MAX_LOCAL_FILE_COUNT", max_file_count)
-    monkeypatch.setattr(local, "run_join", run_join := Mock(wraps=local.run_join))
     decoder = Mock(wraps=msgspec.msgpack)
     monkeypatch.setattr(joined_source, "msgspec", SimpleNamespace(msgpack=decoder))
     result = train_streams(str(tmp_path), **RANGES)
-    assert run_join.call_count == 1 + is_joined
-    assert decoder.decode.call_count < 30
+    assert 0 < decoder.decode.call_count < 30
     expected = train_streams(ROWS, {}, row_id=None, **RANGES)
     assert result.labels["clicked"].positive_count == expected.labels["clicked"].positive_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small input is read whole")
+def test_submission_does_not_read_each_of_many_small_files(tmp_path, monkeypatch):
+    for index in range(400):
+        IMPRESSIONS[index::400].to_csv(tmp_path / f"part-{index}.csv", index=False)
+    monkeypatch.setattr(local, "run_join", run_join := Mock(wraps=local.run_join))
+    scatterfit.plan({"data": create_data(str(tmp_path), EVENTS), "training": {"tune": False}})
+    assert not run_join.called
 
 
 @pytest.mark.parametrize("suffix", ["frame", "csv", "jsonl"])

@@ -48,6 +48,12 @@ class ModelFamily(ModelType, ABC):
         """Return `model` with what a warm start takes from `base` besides the open keys."""
         return model
 
+    def inherit_training(
+        self, training: TrainingConfig, base: TrainingConfig, summary: InputSummary
+    ) -> TrainingConfig:
+        """Like `inherit_settings`, for the table `[training]`."""
+        return training
+
     def get_warmup_model(self, model: ModelConfig) -> ModelConfig:
         """Return a tiny model that calls the same kernels as `model`."""
         return ModelConfig(type=model.type, parameter_count=64)

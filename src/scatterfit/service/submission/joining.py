@@ -12,8 +12,7 @@ from scatterfit.service.submission.selection import Selection
 
 MAX_LOCAL_SIZE = 256 << 20
 MAX_LOCAL_RECORD_COUNT = 16_000_000
-MAX_LOCAL_FILE_COUNT = 10_000
-"""The client computes the join itself up to this many files, records and stored bytes of keys."""
+"""The client computes the join itself up to this many records, and stored bytes of their keys."""
 
 
 class Labelling(NamedTuple):
@@ -49,9 +48,7 @@ def prepare_labels(
     )
     size = sum(stream.size * stream.layout.read_fraction for stream in join.list_inputs())
     record_count = sum(stream.row_count for stream in join.list_inputs())
-    file_count = sum(len(stream.files) for stream in join.list_inputs())
-    is_small = size <= MAX_LOCAL_SIZE and record_count <= MAX_LOCAL_RECORD_COUNT
-    if is_small and file_count <= MAX_LOCAL_FILE_COUNT:
+    if size <= MAX_LOCAL_SIZE and record_count <= MAX_LOCAL_RECORD_COUNT:
         joined = run_join(join, config, selection.train, source)
         cutoffs = joined.counts.get_cutoffs()
         return Labelling(joined, join, cutoffs, has_joined_holdout=has_joined_holdout)

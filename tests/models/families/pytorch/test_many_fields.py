@@ -9,6 +9,7 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import ModelError
 from scatterfit.models.interface.defaults import resolve_model
+from tests.platforms.test_toy_platform import ToyPlatform
 
 torch = pytest.importorskip("torch")
 
@@ -98,3 +99,20 @@ def test_default_rate_follows_the_field_count(
     training = TrainingConfig(embedding_learning_rate=job_rate)
     _, training = resolve_model(ModelConfig(**model), training, summary)
     assert training.embedding_learning_rate == expected_rate
+
+
+@pytest.mark.parametrize(
+    ("base_rate", "expected_rate"), [(0.05, 0.05), (0.1, 0.05), (0.001, 2 / 60), (None, 2 / 60)]
+)
+def test_warm_start_keeps_a_higher_rate_of_its_base(base_rate, expected_rate):
+    def create_job(seed, **training):
+        rows = generate_rows(300, 60, seed)
+        data = {"train": rows, "categorical": list(rows.drop(columns="label"))}
+        model = DCN_MODEL | {"parameter_count": 8000}
+        return {"data": data, "model": model, "training": {"round_count": 1} | training}
+
+    platform = ToyPlatform()
+    base = scatterfit.train(create_job(0, embedding_learning_rate=base_rate), platform=platform)
+    job = create_job(1) | {"warm_start_run": base.run_id}
+    settings = scatterfit.train_reference(job, platform=platform).settings
+    assert settings["training"]["embedding_learning_rate"] == pytest.approx(expected_rate)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scatterfit.config.job import convert_table
 from scatterfit.config.model import ModelConfig, PinnedModule, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.families.pytorch.family import NetworkFamily
+from scatterfit.models.families.pytorch.family import DEFAULT_EMBEDDING_LEARNING_RATE, NetworkFamily
 from scatterfit.models.families.pytorch.type_settings import LayerSizes, NetworkSettings
 from scatterfit.models.families.pytorch.user_code import ModuleSource
 from scatterfit.models.interface.defaults import resolve_parameter_count
@@ -38,6 +38,16 @@ class DcnFamily(NetworkFamily):
     def inherit_settings(self, model: ModelConfig, base: ModelConfig) -> ModelConfig:
         """Each argument has a default, so each one that `model` omits is open."""
         return replace(model, arguments=base.arguments | model.arguments, pinned=base.get_pinned())
+
+    def inherit_training(
+        self, training: TrainingConfig, base: TrainingConfig, summary: InputSummary
+    ) -> TrainingConfig:
+        """The default rate is too small for the embeddings that a higher one has trained."""
+        rate = min(base.embedding_learning_rate or 0, DEFAULT_EMBEDDING_LEARNING_RATE)
+        is_higher = rate * summary.total_field_count > EMBEDDING_LEARNING_RATE_SUM
+        if training.embedding_learning_rate or not is_higher:
+            return training
+        return replace(training, embedding_learning_rate=rate)
 
     def resolve_defaults(
         self, model: ModelConfig, training: TrainingConfig, summary: InputSummary, shard_count: int
