@@ -205,7 +205,7 @@ OMITTED_NAMES = {
 
 def test_expressions_have_every_allowed_function_and_operator():
     query = f"SELECT {', '.join(OPERATIONS + list_calls())}"
-    (tree,) = duckdb.execute("SELECT json_serialize_sql(?)", [query]).fetchone()
+    ((tree,),) = duckdb.execute("SELECT json_serialize_sql(?)", [query]).fetchall()
     names = set(re.findall(r'"(?:class|type)":"(\w+)"', tree))
     names.add("COMPARE_NOT_IN")  # The parser may write `NOT IN` as a negation of `IN`.
     assert {*OPERATOR_TYPES, *PLAIN_NODE_CLASSES, "CAST"} <= names
