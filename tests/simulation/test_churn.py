@@ -70,6 +70,12 @@ def test_leases_in_a_bucket_that_hangs_cause_no_takeover(bucket):
     assert len(list_takeover_times(world)) == len(EARLY_KILLS)
 
 
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_holder_of_a_lease_whose_task_a_hang_has_delayed_is_not_taken_over(seed):
+    changes = {"bucket_count": 4, "held_bucket": HeldBucket("bucket-2", 15, 18), "seed": seed}
+    assert max(list_takeover_times(simulate_and_check(SCENARIO, *EARLY_KILLS, **changes))) < 15
+
+
 @pytest.mark.parametrize("shard_count", [1, 4, MIN_LARGE_FLEET_SIZE])
 @pytest.mark.parametrize(
     "changes",

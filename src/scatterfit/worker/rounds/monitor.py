@@ -16,6 +16,7 @@ from scatterfit.storage.interface import Location
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.liveness.hangs import HangDetector
 from scatterfit.worker.liveness.takeover import (
+    MAX_SILENCE_SECONDS,
     Holder,
     MissingTask,
     Observer,
@@ -139,6 +140,8 @@ class TakeoverMonitor:
                 claim, holder = await self._read_holder(index)
             if claim is not None and get_remaining_seconds(holder) < EARLY_PROBE_SECONDS:
                 holder = holder._replace(probe_time=await self._hangs.probe_once(task))
+        if claim is not None and await self._is_leased(missing_task, claim, holder):
+            return False
         hang_end_time = self._hangs.end_time
         with self._hangs.observe_requests():
             # A collected output is missing too, so the round must still be open.
@@ -161,6 +164,22 @@ class TakeoverMonitor:
         if not is_slow:
             await worker.supervisor.stall_run(f"{task} failed in {max_attempt_count} attempts")
         return False
+
+    async def _is_leased(self, task: MissingTask, claim: Claim, holder: Holder) -> bool:
+        """Return whether the holder renews its lease, and may not owe a heartbeat yet.
+
+        A hang that this worker has not noticed may have delayed the start of its task.
+        """
+        claim_manager = self._worker.claim_manager
+        is_early = get_monotonic_time() < task.ready_time + MAX_SILENCE_SECONDS
+        is_unfit = holder.has_ended or is_holder_slow(task, self._describe_observer(), holder)
+        if is_unfit or not (is_early and claim_manager.alarm.is_active()):
+            return False
+        lease = await claim_manager.leases.read_lease(claim.worker_index)
+        if lease is None or lease.invocation_id != claim.invocation_id or not lease.timeout_seconds:
+            return False
+        await asyncio.sleep(min(lease.timeout_seconds, MAX_SLEEP_SECONDS))
+        return await claim_manager.leases.read_lease(claim.worker_index) != lease
 
     async def _read_ended_holder(self, worker_index: int) -> tuple[Claim | None, Holder | None]:
         """Like `_read_holder` if a lifetime has passed with no successor, as behind a quota."""
