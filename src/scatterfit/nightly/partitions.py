@@ -186,25 +186,45 @@ def _index_awaited_start_times(earlier: Sequence[RunPartitions]) -> dict[str, in
     }
 
 
-def remove_recurring_gaps(
-    missing: Sequence[Partition], known: set[Partition], period: int
-) -> list[Partition]:
-    """Remove the partitions that `known` also lacks one and two periods earlier, as at weekends.
+def remove_sparse_partitions(
+    missing: Sequence[Partition], known: set[Partition], offsets: Sequence[int]
+) -> set[Partition]:
+    """Remove the partitions that `known` also lacks one of `offsets` microseconds earlier.
 
-    The series must have a partition between those gaps, since a cleanup may have deleted both.
+    A day without any partition shows nothing about one series. Nor does the time before a series
+    begins, unless another series has a gap, because a new source is not sparse.
     """
-    times = defaultdict(list)
-    for part in known:
-        times[part.series].append(part.start_time)
-    gaps = {part.shift_time(-count * period) for part in missing for count in (1, 2)} - known
+    first_times = {part.series: part.start_time for part in sorted(known, reverse=True)}
+    first_time = min(first_times.values(), default=math.inf)
+    days = {part.start_time // MICROSECONDS_PER_DAY for part in known}
+    gaps = {
+        gap
+        for gap in {part.shift_time(-offset) for part in missing for offset in offsets} - known
+        if gap.start_time >= first_time and gap.start_time // MICROSECONDS_PER_DAY in days
+    }
     gaps -= _list_compacted_partitions(gaps, known, set(), gaps)
+    if not any(gap.start_time > first_times.get(gap.series, math.inf) for gap in gaps):
+        return set(missing)
+    return set(missing) - {gap.shift_time(offset) for gap in gaps for offset in offsets}
 
-    def is_recurring(part: Partition) -> bool:
-        first, second = (part.shift_time(-count * period) for count in (2, 1))
-        between = (first.start_time < time < second.start_time for time in times[part.series])
-        return {first, second} <= gaps and any(between)
 
-    return [part for part in missing if not is_recurring(part)]
+def remove_timed_out_partitions(
+    missing: Sequence[Partition], missed: Sequence[set[Partition]], interval: int, date_count: int
+) -> set[Partition]:
+    """Remove the partitions that `date_count` earlier dates have lacked too.
+
+    `missed` has what the dates before lacked, newest first and `interval` microseconds apart. A
+    date counts if it lacked the partition itself, or the one at the same time of its own interval
+    or of an interval between.
+    """
+
+    def count_dates(part: Partition) -> int:
+        return sum(
+            any(part.shift_time(-count * interval) in parts for count in range(age + 1))
+            for age, parts in enumerate(missed, start=1)
+        )
+
+    return {part for part in missing if count_dates(part) < date_count}
 
 
 def list_sparse_series(partitions: Collection[Partition]) -> set[str]:

@@ -61,6 +61,7 @@ class StoredPartitions(msgspec.Struct, frozen=True):
     """Of the job's paths and ranges."""
     hours: dict[str, list[tuple[int, int, int]]]
     """By series, the start, end and step of each range of partitions, in hours from the date."""
+    listing_time: float | None = None
 
 
 class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):

@@ -56,8 +56,8 @@ class Submission(msgspec.Struct, frozen=True):
 
 class SubmissionError(msgspec.Struct, frozen=True):
     message: str
-    awaited_series: tuple[str, ...] = ()
-    """If the date waits for partitions, the `Partition.series` of all that it lacks."""
+    missing_partitions: tuple[tuple[int, int, str], ...] = ()
+    """If the date waits for partitions, the fields of each `Partition` that it lacks."""
 
 
 class SubmissionKeys:
@@ -72,6 +72,7 @@ class SubmissionKeys:
         """Write-once: it decides which of several stored specs becomes the date's run."""
         self.started_marker = Location(bucket, f"{prefix}started")
         self.error = Location(bucket, f"{prefix}error.json")
+        self.heartbeat = Location(bucket, f"{prefix}heartbeat.json")
         self.logged_prefix = Location(bucket, f"{prefix}logged/")
         self._prefix = Location(bucket, prefix)
 

@@ -45,7 +45,7 @@ def encode_partitions(spec: RunSpec) -> StoredPartitions:
     for (series, end, step), start in starts.items():
         if end >= min_end:
             hours.setdefault(series, []).append((start, end, step))
-    return StoredPartitions(compute_selection_digest(spec.job), hours)
+    return StoredPartitions(compute_selection_digest(spec.job), hours, spec.listing_time)
 
 
 def decode_partitions(stored: StoredPartitions, date: RunDate) -> RunPartitions:

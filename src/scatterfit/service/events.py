@@ -26,7 +26,7 @@ from scatterfit.nightly.schedule_mirror import (
     synchronize_marker,
     synchronize_schedule,
 )
-from scatterfit.nightly.schedules import SubmissionKeys, read_schedule
+from scatterfit.nightly.schedules import SubmissionError, SubmissionKeys, read_schedule
 from scatterfit.nightly.verdicts import read_promotion
 from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
 from scatterfit.protocol.control import find_last_control_record
@@ -38,6 +38,7 @@ from scatterfit.protocol.usage import UsageEntry, UsageSnapshot
 from scatterfit.service.connection import Connection
 from scatterfit.service.doctor.results import Diagnose
 from scatterfit.service.runs.slice_checks import CheckSlices, handle_slice_check
+from scatterfit.service.scheduling.heartbeats import find_open_attempt, write_heartbeats
 
 SUBMISSION_MEMORY_MB = 3008
 MAX_SUBMISSION_RETRY_SECONDS = 900
@@ -82,9 +83,10 @@ async def handle_action(
         from scatterfit.service.scheduling.submission import submit_scheduled_job
 
         date = join_date(action.date, action.hour)
-        run_id = await submit_scheduled_job(connection, action.name, date)
-        marker = SubmissionKeys(connection.buckets[0], action.name, date).started_marker
-        await synchronize_marker(connection.client, connection.buckets, marker)
+        keys = SubmissionKeys(connection.buckets[0], action.name, date)
+        async with write_heartbeats(connection, keys.heartbeat):
+            run_id = await submit_scheduled_job(connection, action.name, date)
+        await synchronize_marker(connection.client, connection.buckets, keys.started_marker)
         return f"the run of {action.name} for {format_date(date)} is {run_id}"
     if isinstance(action, Promote):
         from scatterfit.service.runs.promotion import repair_and_promote
@@ -174,7 +176,7 @@ async def check_store(connection: Connection, now: float) -> None:
 
 
 async def request_submission(connection: Connection, name: str, now: float) -> None:
-    """Invoke the submission of a schedule's due date, unless its run has started."""
+    """Invoke the submission of a schedule's due date, unless it is running or has succeeded."""
     client = connection.client
     bucket = connection.buckets[0]
     schedule = await read_schedule(client, bucket, name)
@@ -184,8 +186,14 @@ async def request_submission(connection: Connection, name: str, now: float) -> N
     await synchronize_marker(client, connection.buckets, keys.started_marker)
     if await client.head(keys.started_marker):
         return
+    function = connection.platform.function
+    memory_mb = max(function.memory_sizes_mb, default=SUBMISSION_MEMORY_MB)
+    if attempt := await find_open_attempt(client, keys.heartbeat, now):
+        if attempt.is_running:
+            return
+        message = attempt.describe_death(_get_lifetime_seconds(function), memory_mb)
+        await client.put(keys.error, encode_record(SubmissionError(message)))
     if await claim_attempt(client, keys.attempt_prefix, now, MAX_SUBMISSION_RETRY_SECONDS):
-        memory_mb = max(connection.platform.function.memory_sizes_mb, default=SUBMISSION_MEMORY_MB)
         await invoke_action(connection, Submit(name, *split_date(date)), memory_mb)
 
 
@@ -209,5 +217,9 @@ async def request_promotion(connection: Connection, run_id: str, now: float) -> 
 async def invoke_action(connection: Connection, action: Promote | Submit, memory_mb: int) -> None:
     platform = connection.platform
     run_id = action.run_id if isinstance(action, Promote) else None
-    lifetime_seconds = max(platform.function.lifetimes_seconds, default=MAX_LIFETIME_SECONDS)
+    lifetime_seconds = _get_lifetime_seconds(platform.function)
     await platform.invoke_action(action, run_id, memory_mb, lifetime_seconds)
+
+
+def _get_lifetime_seconds(function: FunctionConfig) -> int:
+    return max(function.lifetimes_seconds, default=MAX_LIFETIME_SECONDS)

@@ -217,31 +217,64 @@ def test_edited_schedule_waits_although_the_previous_date_was_late():
 
 
 @pytest.mark.parametrize("keys", [{"train": "logs/dt={date-1}"}, RANGES])
-def test_source_without_weekends_is_awaited_only_on_its_days(keys):
+@pytest.mark.parametrize("run_days", [(16, 17, 18), (10, 11, 14, 15, 16, 17, 18)])
+def test_weekend_waits_only_for_a_source_that_7_runs_had(keys, run_days):
     scheduled = ScheduledJob(time="ts", **keys)
-    for day in range(22):
+    for day in range(20):
         write_hours([24 * day], "logs/dt=%Y-%m-%d/source=web/part", 100)
-        path = Path(f"logs/dt={get_date(day)}/source=office/part")
         if day % 7 < 5:
-            write_rows(path, draw_times(day, 20))
-        if day == 18:
-            assert_waits_only_without(scheduled, get_date(day + 1), path)
-        if day > 18:
-            assert not is_waiting(scheduled, get_date(day + 1))
-        if day in (16, 17, 18):
+            write_rows(f"logs/dt={get_date(day)}/source=office/part", draw_times(day, 20))
+        if day in run_days:
             scheduled.train_date(get_date(day + 1))
+    assert is_waiting(scheduled, get_date(20)) == (len(run_days) == 7)
 
 
-def test_hourly_source_without_nights_is_awaited_only_in_its_hours():
+def test_hour_waits_for_a_source_that_7_runs_had_although_earlier_days_lack_it():
     scheduled = ScheduledJob({"interval_hours": 1}, train="logs/{date-1h:dt=%Y-%m-%d/hour=%H}")
     layout = HIVE.replace("part", "source=NAME/part")
     write_hours(range(48 + 19), layout.replace("NAME", "web"), 50)
     write_hours([h for h in range(48 + 19) if 5 < h % 24 < 18], layout.replace("NAME", "office"))
-    for hour in (48 + 16, 48 + 17):
+    for hour in range(48 + 12, 48 + 19):
         scheduled.train_date(get_hour(hour))
-    path = Path(f"logs/dt={get_date(2)}/hour=17/source=office/part")
-    assert_waits_only_without(scheduled, get_hour(48 + 18), path)
-    assert not is_waiting(scheduled, get_hour(48 + 19))
+    assert is_waiting(scheduled, get_hour(48 + 19))
+
+
+def test_wait_for_a_source_that_7_runs_had_does_not_end_after_an_edit():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    for source, day_count in {"web": 10, "app": 7}.items():
+        hours = range(0, 24 * day_count, 24)
+        write_hours(hours, f"logs/dt=%Y-%m-%d/source={source}/part", ord(source[0]))
+    for day in range(1, 8):
+        scheduled.train_date(get_date(day))
+    scheduled.job["data"]["train"] += "/*"
+    scheduled.store_schedule()
+    for day in (8, 9, 10):
+        with pytest.raises(InvalidInputError, match="source=app"):
+            scheduled.submit_date(get_date(day))
+
+
+@pytest.mark.parametrize("delay_hours", [0.1, 30])
+def test_hours_after_the_due_time_are_awaited_if_7_punctual_runs_had_them(delay_hours, monkeypatch):
+    """At 02:00 UTC, logs in UTC+3 have the hours up to 04. A late run may see those in UTC too."""
+    scheduled = ScheduledJob(train="logs/dt={date}")
+    write_hours(24 * day + hour for day in range(8) for hour in (0, 4))
+    for day in range(7):
+        now = get_hour(24 * day + 2 + delay_hours).timestamp()
+        monkeypatch.setattr("time.time", lambda now=now: now)
+        scheduled.train_date(get_date(day))
+    Path(f"logs/dt={get_date(7)}/hour=04/part").unlink()
+    assert is_waiting(scheduled, get_date(7)) == (delay_hours < 1)
+
+
+def test_late_hour_is_awaited_after_the_wait_for_a_lost_hour_has_ended():
+    scheduled = ScheduledJob(time="ts", **RANGES)
+    write_hours(set(range(0, 7 * 24, 6)) - {4 * 24 + 6})
+    for day in (3, 4):
+        scheduled.train_date(get_date(day))
+    for day in (5, 6):
+        with pytest.raises(InvalidInputError, match="waiting for 1 missing"):
+            scheduled.submit_date(get_date(day))
+    assert_waits_only_without(scheduled, get_date(7), Path(f"logs/dt={get_date(6)}/hour=06/part"))
 
 
 @pytest.mark.parametrize("keys", [{"train": "logs/dt={date-1}"}, RANGES])

@@ -1,25 +1,18 @@
 """A schedule on logs with partitions that have rows on some days only."""
 
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
 import pytest
 
-from tests.nightly.idle_nights import get_date
+from scatterfit.service.scheduling.completeness import MissingPartitionsError
+from tests.nightly.idle_nights import draw_times, get_date, write_rows
 from tests.service.scheduling.test_complete_input import RANGES, ScheduledJob, write_hours
-from tests.service.scheduling.test_layouts import is_waiting
+from tests.service.scheduling.test_layouts import assert_waits_only_without, is_waiting
 
 
-@pytest.mark.parametrize(
-    "small_days",
-    [
-        range(-3, 2),
-        pytest.param(
-            [-3, -1, 0],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only sparse events are not awaited"
-            ),
-        ),
-    ],
-    ids=["daily", "sparse"],
-)
+@pytest.mark.parametrize("small_days", [range(-3, 2), [-3, -1, 0]], ids=["daily", "sparse"])
 def test_second_night_does_not_wait_on_complete_logs(small_days):
     scheduled = ScheduledJob(time="ts", **RANGES)
     for day in range(-3, 2):
@@ -29,3 +22,38 @@ def test_second_night_does_not_wait_on_complete_logs(small_days):
         if day == 0:
             scheduled.train_date(get_date(1))
     assert not is_waiting(scheduled, get_date(2))
+
+
+def test_new_source_is_awaited_on_the_second_night():
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    write_hours(range(0, 120, 24), "logs/dt=%Y-%m-%d/source=web/part")
+    write_hours([72, 96], "logs/dt=%Y-%m-%d/source=new/part", 13)
+    scheduled.train_date(get_date(4))
+    assert_waits_only_without(
+        scheduled, get_date(5), Path(f"logs/dt={get_date(4)}/source=new/part")
+    )
+
+
+def list_run_days(day_count):
+    """Schedule logs that begin with the first night. 30 countries have rows on half of the days."""
+    random = Random(0)
+    scheduled = ScheduledJob(train="logs/dt={date-1}")
+    run_days = []
+    for day in range(day_count):
+        for index in range(31):
+            if index == 0 or random.random() < 0.5:
+                path = f"logs/dt={get_date(day)}/country=c{index}/part"
+                write_rows(path, draw_times(day, 5 if index else 200, index))
+        with suppress(MissingPartitionsError):
+            scheduled.run_date(get_date(day + 1))
+            run_days.append(day)
+    return run_days
+
+
+def test_wait_for_sparse_partitions_ends_without_earlier_logs():
+    assert len(list_run_days(20)) > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one day shows no gap of a series")
+def test_second_day_of_sparse_logs_does_not_wait():
+    assert list_run_days(2) == [0, 1]

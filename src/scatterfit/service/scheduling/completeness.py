@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import chain, compress
 from pathlib import Path
+from typing import NamedTuple
 
 from scatterfit.config.job import Job, list_input_patterns, list_patterns, load_job
 from scatterfit.config.nightly import RunDate
@@ -22,7 +23,8 @@ from scatterfit.nightly.partitions import (
     list_marker_directories,
     list_missing_partitions,
     list_sparse_series,
-    remove_recurring_gaps,
+    remove_sparse_partitions,
+    remove_timed_out_partitions,
 )
 from scatterfit.nightly.registry import RECENT_MODEL_COUNT, Registry, StoredPartitions
 from scatterfit.nightly.schedules import SubmissionError, SubmissionKeys
@@ -46,15 +48,30 @@ Listing = dict[str, list[tuple[InputFile, Partition | None]]]
 MAX_MISSED_DATE_COUNT = 2
 MAX_MISSED_TIME = datetime.timedelta(hours=6)
 """What only a few runs had is a guess, so that wait ends after both those dates and this time."""
-WEEK = datetime.timedelta(weeks=1)
+MAX_READ_ERROR_COUNT = 14
+MAX_START_DELAY_SECONDS = 3600
+"""A run that lists its input later after its due time may see partitions that were not due."""
 EARLIEST_DAY_END = 10 * MICROSECONDS_PER_HOUR
 """The UTC time of day at which that date ends in the first time zone, UTC+14."""
 
 
 class MissingPartitionsError(InvalidInputError):
-    """The date waits. `series` has all that lack partitions, so that a waived one stays so."""
+    """The date waits. `partitions` has all that it lacks, also those whose wait has timed out."""
 
-    series: tuple[str, ...] = ()
+    partitions: tuple[Partition, ...] = ()
+
+
+class _Baseline(NamedTuple):
+    runs: list[RunPartitions]
+    """The last runs that have selected their input like the schedule, one for each date."""
+    is_complete: bool
+    """Whether there are `RECENT_MODEL_COUNT` such runs. Otherwise the usual input is estimated."""
+    required: set[Partition]
+    """What each of the last `RECENT_MODEL_COUNT` runs had, with any paths, moved to this date."""
+    last_time: int | None
+    """The latest date of those runs, if `required` is not empty."""
+    has_punctual_run: bool
+    """Whether `is_complete`, and a run has shown which partitions exist at the due time."""
 
 
 async def check_input_complete(connection: Connection, template: Job, date: RunDate) -> None:
@@ -65,76 +82,97 @@ async def check_input_complete(connection: Connection, template: Job, date: RunD
         return
     job = load_job(template, date)
     listing = await _list_partitions(connection.client, list_input_patterns(job.data))
-    missing: list[Partition] = []
-    waived_series: set[str] = set()
     if config.wait_for_partitions:
-        missing, waived_series = await _find_missing_partitions(connection, template, job, listing)
-    if awaited := [part for part in missing if part.series not in waived_series]:
-        error = MissingPartitionsError(
-            f"waiting for {len(awaited)} missing partitions that the last runs had for their "
-            f"dates: {_join_names([part.describe() for part in awaited])}. If they will not "
-            "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
-        )
-        error.series = tuple(sorted({part.series for part in missing}))
-        raise error
+        await _check_partitions(connection, template, job, listing)
     if config.wait_for:
         files = [file for pattern in listing for file, _ in _select_files(job, pattern, listing)]
         await _check_markers(connection.client, config.wait_for, files)
 
 
-async def _find_missing_partitions(
+async def _check_partitions(
     connection: Connection, template: Job, job: Job, listing: Listing
-) -> tuple[list[Partition], set[str]]:
-    """Also return the series that are no longer awaited."""
-    client = connection.client
+) -> None:
+    assert job.schedule is not None
+    interval = job.schedule.interval
+    baseline = await _read_baseline(connection, template, job)
+    missing, required = await _find_missing_partitions(
+        connection.client, template, job, listing, baseline
+    )
+    awaited = set(missing)
+    if missing and not baseline.is_complete:
+        # Only runs show how late the logs usually are, so a partition delays one date without them.
+        date_count = max(MAX_MISSED_DATE_COUNT, MAX_MISSED_TIME // interval) if baseline.runs else 1
+        missed = await _read_missed_partitions(connection, job)
+        length = interval // datetime.timedelta(microseconds=1)
+        awaited = required | remove_timed_out_partitions(missing, missed, length, date_count)
+    if names := [part.describe() for part in sorted(awaited)]:
+        error = MissingPartitionsError(
+            f"waiting for {len(names)} missing partitions that the last runs had for their "
+            f"dates: {_join_names(names)}. If they will not "
+            "arrive, use `scatterfit train --date`, or set schedule.wait_for_partitions = false"
+        )
+        error.partitions = tuple(missing)
+        raise error
+
+
+async def _find_missing_partitions(
+    client: StoreClient, template: Job, job: Job, listing: Listing, baseline: _Baseline
+) -> tuple[list[Partition], set[Partition]]:
+    """Return the usual partitions that `listing` lacks, and those of them that are required."""
     date = job.run_date
     assert date is not None and job.schedule is not None
-    real_runs = await _read_earlier_runs(connection, template, job)
-    earlier = sorted({run.time: run for run in real_runs}.values())
-    has_runs = bool(earlier)
-    # Only runs show how late the logs usually are, so a series delays one date without them.
-    date_count = max(MAX_MISSED_DATE_COUNT, MAX_MISSED_TIME // job.schedule.interval)
-    waived_series: set[str] = set()
-    if len(real_runs) < RECENT_MODEL_COUNT:
-        waived_series = await _read_missed_series(connection, job, date_count if has_runs else 1)
+    interval = job.schedule.interval
+
+    def count_intervals(time: int) -> int:
+        return datetime.timedelta(microseconds=get_date_time(date) - time) // interval
+
+    earlier = baseline.runs
+    if not earlier and baseline.last_time is not None:  # After an edit, missed dates are not usual.
+        next_date = date - max(0, count_intervals(baseline.last_time) - 1) * interval
+        earlier = await _list_earlier_dates(client, template, next_date, listing)
     earlier = earlier or await _list_earlier_dates(client, template, date, listing)
     history: set[Partition] = set()
-    if has_runs and len(earlier) == 1:  # Two dates cannot tell new regions from export ids.
+    if len(baseline.runs) == 1:  # Two dates cannot tell new regions from export ids.
         runs = await _list_earlier_dates(client, template, date, listing, 3)
         history.update(*(run.partitions for run in runs))
-    list_awaited = partial(_list_awaited_partitions, template, job, listing, earlier, has_runs)
-    if not list_awaited(history, ()):
-        return [], waived_series
-    periods = [WEEK] if job.hour is None else [datetime.timedelta(1), WEEK]
-    for offset in (factor * period for period in periods for factor in (1, 1.5, 2)):
-        past_date = date - offset // job.schedule.interval * job.schedule.interval
-        history |= await _list_dated_partitions(client, load_job(template, past_date))
-    missing = await _remove_future_hours(client, template, date, list_awaited(history, periods))
-    return missing, waived_series
+    list_awaited = partial(_list_awaited_partitions, template, job, listing, earlier, baseline)
+    missing, required = list_awaited(history, ())
+    if missing and baseline.runs and not baseline.is_complete:
+        # The dates before the first run replace the runs that the baseline lacks.
+        age = count_intervals(earlier[0].time)
+        counts = range(age + 1, age + 1 + RECENT_MODEL_COUNT - len(earlier))
+        # The dates around them show which series had begun, and which directories persist.
+        listed_counts = range(max(1, age - MAX_READ_ERROR_COUNT), counts.stop + RECENT_MODEL_COUNT)
+        jobs = [load_job(template, date - count * interval) for count in listed_counts]
+        history |= await _list_dated_partitions(client, jobs)
+        missing, required = list_awaited(history, [count * interval for count in counts])
+    if not baseline.has_punctual_run:
+        missing = await _remove_future_hours(client, template, date, missing)
+    return missing, required.intersection(missing)
 
 
-async def _read_missed_series(connection: Connection, job: Job, date_count: int) -> set[str]:
-    """Return the series for which each of the `date_count` dates before `job` has waited in vain.
+async def _read_missed_partitions(connection: Connection, job: Job) -> list[set[Partition]]:
+    """Return what each date before `job` lacked, newest first, while those dates have no run.
 
     The error of a date stays after a later attempt has succeeded.
     """
     assert job.run_date is not None and job.schedule is not None
     client = connection.client
-    series = []
-    for count in range(1, date_count + 1):
+    missed = []
+    for count in range(1, MAX_READ_ERROR_COUNT + 1):
         date = job.run_date - count * job.schedule.interval
         keys = SubmissionKeys(connection.buckets[0], job.name, date)
         try:
             error = await read_record(client, keys.error, SubmissionError)
         except CorruptObjectError:
-            return set()
-        if not (error and error.awaited_series) or await client.head(keys.started_marker):
-            return set()
-        series.append(set(error.awaited_series))
-    return set.intersection(*series)
+            break
+        if error is None or await client.head(keys.started_marker):
+            break
+        missed.append(set(map(Partition._make, error.missing_partitions)))
+    return missed
 
 
-async def _list_dated_partitions(client: StoreClient, job: Job) -> set[Partition]:
+async def _list_dated_partitions(client: StoreClient, jobs: Sequence[Job]) -> set[Partition]:
     """Return the partitions of the paths that have `{date}`, as far as they exist."""
 
     async def list_files(pattern: str) -> list[InputFile]:
@@ -142,7 +180,8 @@ async def _list_dated_partitions(client: StoreClient, job: Job) -> set[Partition
             return (await list_pattern_files([pattern], client, {}, {}))[0]
         return []
 
-    groups = await map_concurrently(list_files, list(job.data.path_templates))
+    patterns = sorted({pattern for job in jobs for pattern in job.data.path_templates})
+    groups = await map_concurrently(list_files, patterns)
     return set(filter(None, assign_partitions(list(chain(*groups)))))
 
 
@@ -155,10 +194,10 @@ async def _list_partitions(client: StoreClient, patterns: Sequence[str]) -> List
     }
 
 
-async def _read_earlier_runs(
-    connection: Connection, template: Job, job: Job
-) -> list[RunPartitions]:
-    """Return the last served or submitted runs that have selected their input like `template`."""
+async def _read_baseline(connection: Connection, template: Job, job: Job) -> _Baseline:
+    """Read the last served runs, or for a job without a registry the last submitted ones."""
+    config = job.schedule
+    assert config is not None
     client = connection.client
 
     async def read_run(run_id: str) -> tuple[RunDate, StoredPartitions] | None:
@@ -178,13 +217,33 @@ async def _read_earlier_runs(
             (entry.run_date, entry.partitions) if entry.partitions else await read_run(entry.run_id)
             for entry in await registry.list_recent_entries(last_number, RECENT_MODEL_COUNT)
         ]
-    return [
-        decode_partitions(stored, date)
-        for date, stored in filter(None, runs)
-        if get_date_time(date) < get_date_time(job.run_date)
-        and (job.hour is not None or not getattr(date, "hour", 0))
-        and stored.selection_digest == compute_selection_digest(load_job(template, date))
-    ]
+    time = get_date_time(job.run_date)
+    all_runs = []
+    comparable_runs = []
+    start_delays = []
+    for date, stored in filter(None, runs):
+        run = decode_partitions(stored, date)
+        all_runs.append(run)
+        if (
+            run.time < time
+            and (job.hour is not None or not getattr(date, "hour", 0))
+            and stored.selection_digest == compute_selection_digest(load_job(template, date))
+        ):
+            comparable_runs.append(run)
+            start_delays.append((stored.listing_time or math.inf) - config.get_due_time(date))
+    required: set[Partition] = set()
+    if len(runs) == RECENT_MODEL_COUNT and all_runs:
+        required = set.intersection(
+            *({part.shift_time(time - run.time) for part in run.partitions} for run in all_runs)
+        )
+    is_complete = len(comparable_runs) == RECENT_MODEL_COUNT
+    return _Baseline(
+        runs=sorted({run.time: run for run in comparable_runs}.values()),
+        is_complete=is_complete,
+        required=required,
+        last_time=max(run.time for run in all_runs) if required else None,
+        has_punctual_run=is_complete and min(start_delays) < MAX_START_DELAY_SECONDS,
+    )
 
 
 async def _list_earlier_dates(
@@ -253,11 +312,14 @@ def _list_awaited_partitions(
     job: Job,
     listing: Listing,
     earlier: Sequence[RunPartitions],
-    has_runs: bool,
+    baseline: _Baseline,
     history: set[Partition],
-    periods: Sequence[datetime.timedelta],
-) -> list[Partition]:
-    """`history` shows which directories persist, and which gaps recur with one of `periods`."""
+    offsets: Sequence[datetime.timedelta],
+) -> tuple[list[Partition], set[Partition]]:
+    """Also return `baseline.required`, with the same names of series.
+
+    `history` shows which directories persist, and what the dates `offsets` before `job` lacked.
+    """
     assert job.schedule is not None
     time = get_date_time(job.run_date)
     present = _get_partitions(chain(*listing.values()))
@@ -268,7 +330,7 @@ def _list_awaited_partitions(
     names = index_general_series(known, interval)
 
     def generalize_series(parts: Iterable[Partition]) -> set[Partition]:
-        return {part._replace(series=names[part.series]) for part in parts}
+        return {part._replace(series=names.get(part.series, part.series)) for part in parts}
 
     def list_series(patterns: Iterable[str]) -> set[str]:
         return {names[part.series] for p in patterns for _, part in listing[p] if part}
@@ -277,7 +339,7 @@ def _list_awaited_partitions(
     # An hour of a rare event may have no file. The join refuses an unlikely gap by its counts.
     rare_series = list_series(chain(*(events.input for events in job.data.events.values())))
     rare_series &= list_sparse_series(set(chain(*(run.partitions for run in earlier))))
-    is_due = _create_due_filter(template, job, list_series, has_runs)
+    is_due = _create_due_filter(template, job, list_series, baseline)
     earlier = [
         RunPartitions(run_time, {part for part in parts if is_due(part.shift_time(-run_time))})
         for run_time, parts in earlier
@@ -289,14 +351,16 @@ def _list_awaited_partitions(
         ended_series = list_ended_series(earlier[0], present, groups, interval)
     dated_series = list_series(job.data.path_templates)
     missing = list_missing_partitions(RunPartitions(time, present), earlier, dated_series)
-    for period in periods:
-        length = period // datetime.timedelta(microseconds=1)
-        missing = remove_recurring_gaps(missing, present | generalize_series(history), length)
+    required = generalize_series(baseline.required)
+    lengths = [offset // datetime.timedelta(microseconds=1) for offset in offsets]
+    logged = present.union(generalize_series(history), *(run.partitions for run in earlier))
+    usual = required | remove_sparse_partitions(missing, logged, lengths)
     ignored_series = rare_series | ended_series
     ranges = [parse_time_range(bounds) for bounds in (job.data.train_range, job.data.holdout_range)]
     # A partition's rows can be from the next day in another zone.
     start_time = min(filter(None, ranges))[0] - MICROSECONDS_PER_DAY if ranges[0] else -math.inf
-    return [p for p in missing if p.series not in ignored_series and p.end_time > start_time]
+    missing = [p for p in missing if p.series not in ignored_series and p.end_time > start_time]
+    return [part for part in missing if part in usual], required
 
 
 def _get_path_group(job: Job, pattern: str) -> str:
@@ -326,7 +390,7 @@ def _list_fixed_partitions(
 
 
 def _create_due_filter(
-    template: Job, job: Job, list_series: Callable[[Iterable[str]], set[str]], has_runs: bool
+    template: Job, job: Job, list_series: Callable[[Iterable[str]], set[str]], baseline: _Baseline
 ) -> Callable[[Partition], bool]:
     """Return a test of whether a partition, whose time is relative to a date, is due with it.
 
@@ -337,7 +401,7 @@ def _create_due_filter(
     named_series = list_series(job.data.path_templates)
     row_series = named_series - list_series(chain(*(e.input for e in job.data.events.values())))
     # A listing of earlier dates has their whole days in any zone.
-    may_be_past = has_runs and job.hour is None and due_offset >= EARLIEST_DAY_END
+    may_be_past = bool(baseline.runs) and job.hour is None and due_offset >= EARLIEST_DAY_END
     growing_series = list_series(
         set(list_input_patterns(job.data)) & set(list_input_patterns(template.data))
     )
@@ -348,6 +412,8 @@ def _create_due_filter(
         is_whole_date = job.hour is not None or part.duration > MICROSECONDS_PER_HOUR
         if is_whole_date and part.start_time == 0 and part.series in named_series:
             return True  # The job names the partition of the date itself.
+        if baseline.has_punctual_run and part.series not in growing_series:
+            return True
         if may_be_past and part.series in row_series:
             return part.end_time <= MICROSECONDS_PER_DAY  # Its hours may be in an eastern zone.
         return part.end_time <= (0 if part.series in growing_series else due_offset)

@@ -51,9 +51,10 @@ async def submit_scheduled_job(connection: Connection, name: str, date: datetime
             client, lambda: read_run(billed_client, connection.buckets, run_id), run_id
         )
         await activate_run(connection.platform.create_launcher(), run)
-    except ScatterfitError as error:
-        series = error.series if isinstance(error, MissingPartitionsError) else ()
-        await client.put(keys.error, encode_record(SubmissionError(str(error), series)))
+    except Exception as error:
+        message = str(error) if isinstance(error, ScatterfitError) else repr(error)
+        partitions = error.partitions if isinstance(error, MissingPartitionsError) else ()
+        await client.put(keys.error, encode_record(SubmissionError(message, partitions)))
         raise
     await client.create(keys.started_marker, b"")
     return run_id
