@@ -44,9 +44,13 @@ train without its source, and was undone. It also dropped the wait for every oth
 the series that it lacks, and only those are waived. A partition that 7 runs had, even of fewer dates, is awaited until someone trains by hand, and each missed date
 raises the outcome `missing`. The wait for the marker of `schedule.wait_for` has no end either.
 
-That rule alone would lose two dates of every week to a source without weekends, since blocked dates never enter the baseline. So
-a gap that the logs also have one and two periods earlier is not awaited. That costs 3 listings of the dated paths for each attempt
-that would wait, or 6 for an hourly job. Ending a wait once a later partition exists was rejected: hours arrive out of order.
+A timeout of a whole series still let one lost hour end the wait for all later hours, so the error now names partitions, and a date
+counts only for the same time of its interval. The two dates need not be consecutive, or sparse partitions would never all time out.
+
+A gap that the logs also had one and two periods earlier was exempt for a while, for a source without weekends or nights. That
+[broke the promise](bugs/partition-of-7-runs-is-not-awaited.md) about the last 7 runs, and was deleted. The dates before the first run
+now [complete the baseline](bugs/sparse-partitions-block-schedule.md) instead, so weekends get runs, and the source never becomes usual.
+Ending a wait once a later partition exists was rejected: hours arrive out of order.
 
 ## Hourly dates
 

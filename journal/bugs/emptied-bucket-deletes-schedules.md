@@ -23,4 +23,5 @@ marker of a date is mirrored too, since the restored schedule would otherwise tr
 **Cost.** With several buckets, the watchdog makes one more LIST a minute, and 4 more GETs or HEADs for each schedule: $0.01 a day
 for one schedule (computed at list prices). A removed name keeps its record, and costs up to 4 GETs a minute. A second bucket that
 does not answer delays a submission by up to 30 s, and makes `schedule` and `unschedule` fail after they have changed the first bucket.
-The writes of an earlier release have no revision, so the mirror undoes them.
+That failure is kept, because a confirmed change must survive the loss of a bucket, and its message says that the change is in effect.
+The writes of an earlier release need a [receipt](mirror-undoes-earlier-client.md).

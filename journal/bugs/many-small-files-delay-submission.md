@@ -11,7 +11,7 @@ without a reason. The same rows in hourly files take 30 s.
 
 1. `JoinedSource` decoded an answer's map of all files once for each file, which is quadratic. It now decodes each answer once.
 2. The client joins and reads every file of an input with few bytes, and measures the times of each file, at several milliseconds of CPU time a file.
-3. The watchdog starts further submissions while the first is running.
+3. The watchdog started further submissions while the first was running. That and the missing reason are [fixed](killed-submission-has-no-reason.md).
 
 **Tried:** Above 10,000 files, the client left the join to the workers. With that and the first fix, `plan` took 198 s on 42,000 local files (measured
 once, under a profiler on a loaded machine), and 90% of its time with the GIL measured the files' times. A submission of 126,000 files was still killed. The

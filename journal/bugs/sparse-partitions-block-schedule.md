@@ -1,13 +1,23 @@
 # A new schedule waits for partitions that have rows on some days only
 
+**Status:** fixed if the logs are a week older than the schedule, and open otherwise.
+
 **Found by:** a model that tested the fixes after release 785eb06d, which has the bug too.
 
 **Symptom:** With `dt=DATE/country=NAME/` and 30 small countries that have rows on half of the days, the second night waits for
 those that had rows a day earlier.
 
-**Cause:** `list_sparse_series` exempts only streams of events, so every partition of a single earlier run counts as usual.
+**Cause:** Every partition of a single earlier run counted as usual.
 
-**Status:** open. The [wait ends](wait-for-partitions-never-ends.md) after two dates, which get no run. Exempting sparse series of
-rows was not tried. `schedule.wait_for_partitions = false` avoids the wait.
+**Fix:** The dates before the first run complete the 7 runs, so a new schedule awaits what an old one would. A day without any
+partition counts for nothing. The time before a series begins counts only if a missing series has a gap, so a new source stays awaited.
 
-**Test:** `tests/service/scheduling/test_sparse_partitions.py`, whose sparse case is expected to fail.
+**Open:** Logs that begin with the schedule show no gaps, and a sparse partition then looks like a late one. The
+[timeout](../complete-input.md#the-end-of-a-wait) now counts dates that are not consecutive, which gave 5 of the first 20 dates a run
+(simulated once, with those 30 countries). Counting the gaps of the missed dates too was rejected: the second date of an outage would
+train without its source. A partition that 7 runs have had by chance is awaited, as promised.
+
+**Cost:** A new schedule no longer awaits a source that had a gap in the week before its first run, such as one without weekends.
+An attempt that would wait lists the dated paths of up to 27 more dates.
+
+**Test:** `test_sparse_partitions.py`, with one expected failure, and `test_simulated_weeks.py` in `tests/service/scheduling/`.

@@ -7,8 +7,8 @@ weekends blocked two dates of every week.
 
 **Cause:** Only promoted runs define the usual partitions, and a blocked date has none.
 
-**Fix:** A recurring gap is not awaited. With fewer than 7 runs, a [wait ends](../complete-input.md#the-end-of-a-wait)
+**Fix:** With fewer than 7 runs, [earlier dates](sparse-partitions-block-schedule.md) show the gaps of a source, and a [wait ends](../complete-input.md#the-end-of-a-wait)
 after two dates.
 
-**Test:** `test_wait_for_a_partition_ends_only_if_few_runs_had_it` and the two tests before it in
+**Test:** `test_wait_for_a_partition_ends_only_if_few_runs_had_it` and `test_weekend_waits_only_for_a_source_that_7_runs_had` in
 `tests/service/scheduling/test_layouts.py`.

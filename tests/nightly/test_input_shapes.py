@@ -12,7 +12,9 @@ import pytest
 
 import scatterfit
 from scatterfit.config.nightly import get_instant
+from scatterfit.nightly.manual_entries import promote_manually
 from scatterfit.nightly.promotion import promote_run
+from scatterfit.nightly.verdicts import read_promotion
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.outcome import record_success
@@ -123,6 +125,58 @@ def test_warm_start_on_a_fifth_of_a_weekly_export_is_refused():
         next(Path("logs").rglob("part")).replace("export")
         failures = asyncio.run(list_failures(platform, job, get_date(7 * week + 7)))
         assert ["min_row_ratio" in failure for failure in failures] == [True] * week
+
+
+@pytest.mark.parametrize(
+    "is_approved",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_quiet_interval_of_dated_paths_passes_on_its_second_day(is_approved):
+    platform = IdlePlatform()
+    job = create_job(categorical=["user", "ad"], **SHAPES["six-hourly path"][1])
+    job["schedule"] = {"time": "00:00", "interval_hours": 6}
+    for start_hour in range(12, 54, 6):
+        write_interval(start_hour, 6, None if start_hour % 24 else "sparse")
+        failures = asyncio.run(list_failures(platform, job, get_hour(start_hour + 6)))
+        if start_hour == 24 and is_approved:
+            runs = scatterfit.list_runs(platform=platform)
+            (run_id,) = (run.run_id for run in runs if not run.promotion.is_promoted)
+            run = asyncio.run(Connection(platform).open_run(run_id))
+            asyncio.run(run.find_latest_commit())
+            asyncio.run(promote_manually(run, asyncio.run(read_promotion(run)), 0.0))
+    assert failures == ()
+
+
+@pytest.mark.parametrize(
+    ("labels", "delay_hours"), [(["clicked"], 6), (["converted", "clicked"], 48)]
+)
+def test_null_column_is_refused_once_its_delayed_labels_close(labels, delay_hours):
+    """With a delay of 6 hours, a quarter of the first night's rows precede the loss."""
+    platform = ToyPlatform()
+    rows = generate_rows(20_000, day_count=10).astype({"site": "Int64"})
+    data = {"train": "rows", "time": "ts", "label": labels, "categorical": ["ad", "site"]}
+    data |= {"label_delay_seconds": 3600 * delay_hours, "label_cutoff": "{date}"}
+    data |= {"train_range": ["{date-15}", "{date}"], "holdout_fraction": 0.3}
+    model = {"type": "deepfm" if len(labels) > 1 else "fm", "parameter_count": 100_000}
+    job = {"data": data, "model": model, "training": {"tune": False}}
+    job["registry"] = {"max_log_loss_ratio": 1.5, "max_calibration_ratio": 2}
+    days = (rows.ts - START).dt.days
+    Path("rows").mkdir()
+
+    def train_day(day, new_rows):
+        new_rows.to_parquet("rows/new")
+        job["date"] = (START + day * DAY).date()
+        return " ".join(scatterfit.train(job, platform=platform).promotion.failures)
+
+    first_day = 6 + delay_hours // 24
+    rows[days < 6].to_parquet("rows/first")
+    new_rows = rows[days >= 6]
+    null_rows = new_rows.assign(site=new_rows.site.mask(new_rows.site >= 0))
+    assert not train_day(first_day, new_rows)
+    if delay_hours % 24:
+        first_day += 1
+        train_day(first_day, null_rows)
+    assert "'site' is missing in 100.0%" in train_day(first_day + 1, null_rows)
 
 
 @pytest.mark.parametrize("is_conditional", [False, True])

@@ -30,6 +30,7 @@ from scatterfit.protocol.manifest import Evaluation
 from scatterfit.protocol.model_copies import open_model
 from scatterfit.protocol.outcome import record_success
 from scatterfit.service.maintenance.pruning import prune_run
+from scatterfit.service.scheduling.outcome_log import log_outcomes
 from scatterfit.service.submission.preparation import submit_job
 from scatterfit.storage.memory import MemoryStore
 from tests.nightly.idle_nights import count_rows, draw_times, get_date, write_rows
@@ -288,6 +289,24 @@ def test_dates_with_several_deleted_models_stay_promoted(monkeypatch):
     monkeypatch.setattr("time.time", lambda: get_instant(get_date(10)).timestamp() + 36_000)
     (status,) = scatterfit.list_schedules(platform=history.platform)
     assert [date.outcome for date in status.dates[:10]] == ["promoted"] * 10
+
+
+@pytest.mark.parametrize("cleanup", ["retention", "deletion"])
+def test_date_with_a_deleted_run_stays_refused(cleanup, monkeypatch, capsys):
+    history = History("retention" if cleanup == "retention" else None, train="logs/{date-1}")
+    for day in range(1, 7):
+        now = get_instant(get_date(day)).timestamp() + 36_000
+        monkeypatch.setattr("time.time", lambda now=now: now)
+        history.platform.store_time = now
+        write_rows(f"logs/{get_date(day - 1)}", draw_times(day - 1, 20 if day == 2 else 100))
+        history.train_day(day)
+        asyncio.run(log_outcomes(history.connection, "job", now))
+        history.delete_objects(lambda key: key.startswith("active/"))
+        if cleanup == "deletion":
+            history.delete_objects(lambda key: key.startswith(("runs/", "index/")))
+    (status,) = scatterfit.list_schedules(platform=history.platform)
+    assert (status.dates[4].state, status.dates[4].outcome) == ("unavailable", "refused")
+    assert capsys.readouterr().out.count(f'"date":"{get_date(2)}"') == 1
 
 
 def test_rollback_undoes_each_entry_of_a_model_that_was_served_twice():

@@ -8,6 +8,7 @@ from random import Random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 import scatterfit
 from scatterfit.errors import InvalidJobError, StoreError
@@ -85,14 +86,73 @@ def test_removed_schedule_is_not_submitted_after_a_restore(bucket):
         scatterfit.unschedule("views", platform=platform)
 
 
+def remove_revision(platform, time_of_day="02:00"):
+    """Overwrite the first bucket's record as release 785eb06d does."""
+    with open_connection(platform) as connection:
+        schedule = asyncio.run(read_schedule(connection.client, "first", "clicks"))
+    job = replace(schedule.job, schedule=replace(schedule.config, time=time_of_day))
+    fields = {"job": job, "first_date": schedule.first_date}
+    data = encode_record(msgspec.defstruct("ReleasedSchedule", list(fields))(**fields))
+    asyncio.run(platform.store.put(get_schedule_location("first", "clicks"), data))
+
+
+@pytest.mark.parametrize("has_revision", [False, True])
+def test_edit_and_removal_of_an_earlier_release_stay(has_revision):
+    platform = SchedulePlatform(("first", "second")[: 1 + has_revision])
+    platform.schedule_job()
+    if not has_revision:
+        remove_revision(platform)
+        platform.buckets = ("first", "second")
+        platform.run_watchdog()
+    remove_revision(platform, "03:00")
+    for _ in range(2):
+        assert platform.list_times() == {"clicks": "03:00"}
+        platform.run_watchdog()
+        platform.store.restore_bucket("first", {})
+    platform.run_watchdog()
+    del platform.store.objects[get_schedule_location("first", "clicks")]
+    assert (platform.run_watchdog(), platform.list_times()) == ([], {})
+    platform.schedule_job()
+    assert platform.list_times() == {"clicks": "02:00"}
+
+
+def test_restore_of_a_record_without_a_revision_is_no_edit():
+    platform = SchedulePlatform(("first",))
+    platform.schedule_job()
+    remove_revision(platform)
+    platform.buckets = ("first", "second")
+    platform.run_watchdog()
+    snapshot = dict(platform.store.objects)
+    platform.schedule_job(time_of_day="03:00")
+    platform.store.restore_bucket("first", snapshot)
+    platform.run_watchdog()
+    assert platform.list_times() == {"clicks": "03:00"}
+
+
+def test_failed_write_of_the_mirror_says_that_the_change_is_in_effect(monkeypatch):
+    platform = SchedulePlatform()
+    platform.schedule_job()
+    put = platform.store.put
+
+    async def write_first_bucket(location, data):
+        if location.bucket == "second":
+            raise StoreError("the bucket is unavailable")
+        await put(location, data)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(platform.store, "put", write_first_bucket)
+        with pytest.raises(StoreError, match="schedule of clicks is in effect"):
+            scatterfit.unschedule("clicks", platform=platform)
+        assert platform.run_watchdog() == []
+    platform.run_watchdog()
+    platform.store.restore_bucket("first", {})
+    assert platform.list_times() == {}
+
+
 def test_watchdog_mirrors_a_schedule_without_a_revision():
     platform = SchedulePlatform(("first",))
     platform.schedule_job()
-    with open_connection(platform) as connection:
-        schedule = asyncio.run(read_schedule(connection.client, "first", "clicks"))
-    fields = {"job": schedule.job, "first_date": schedule.first_date}
-    data = encode_record(msgspec.defstruct("ReleasedSchedule", list(fields))(**fields))
-    asyncio.run(platform.store.put(get_schedule_location("first", "clicks"), data))
+    remove_revision(platform)
     platform.buckets = ("first", "second")
     platform.run_watchdog()
     platform.store.restore_bucket("first", {})

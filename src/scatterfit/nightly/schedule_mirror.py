@@ -2,6 +2,9 @@
 
 A schedule is overwritten, so each write has a revision, and a removal is a write too. The copy with
 the higher revision counts. The watchdog synchronizes both copies, and then uses the first bucket's.
+
+An earlier release writes no revision and deletes the record. The first bucket therefore has a
+receipt of the mirrored revision, which such a change leaves and a loss of the bucket does not.
 """
 
 import asyncio
@@ -21,7 +24,7 @@ from scatterfit.nightly.schedules import (
     get_schedule_location,
     list_schedule_names,
 )
-from scatterfit.protocol.backups import StoredRecord, read_copy
+from scatterfit.protocol.backups import StoredRecord, read_copy, read_intact_copy
 from scatterfit.protocol.records import encode_record
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
@@ -84,11 +87,36 @@ def _select_latest(copies: dict[Location, Copy | None]) -> Copy | None:
     return max(filter(None, copies.values()), key=lambda copy: copy.record.revision, default=None)
 
 
+async def _find_current_copy(
+    client: StoreClient, locations: Sequence[Location], copies: dict[Location, Copy | None]
+) -> Copy | None:
+    """Return the latest copy, unless an earlier release has since changed or deleted the first."""
+    first = copies[locations[0]]
+    latest = _select_latest(copies)
+    if latest is None or latest is first or (first and first.record.revision):
+        return latest
+    receipt = await read_intact_copy(client, _get_receipt_location(locations), ScheduleRevision)
+    if receipt is None or receipt.record.revision < latest.record.revision:
+        return latest
+    is_corrupt = first is None and await client.head(locations[0])
+    return latest if is_corrupt else first
+
+
+def _get_receipt_location(locations: Sequence[Location]) -> Location:
+    return Location(locations[0].bucket, locations[1].key)
+
+
+async def _write_receipt(client: StoreClient, locations: Sequence[Location], revision: int) -> None:
+    record = ScheduleRevision(revision=revision)
+    await client.put(_get_receipt_location(locations), encode_record(record))
+
+
 async def read_latest_schedule(
     client: StoreClient, buckets: Sequence[str], name: str
 ) -> Schedule | None:
     locations = _list_schedule_locations(buckets, name)
-    return decode_schedule(_select_latest(await _read_copies(client, locations)), locations[0].key)
+    copies = await _read_copies(client, locations)
+    return decode_schedule(await _find_current_copy(client, locations, copies), locations[0].key)
 
 
 async def list_mirrored_names(client: StoreClient, buckets: Sequence[str]) -> list[str]:
@@ -112,17 +140,26 @@ async def write_revision(
     record = replace(schedule or ScheduleRevision(is_removed=True), revision=revision)
     await client.put(locations[0], encode_record(record))
     for location in locations[1:]:
-        with suppress(BucketNotFoundError):
-            await client.put(location, encode_record(record))
+        await _write_receipt(client, locations, revision)
+        try:
+            with suppress(BucketNotFoundError):
+                await client.put(location, encode_record(record))
+        except StoreError as error:
+            raise StoreError(
+                f"the change of the schedule of {name} is in effect, but has no mirror until the "
+                f"watchdog can write to the bucket {location.bucket}: {error}"
+            ) from error
 
 
 async def synchronize_schedule(client: StoreClient, buckets: Sequence[str], name: str) -> None:
     """Overwrite a missing, corrupt or outdated copy of the schedule with the other one."""
     if len(buckets) == 1:
         return
-    copies = await _read_copies(client, _list_schedule_locations(buckets, name))
-    if (latest := _select_latest(copies)) is None:
+    locations = _list_schedule_locations(buckets, name)
+    copies = await _read_copies(client, locations)
+    if (latest := await _find_current_copy(client, locations, copies)) is None:
         return
+    revision = max(copy.record.revision for copy in copies.values() if copy)
     for location, copy in copies.items():
         if copy is not None and copy.data == latest.data:
             continue
@@ -131,6 +168,7 @@ async def synchronize_schedule(client: StoreClient, buckets: Sequence[str], name
         else:
             async with _tolerate_outage():
                 await client.put(location, latest.data)
+        await _write_receipt(client, locations, revision)
 
 
 async def synchronize_marker(client: StoreClient, buckets: Sequence[str], marker: Location) -> None:

@@ -4,7 +4,7 @@ import datetime
 import math
 import time
 from collections.abc import Awaitable, Callable
-from typing import Literal, get_args
+from typing import Literal, cast, get_args
 
 import msgspec
 from msgspec.structs import replace
@@ -33,6 +33,8 @@ BadOutcome = Literal[
     "refused", "rolled_back", "failed", "stalled", "overdue", "cancelled", "damaged", "missing"
 ]
 Outcome = GoodOutcome | BadOutcome
+RUN_OUTCOMES = ("refused", "failed", "stalled", "overdue", "cancelled", "damaged")
+"""The bad outcomes that only a run itself stores, and that the registry does not show."""
 Lineage = dict[str, datetime.date | None]
 """The date of each run in a registry's lineage, newest first. A damaged entry has none."""
 
@@ -155,7 +157,9 @@ async def describe_dates(
             submission = await _describe_submission(connection, job, date, now)
             status = submission if status is None or submission.reason else status
         is_missing = status.outcome is None and date <= last_overdue_date
-        return replace(status, outcome="missing") if is_missing else status
+        if is_missing and status.run_id is None:
+            status = await _find_logged_outcome(connection, job, date) or status
+        return replace(status, outcome=status.outcome or "missing") if is_missing else status
 
     return await map_concurrently(describe_date, dates)
 
@@ -244,6 +248,24 @@ async def _describe_submission(
         state="pending" if date == job.schedule.get_due_date(now) else "missed",
         reason=error.message if error else None,
     )
+
+
+async def _find_logged_outcome(
+    connection: Connection, job: Job, date: datetime.date
+) -> DateStatus | None:
+    """Return the last logged outcome of a deleted run that was not promoted."""
+    prefix = SubmissionKeys(connection.buckets[0], job.name, date).logged_prefix
+    markers = await connection.client.list_objects(prefix)
+    markers = [info for info in markers if info.key != f"{prefix.key}missing"]
+    if (last := max(markers, key=lambda info: info.modified_time, default=None)) is None:
+        return None
+    outcome, _, suffix = last.key.removeprefix(prefix.key).partition("-")
+    # Without `keep_count`, a run that awaited its approval was lost, which needs attention.
+    is_expired = outcome == "awaiting_approval" and job.registry and job.registry.keep_count
+    if outcome not in RUN_OUTCOMES and not is_expired:
+        return None
+    run_id = suffix.rpartition("-")[0]
+    return DateStatus(date=date, state="unavailable", run_id=run_id, outcome=cast(Outcome, outcome))
 
 
 def _describe_run(run: RunResult, lineage: Lineage) -> DateStatus:

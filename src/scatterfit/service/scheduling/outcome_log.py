@@ -12,7 +12,7 @@ from scatterfit.nightly.schedules import (
 )
 from scatterfit.protocol.control import find_last_control_record
 from scatterfit.service.connection import Connection
-from scatterfit.service.scheduling.history import DateStatus, describe_dates
+from scatterfit.service.scheduling.history import RUN_OUTCOMES, DateStatus, describe_dates
 
 MAX_LOGGED_DATE_COUNT = 168
 """The longest outage whose dates are all logged."""
@@ -69,7 +69,8 @@ async def _list_open_dates(
 async def _log_outcome(
     connection: Connection, name: str, keys: SubmissionKeys, status: DateStatus
 ) -> None:
-    if status.outcome is None:
+    is_from_log = status.state == "unavailable" and status.outcome in RUN_OUTCOMES
+    if status.outcome is None or is_from_log:
         return
     client = connection.client
     marker = keys.get_logged_marker(await _identify_outcome(connection, keys, status))
