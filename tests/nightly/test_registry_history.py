@@ -4,6 +4,7 @@ import asyncio
 import math
 import os
 from contextlib import nullcontext, suppress
+from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -53,6 +54,10 @@ def _add_intercepts(monkeypatch):
     )
     monkeypatch.setattr("tests.service.idle_runs.Evaluation", partial(Evaluation, intercept=fit))
     monkeypatch.setattr("scatterfit.protocol.visibility.RETRY_DELAYS_SECONDS", ())
+
+
+def get_utc_time(now, seconds=None):
+    return datetime.fromtimestamp(now if seconds is None else seconds, UTC).timetuple()
 
 
 def get_level(day):
@@ -297,6 +302,7 @@ def test_date_with_a_deleted_run_stays_refused(cleanup, monkeypatch, capsys):
     for day in range(1, 7):
         now = get_instant(get_date(day)).timestamp() + 36_000
         monkeypatch.setattr("time.time", lambda now=now: now)
+        monkeypatch.setattr("time.gmtime", partial(get_utc_time, now))  # Run ids sort by it.
         history.platform.store_time = now
         write_rows(f"logs/{get_date(day - 1)}", draw_times(day - 1, 20 if day == 2 else 100))
         history.train_day(day)
