@@ -47,6 +47,11 @@ async def read_chain(model: Run, is_finished: bool = True) -> Chain:
     return await asyncio.to_thread(_add_runs, chain or Chain(), runs)
 
 
+async def read_own_record(model: Run) -> Chain:
+    """Return what the finished run `model` has trained on, without its ancestors."""
+    return await asyncio.to_thread(add_run, Chain(), *await _describe_run(model, True))
+
+
 async def derive_record(spec: RunSpec, base: Run) -> Chain:
     """Return what replaces the lost record of the run `spec`. Its listing is unknown."""
     return replace(await read_chain(base, spec.job.warm_start_version is None), listed_count=0)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
 
 import msgspec
@@ -17,12 +18,20 @@ from scatterfit.data.order.intervals import (
 )
 from scatterfit.data.order.times import merge_intervals
 from scatterfit.errors import CorruptObjectError, InvalidJobError
-from scatterfit.nightly.chain import Chain, RowFilter, add_run, describe_row_filter
+from scatterfit.nightly.chain import (
+    Chain,
+    Reading,
+    RowFilter,
+    TrainedFile,
+    add_run,
+    describe_row_filter,
+    get_version,
+)
 from scatterfit.nightly.chain_counts import convert_hours
-from scatterfit.nightly.chain_storage import read_chain, read_row_counts
+from scatterfit.nightly.chain_storage import read_own_record, read_row_counts
 from scatterfit.nightly.registry import Registry
 from scatterfit.protocol.inputs import Inputs
-from scatterfit.protocol.model_copies import open_promoted_model
+from scatterfit.protocol.model_copies import open_model, open_promoted_model
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
 
@@ -51,46 +60,87 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
             if not (
                 await asyncio.to_thread(_is_later_repetition, spec, other)
                 or await _has_all_rows(run, model)
+                or await _is_ancestor(other, run)
             ):
                 return [
                     f"model {entry.number} was promoted after this run chose its base, and has "
-                    f"trained on rows that this run lacks: train {date} again"
+                    f"replaced that base or trained on rows that this run lacks: train {date} again"
                 ]
             if (ancestor_id := other.job.warm_start_run) is None:
                 break
     return []
 
 
+async def _is_ancestor(other: RunSpec, run: Run) -> bool:
+    """Return whether `run` continues from `other`, which `registry promote` can serve again."""
+    spec = run.spec
+    with suppress(CorruptObjectError, InvalidJobError):  # A deleted run proves nothing.
+        while (base_id := spec.job.warm_start_run) and spec.submit_time >= other.submit_time:
+            if base_id == other.run_id:
+                return True
+            spec = (await open_model(run.client, spec.buckets, base_id)).spec
+    return False
+
+
 async def _has_all_rows(run: Run, other: Run) -> bool:
-    """Return whether the chain of `run` has the rows that `other` has added to its own."""
-    chain = await read_chain(run)
+    """Return whether `run` itself has trained each head on the rows that `other` has added.
+
+    The base of `run` does not count: it has those rows only if `other` has corrected them.
+    """
+    if not await asyncio.to_thread(_has_all_events, run.spec, other.spec):
+        return False  # The counts have no joined labels.
     counts = await read_row_counts(other)
     own_counts = await read_row_counts(run)
-    has_equal_counts = (
+    if (
         counts is not None
         and own_counts is not None
         and len(run.spec.job.data.label_names) == 1  # Only one head's rows are counted.
         and all(own_counts.hours.get(hour) == count for hour, count in counts.hours.items())
-    )
-    return has_equal_counts or await asyncio.to_thread(_has_all_files, chain, other.spec, counts)
+    ):
+        return True
+    records = await read_own_record(run), await read_own_record(other)
+    row_times = await asyncio.to_thread(_list_row_times, other.spec, counts)
+    return await asyncio.to_thread(_has_all_files, *records, row_times)
 
 
-def _has_all_files(chain: Chain, other: RunSpec, counts: RowCounts | None) -> bool:
-    """Return whether `chain` has read the bytes that `other` has, with the same filter or none."""
-    filters: tuple[RowFilter | None, ...] = (None, describe_row_filter(other.job.data))
-    times_by_version: dict[str, list[Intervals]] = defaultdict(list)
-    for file in chain.files:
-        for part in file.rows:
-            if any(chain.readings[index].row_filter in filters for index in part.reading_indices):
-                times_by_version[file.version].append(part.intervals)
-    row_times = _list_row_times(other, counts)
+def _has_all_events(spec: RunSpec, other: RunSpec) -> bool:
+    """Return whether `spec` has listed its events after `other`, or has all its files of events."""
+    return _is_listed_later(spec, other) or _list_event_files(other) <= _list_event_files(spec)
+
+
+def _is_listed_later(spec: RunSpec, other: RunSpec) -> bool:
+    return (spec.listing_time or 0) > (other.listing_time or 0)
+
+
+def _list_event_files(spec: RunSpec) -> set[tuple[str, str]]:
+    """Return the label and the version of each file."""
+    join = msgspec.json.decode(spec.inputs, type=Inputs).join
+    streams = join.events.items() if join else ()
+    return {(label, get_version(file)) for label, stream in streams for file in stream.files}
+
+
+def _has_all_files(record: Chain, other: Chain, row_times: Intervals) -> bool:
+    """Return whether each head has read the bytes that it has in `other`, with no other filter."""
+    times: dict[tuple[str, int, RowFilter | None], list[Intervals]] = defaultdict(list)
+    for file, reading, intervals in _iterate_readings(record):
+        times[file.version, reading.label_index, reading.row_filter].append(intervals)
     return not any(
         subtract_intervals(
-            intersect_intervals(file.intervals, row_times),
-            merge_intervals(*times_by_version[file.version]),
+            intersect_intervals(intersect_intervals(file.intervals, intervals), row_times),
+            merge_intervals(
+                *times[file.version, reading.label_index, None],
+                *times[file.version, reading.label_index, reading.row_filter],
+            ),
         )
-        for file in add_run(Chain(), other).files
+        for file, reading, intervals in _iterate_readings(other)
     )
+
+
+def _iterate_readings(record: Chain) -> Iterator[tuple[TrainedFile, Reading, Intervals]]:
+    for file in record.files:
+        for part in file.rows:
+            for index in part.reading_indices:
+                yield file, record.readings[index], part.intervals
 
 
 def _list_row_times(spec: RunSpec, counts: RowCounts | None) -> Intervals:
@@ -112,7 +162,7 @@ def _is_later_repetition(spec: RunSpec, other: RunSpec) -> bool:
     return (
         has_same_date(spec.job, other.job)
         and describe_row_filter(config) in (None, describe_row_filter(other_config))
-        and (spec.listing_time or 0) > (other.listing_time or 0)
+        and _is_listed_later(spec, other)
         and set(list_patterns(other_config.train)) <= set(list_patterns(config.train))
         and config.train_range == other_config.train_range
         and (config.time is None or bool(intersect_intervals(*times)))

@@ -152,6 +152,8 @@ async def _list_kept_runs(registry: Registry, last_number: int, keep_count: int)
         has_base = any(get_instant(e.run_date) < get_instant(entries[0].run_date) for e in entries)
         if len(kept_ids) >= keep_count and has_previous and has_base:
             break
+    # After two concurrent nights, the base of the second is not the model before it.
+    kept_ids.update(e.warm_start_run for e in entries if e.run_date == entries[0].run_date)
     last_entries = await map_concurrently(
         registry.read_entry, range(last_number, 0, -1)[:keep_count]
     )

@@ -1,0 +1,20 @@
+# A concurrent run replaced a model whose training it lacked
+
+**Found by:** a model that checked recorded histories of overlapping nights.
+
+**Symptom:** The gate promoted the second of two concurrent runs in three cases:
+
+- It lacked a late file of events, so 346 of 7,112 trained clicks became negatives.
+- Its conversion head lacked a day, because its range had moved on: 21,860 rows instead of 26,136.
+- It continued from a model that a run on corrected labels had replaced meanwhile.
+
+**Cause:** `_has_all_files` compared only the files of rows, united the times of all heads, and took the record of the whole
+chain as evidence. That record lists a corrected file as trained, since its rows are updates.
+
+**Fix:** Only the run's own training counts, for each head. It must have listed the events later, or have all their files.
+An ancestor that was promoted again is recognized by the specs.
+
+**Cost:** A run is also refused if its base was replaced by a run on unchanged rows, or if any file of events arrived between its
+listing and the other run's. Both need two concurrent runs, and training the date again resolves them.
+
+**Test:** `tests/nightly/test_overlapping_runs.py`.

@@ -1,0 +1,87 @@
+"""Of two concurrent runs, the second is promoted exactly if it keeps the training of the first."""
+
+import asyncio
+
+import pandas as pd
+import pytest
+
+import scatterfit
+from scatterfit.nightly.overlapping_runs import list_overlap_failures
+from scatterfit.nightly.retention import delete_expired_runs
+from scatterfit.nightly.verdicts import open_registry
+from scatterfit.service.connection import Connection
+from tests.nightly.idle_nights import IdlePlatform, draw_times, finish_run, run_night, write_rows
+from tests.nightly.test_chain import RANGE, submit_night
+from tests.nightly.test_stream_chains import BOTH_LABELS, train_night, write_streams
+from tests.nightly.test_stream_chains import create_job as create_stream_job
+from tests.platforms.test_toy_platform import ToyPlatform
+
+
+def train_unpromoted(platform, day, labels, **keys):
+    job = create_stream_job(day, labels, {"promote": False}, label_cutoff="{date}", **keys)
+    return scatterfit.train(job, platform=platform).run_id
+
+
+def is_refused_after(platform, run_id, promoted_run_id):
+    async def list_failures():
+        run = await Connection(platform).open_run(run_id)
+        await run.get_result()
+        return await list_overlap_failures(run, open_registry(run), 2)
+
+    scatterfit.promote("job", promoted_run_id, platform=platform)
+    return bool(asyncio.run(list_failures()))
+
+
+@pytest.mark.parametrize("labels", [["clicked"], BOTH_LABELS])
+@pytest.mark.parametrize("has_late_events", [False, True])
+def test_stale_run_is_refused_if_it_lacks_events(labels, has_late_events):
+    platform = ToyPlatform()
+    write_streams(9)
+    train_night(platform, 9, labels, label_cutoff="{date}")
+    write_streams(10)
+    if has_late_events:
+        pd.read_parquet("clicked").sample(frac=0.9, random_state=0).to_parquet("clicked")
+    stale_run_id = train_unpromoted(platform, 10, labels)
+    write_streams(10)
+    run_id = train_unpromoted(platform, 10, labels)
+    assert is_refused_after(platform, stale_run_id, run_id) == has_late_events
+
+
+@pytest.mark.parametrize(("first_day", "is_refused"), [("{date-9}", False), ("{date-8}", True)])
+def test_next_night_is_refused_if_its_second_head_lacks_a_day(first_day, is_refused):
+    """The window is 7 days, so that head of night 10 trains on day 2."""
+    platform = ToyPlatform()
+    write_streams(11)
+    train_night(platform, 9, BOTH_LABELS, label_cutoff="{date}")
+    first, second = (
+        train_unpromoted(platform, day, BOTH_LABELS, first_day=first_day) for day in (10, 11)
+    )
+    assert is_refused_after(platform, second, first) == is_refused
+
+
+@pytest.mark.parametrize("warm_start", [False, True])
+def test_run_is_refused_if_a_correction_has_replaced_its_base(warm_start):
+    platform = IdlePlatform()
+    for day in range(6):
+        write_rows(f"logs/{day}", draw_times(day))
+    for day in (4, 5):
+        run_night(platform, day, **RANGE)
+    rows = pd.read_parquet("logs/4")
+    rows.assign(label=rows.user % 3 == 1).to_parquet("logs/4")
+    corrected = submit_night(platform, 5, {"registry": {"warm_start": warm_start}}, **RANGE)
+    following = submit_night(platform, 6, **RANGE)
+    asyncio.run(finish_run(corrected))
+    with pytest.raises(AssertionError, match="has replaced that base"):
+        asyncio.run(finish_run(following))
+    assert run_night(platform, 6, **RANGE).base_run_id == corrected.spec.run_id
+
+
+def test_retention_keeps_the_base_of_the_second_of_two_concurrent_nights():
+    platform = IdlePlatform()
+    for day in range(6):
+        write_rows(f"logs/{day}", draw_times(day))
+    base = run_night(platform, 4, **RANGE)
+    for run in [submit_night(platform, day, **RANGE) for day in (5, 6)]:
+        asyncio.run(finish_run(run))
+    asyncio.run(delete_expired_runs(Connection(platform).client, platform.buckets, "job", 1))
+    assert run_night(platform, 6, **RANGE).base_run_id == base.run_id
