@@ -96,6 +96,10 @@ measured on a large input. A job with a fixed filter and without rewrites reads 
 `tests/nightly/test_rewritten_chains.py` follows each row through 7 random nights. Of its seeds 100 to 1,099, 12 failed before
 the rows were sampled and the postponed files were counted, and then none of the seeds 0 to 999 (measured, 2.6 s of CPU a seed).
 
+`tests/released/test_random_chains.py` continues 8 chains of each of the five releases, whose first three nights that release's commands
+have trained. All 1,000 histories of the seeds 8 to 207 passed (measured). The oracle allows two further refusals there: a replaced
+file that the release had not counted, and without `data.time` a late file beside a rewrite, since the feature version changes the checksums.
+
 ## Sampled rows
 
 Counts cannot tell a late file from rows that moved and changed in number, nor a lagging source from a copy with further rows. So

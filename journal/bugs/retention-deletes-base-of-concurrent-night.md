@@ -1,6 +1,6 @@
 # Retention deleted the base of the second of two concurrent nights
 
-**Found by:** a model that checked recorded histories of overlapping nights.
+**Found by:** a model that checked recorded histories of overlapping nights, and one that approved three nights at once.
 
 **Symptom:** With `registry.keep_count` of 1 or 2, the served date could not be trained again, because its base was gone.
 

@@ -13,7 +13,9 @@ from scatterfit.service.connection import Connection
 from scatterfit.storage.interface import Location
 from tests.nightly.idle_nights import get_date, get_day
 
-ROOTS = ("logs", "moved", "s3://toy/logs")
+BUCKET = "scatterfit-0"
+"""The first bucket of an emulator, where earlier releases have stored their chains."""
+ROOTS = ("logs", "moved", f"s3://{BUCKET}/logs")
 DIRECTORIES = ("raw", "compacted")
 HOURS = (0, 13, 23)
 """Few hours, so that late rows often share one with trained rows."""
@@ -29,6 +31,10 @@ def get_start(day):
     return parse_instant(str(get_date(day)))
 
 
+def get_location(url):
+    return Location(BUCKET, url.removeprefix(f"s3://{BUCKET}/"))
+
+
 def get_hour(row):
     return row // MICROSECONDS_PER_HOUR
 
@@ -41,6 +47,7 @@ class Logs:
         self.platform = platform
         self.has_time = has_time
         self.root = random.choice(ROOTS)
+        self.suffixes = ["parquet", "parquet", "csv"]
         self.files = {}
         self.arrival_days = {}
         """By row."""
@@ -84,13 +91,13 @@ class Logs:
             if collect_rows(old.values()) == collect_rows(new.values()):
                 self.files = {n: f for n, f in self.files.items() if n not in new} | old
 
-    def store_files(self):
+    def store_files(self, has_markers=True):
         """Make the disk and the bucket have exactly `files`, and a marker in each directory."""
         files = {f"{self.root}/{name}": file.content for name, file in self.files.items()}
         files |= {
             f"{self.root}/{directory}/dt={get_date(day)}/empty.csv": b""
             for directory in DIRECTORIES
-            for day in range(self.day_count)
+            for day in range(self.day_count if has_markers else 0)
         }
         asyncio.run(self._store_changes(files))
         self._stored = files
@@ -103,12 +110,12 @@ class Logs:
         client = Connection(self.platform).client
         for name in self._stored.keys() - files.keys():
             if name.startswith("s3://"):
-                await client.delete([Location("toy", name.removeprefix("s3://toy/"))])
+                await client.delete([get_location(name)])
             else:
                 Path(name).unlink()
         for name in files.keys() - self._stored.keys():
             if name.startswith("s3://"):
-                await client.put(Location("toy", name.removeprefix("s3://toy/")), files[name])
+                await client.put(get_location(name), files[name])
             else:
                 Path(name).parent.mkdir(parents=True, exist_ok=True)
                 Path(name).write_bytes(files[name])
@@ -151,7 +158,7 @@ class Logs:
                 "arrival_date": [get_date(self.arrival_days[row]) for row in times.tolist()],
             }
         )
-        suffix = self.random.choice(["parquet", "parquet", "csv"])
+        suffix = self.random.choice(self.suffixes)
         sink = pa.BufferOutputStream()
         if suffix == "csv":
             csv.write_csv(table, sink)

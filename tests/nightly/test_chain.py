@@ -14,6 +14,7 @@ from scatterfit.config.times import parse_instant
 from scatterfit.core.statistics import Statistics
 from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.chain_storage import read_chain
+from scatterfit.nightly.manual_entries import roll_back_registry
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.model_copies import open_model
@@ -178,6 +179,13 @@ def test_gate_accepts_a_run_whose_ancestor_was_promoted_again(run_night, platfor
     run = submit_night(platform, 6, **RANGE)
     scatterfit.promote("job", ancestor.run_id, platform=platform)
     asyncio.run(finish_run(run))
+
+
+def test_date_of_a_model_that_was_promoted_again_after_a_rollback_is_repeated(run_night, platform):
+    nights = [run_night(day, **RANGE) for day in (4, 5, 6)]
+    asyncio.run(roll_back_registry(Connection(platform).client, platform.buckets, "job", 1))
+    scatterfit.promote("job", nights[2].run_id, platform=platform)
+    assert run_night(6, **RANGE).base_run_id == nights[1].run_id
 
 
 def test_overwritten_file_with_later_times_continues_a_model_of_its_date(run_night):

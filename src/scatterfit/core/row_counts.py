@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from itertools import chain, islice
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -13,6 +13,8 @@ MAX_KEY_COUNT = 4096
 SAMPLE_SIZE = 256
 MAX_SAMPLED_DAY_COUNT = 32
 PROFILE_KEY = "row_counts"
+
+_Value = TypeVar("_Value")
 
 
 class RowCount(NamedTuple):
@@ -60,20 +62,22 @@ def sum_counts(counts: Iterable[RowCount]) -> RowCount:
 
 def merge_counts(parts: Iterable[Mapping[int, RowCount]]) -> dict[int, RowCount]:
     """Return the sum for each of the `MAX_KEY_COUNT` highest keys."""
-    groups = defaultdict(list)
-    for part in parts:
-        for key, count in part.items():
-            groups[key].append(count)
-    return {key: sum_counts(groups[key]) for key in sorted(groups)[-MAX_KEY_COUNT:]}
+    return {key: sum_counts(counts) for key, counts in _group_by_key(parts)[-MAX_KEY_COUNT:]}
 
 
 def merge_samples(parts: Iterable[Mapping[int, HashSample]]) -> dict[int, HashSample]:
     """Return the sample of all rows for each of the last `MAX_SAMPLED_DAY_COUNT` days."""
+    days = _group_by_key(parts)[-MAX_SAMPLED_DAY_COUNT:]
+    return {day: _merge_day(samples) for day, samples in days}
+
+
+def _group_by_key(parts: Iterable[Mapping[int, _Value]]) -> list[tuple[int, list[_Value]]]:
+    """Return the values of each key, in the order of the keys."""
     groups = defaultdict(list)
     for part in parts:
-        for day, sample in part.items():
-            groups[day].append(sample)
-    return {day: _merge_day(groups[day]) for day in sorted(groups)[-MAX_SAMPLED_DAY_COUNT:]}
+        for key, value in part.items():
+            groups[key].append(value)
+    return sorted(groups.items())
 
 
 def _merge_day(samples: list[HashSample]) -> HashSample:

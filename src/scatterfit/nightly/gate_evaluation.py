@@ -154,7 +154,9 @@ async def _list_base_failures(run: Run, registry: Registry, last_number: int) ->
     base_run_id = run.spec.job.warm_start_run
 
     def is_base(entry: RegistryEntry | DamagedEntry) -> bool:
-        return registry.get_run_id(entry) == base_run_id
+        # `registry promote` of a model restores the weights of its base too.
+        is_child = isinstance(entry, RegistryEntry) and entry.warm_start_run == base_run_id
+        return is_child or registry.get_run_id(entry) == base_run_id
 
     while base_run_id is not None and not await registry.find_latest(last_number, is_base):
         for number in await registry.list_run_numbers(base_run_id):

@@ -20,8 +20,8 @@ from tests.service.serving.logs import export_model, generate_rows
 ROW = {"ad": 3, "bid": 0.5, "viewed": [1], "queries": ["a b"], "device": {"os": "a"}, "cell": None}
 
 
-@pytest.fixture(scope="module")
-def model(tmp_path_factory):
+def create_nested_data(feature, **derived):
+    """Return a `[data]` table with lists, a cross of lists, objects and one further feature."""
     rows = generate_rows(2000)
     rows = rows.assign(
         bid=rows.ad % 3 / 10,
@@ -30,14 +30,18 @@ def model(tmp_path_factory):
         device=[{"os": site} for site in rows.site],
         cell=[{"x": ad} for ad in rows.ad],
     )
-    data = {
+    return {
         "train": rows,
         "numeric": [],
-        "categorical": ["ad", "bid", "viewed", "device.os", "x"],
+        "categorical": ["ad", feature, "viewed", "device.os", "x"],
         "crosses": [["viewed", "queries"]],
-        "derived": {"x": "struct_extract(cell, 'x')"},
+        "derived": {"x": "struct_extract(cell, 'x')"} | derived,
     }
-    return export_model(tmp_path_factory.mktemp("model"), data)
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    return export_model(tmp_path_factory.mktemp("model"), create_nested_data("bid"))
 
 
 def create_tensor(data, shape=None, datatype="BYTES", **parameters):

@@ -15,8 +15,8 @@ import pytest
 from scatterfit.service.serving.http_application import MAX_LIST_VALUE_COUNT
 from scatterfit.service.serving.inference_protocol import MAX_VALUE_COUNT
 from tests.jobs import COMMAND
-from tests.service.serving.logs import export_model, generate_rows
-from tests.service.serving.test_inference_protocol import create_tensor
+from tests.service.serving.logs import export_model
+from tests.service.serving.test_inference_protocol import create_nested_data, create_tensor
 from tests.service.serving.test_server import INFER_PATH, send_request
 
 ROW = {"ad": 3, "site": "a", "viewed": [1], "queries": ["a"], "device": {"os": "a"}, "cell": None}
@@ -79,20 +79,7 @@ def encode_request(tensors):
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
     """Yield the process and the address of a server that has loaded all its kernels."""
-    rows = generate_rows(2000)
-    rows = rows.assign(
-        viewed=[[ad, 1] for ad in rows.ad],
-        queries=[[site] for site in rows.site],
-        device=[{"os": site} for site in rows.site],
-        cell=[{"x": ad} for ad in rows.ad],
-    )
-    data = {
-        "train": rows,
-        "numeric": [],
-        "categorical": ["ad", "viewed", "device.os", "x", "upper_site"],
-        "crosses": [["viewed", "queries"]],
-        "derived": {"x": "struct_extract(cell, 'x')", "upper_site": "upper(site)"},
-    }
+    data = create_nested_data("upper_site", upper_site="upper(site)")
     export_model(directory := tmp_path_factory.mktemp("model"), data)
     command = [*COMMAND, "serve", str(directory), "--port=0"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as child:
