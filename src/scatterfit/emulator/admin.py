@@ -8,11 +8,18 @@ from typing import TypeVar
 from urllib.parse import quote
 
 import msgspec
+import xxhash
 
 from scatterfit.config.platform import Credentials
 from scatterfit.errors import EmulatorError
 
+CHECKSUM_HEADER = "x-scatterfit-checksum"
+
 _Report = TypeVar("_Report")
+
+
+def compute_checksum(content: bytes) -> str:
+    return xxhash.xxh3_64_hexdigest(content)
 
 
 @functools.cache
@@ -44,7 +51,10 @@ def fetch_report(
 
     def fetch_once() -> _Report:
         with _get_opener().open(signed_request, timeout=timeout_seconds) as response:
-            return msgspec.json.decode(response.read(), type=report_type)
+            content = response.read()
+        if response.headers.get(CHECKSUM_HEADER) not in (None, compute_checksum(content)):
+            raise ConnectionResetError(f"the response does not match its {CHECKSUM_HEADER}")
+        return msgspec.json.decode(content, type=report_type)
 
     try:
         with contextlib.suppress(ConnectionResetError):  # The store may be restarting.

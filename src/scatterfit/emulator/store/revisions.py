@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from scatterfit.core.directory_locks import lock_directory
+from scatterfit.emulator.admin import CHECKSUM_HEADER, compute_checksum
 from scatterfit.emulator.auth import WorkerIdentity
 from scatterfit.emulator.http import Request, Response
 from scatterfit.emulator.store.disk import StagedFile, create_directory
@@ -123,7 +124,9 @@ async def serve_revisions(
             result = await asyncio.to_thread(record_announcement, directory, announcement)
         except OSError as error:
             raise S3Error(500, "InternalError", str(error)) from error
-    return Response(200, msgspec.json.encode(result), {"Content-Type": "application/json"})
+    content = msgspec.json.encode(result)
+    headers = {"Content-Type": "application/json", CHECKSUM_HEADER: compute_checksum(content)}
+    return Response(200, content, headers)
 
 
 def _read_history(directory: Path) -> list[Revision]:
