@@ -9,9 +9,10 @@ from random import Random
 import pytest
 
 from scatterfit.errors import InvalidJobError, StoreError
+from scatterfit.nightly import retention
 from scatterfit.nightly.retention import delete_expired_runs
 from scatterfit.service.maintenance.pruning import prune_run
-from scatterfit.service.runs.lifecycle import cancel_run
+from scatterfit.service.runs.lifecycle import cancel_run, resume_run
 from scatterfit.storage.memory import MemoryStore
 from tests.nightly.test_lost_buckets import Deployment
 from tests.service.idle_runs import (
@@ -79,6 +80,33 @@ def test_live_run_keeps_its_base_and_only_an_old_run_of_the_registry_expires(
         assert list_stored_days(deployment) == sorted([day] * is_kept + [4, 5])
 
     asyncio.run(run_and_cancel())
+
+
+@pytest.mark.parametrize("step", ["_store_chain_record", "_delete_run"])
+def test_run_that_is_resumed_during_a_deletion_is_kept_or_refused(step, monkeypatch):
+    deployment = create_deployment(2)
+    function = getattr(retention, step)
+    states = []
+
+    async def cancel_and_delete():
+        run_id, tables = "job-20240101-000000-0123abcd", {"registry": {"keep_count": 2}}
+        run = await start_idle_run(deployment.store, run_id, buckets=deployment.buckets, **tables)
+        await cancel_run(RecordingLauncher(), run)
+        await prune_run(RecordingLauncher(), run)
+
+        async def resume_and_call(*arguments):
+            monkeypatch.setattr(retention, step, function)
+            with suppress(InvalidJobError):
+                states.append((await resume_run(RecordingLauncher(), run)).state)
+            await function(*arguments)
+
+        monkeypatch.setattr(retention, step, resume_and_call)
+        await delete_runs(deployment)
+
+    asyncio.run(cancel_and_delete())
+    is_before_expiry = step == "_store_chain_record"
+    assert states == ["running"] * is_before_expiry
+    assert list_stored_days(deployment) == [1] * is_before_expiry + [2, 3]
 
 
 @pytest.mark.parametrize("is_applied", [False, True])

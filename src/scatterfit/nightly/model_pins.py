@@ -46,6 +46,17 @@ async def pin_model(client: StoreClient, bucket: str, registry: Registry, run_id
     return last_number + PIN_ENTRY_COUNT + 1
 
 
+async def pin_resumed_run(run: Run) -> None:
+    """Keep `run` from a deletion that has listed the active runs before it is active again.
+
+    Raises `InvalidJobError` if the run has expired.
+    """
+    job, buckets = run.spec.job, run.spec.buckets
+    if job.registry and job.registry.keep_count:
+        registry = Registry(run.client, buckets, job.name)
+        await pin_model(run.client, buckets[0], registry, run.spec.run_id)
+
+
 async def pin_base(client: StoreClient, buckets: Sequence[str], base_id: str, run_id: str) -> None:
     """Keep the model of `base_id` until the run `run_id` is active, which then protects it.
 

@@ -14,6 +14,7 @@ from scatterfit.fleet.launch import Invoke, relaunch_fleet
 from scatterfit.fleet.meter import describe_cost_limit, find_limit_refusal, is_budget_spent
 from scatterfit.fleet.stalls import OBSERVER_MARGIN_SECONDS
 from scatterfit.fleet.watchdog import read_activity
+from scatterfit.nightly.model_pins import pin_resumed_run
 from scatterfit.nightly.verdicts import read_latest_verdict
 from scatterfit.planner.checkpoints import estimate_checkpoint_bytes
 from scatterfit.protocol.changed_readers import may_mix_readings
@@ -114,6 +115,8 @@ async def resume_run(
             await restore_inputs(run, None)
         return await _accept_result(launcher, view, control)
     await _check_kernel_version(run, replay)
+    if control.state != "running":
+        await pin_resumed_run(run)
     fleet, limits = changes.apply_to(control, run.spec.shard_count)
     is_served = replay is None or await is_replay_open(run, control.replay)
     is_unchanged = (fleet, limits) == (control.fleet, control.limits)
