@@ -10,6 +10,6 @@ def test_all_draws_together_violate_no_promise(seed):
     check_seed(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stall is reported after 66 s")
-def test_stall_in_a_store_outage_is_reported_on_time():
-    check_seed(66000637)
+@pytest.mark.parametrize("seed", [66000637, 66008796])
+def test_stall_is_reported_on_time_after_a_restart_or_without_the_clock(seed):
+    check_seed(seed)

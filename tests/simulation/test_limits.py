@@ -178,6 +178,21 @@ def test_an_outage_while_the_client_attaches_does_not_delay_its_report(outage_se
     assert (history.final_state, history.limit_violations) == ("stalled", [])
 
 
+@pytest.mark.parametrize("methods", [WRITES, (*WRITES, "get", "head", "list")])
+@pytest.mark.parametrize("outage_seconds", [15, 25])
+def test_a_delayed_client_that_cannot_write_the_clock_reports_on_time(outage_seconds, methods):
+    faults = (
+        create_persistent_fault("drop", "*", ("invoke",)),
+        Fault("outage", "control/", ("list",), seconds=outage_seconds),
+        create_persistent_fault("drop", "clock", ("put",)),
+        create_persistent_fault("drop", "*", methods, active_seconds=(30, math.inf)),
+    )
+    limits = LimitsConfig(stall_timeout_seconds=60)
+    world = simulate(Scenario(faults=faults, limits=limits, max_resume_count=0))
+    assert "the store was unavailable" in world.history.final_reason
+    assert 60 < world.limits.max_running_idle_seconds < 60 + 30
+
+
 def test_an_outage_that_begins_during_a_stall_does_not_delay_its_report():
     outage = Fault("slow_down", seconds=500, at_seconds=80)
     faults = (create_persistent_fault("drop", "*", ("invoke",)), outage)

@@ -37,13 +37,15 @@ async def wait_for_stall(
     max_round_age_seconds: float = 0.0,
     is_refresh_suspended: Callable[[], bool] = lambda: False,
     predecessor_id: str | None = None,
+    estimate_round_age: Callable[[], float] = lambda: 0.0,
 ) -> Control:
     """Return the control record under which `run` has stalled. The caller keeps `run` current.
 
     The store's time is the round's start plus the time for which this call has seen the round
     open, so no wall clock is trusted. A caller that may have joined late passes
     `max_round_age_seconds`, and the store's clock then gives the age of the round, without
-    the time that the caller was queued after `predecessor_id` had exited.
+    the time that the caller was queued after `predecessor_id` had exited. Reading that clock takes
+    a write, so `estimate_round_age` applies for as long as the store accepts none.
 
     Otherwise, a round that is shorter than the stall timeout and `refresh_seconds` causes no
     request. A caller that sets `refresh_seconds` gets `TimeoutError` if the store is unavailable
@@ -68,6 +70,13 @@ async def wait_for_stall(
                 return
             await asyncio.sleep(CLOCK_RETRY_SECONDS)
 
+    async def estimate_start_during_outage(dating: asyncio.Task[None]) -> None:
+        await asyncio.wait([dating], timeout=CHECK_TIMEOUT_SECONDS)
+        if not dating.done():
+            open_round = _get_open_round(run, get_control())
+            start_time = get_monotonic_time() - estimate_round_age()
+            start_times[open_round] = min(start_times.get(open_round, math.inf), start_time)
+
     async def date_round_after_slow_search() -> None:
         await asyncio.sleep(MAX_SEARCH_SECONDS)
         if run.latest is None:
@@ -75,7 +84,7 @@ async def wait_for_stall(
 
     async with TaskScope() as scope:
         if max_round_age_seconds:
-            scope.start(date_first_round())
+            scope.start(estimate_start_during_outage(scope.start(date_first_round())))
         elif refresh_seconds < math.inf:
             scope.start(date_round_after_slow_search())
         if refresh_seconds == math.inf and get_control().launch_epoch > get_control().start_epoch:

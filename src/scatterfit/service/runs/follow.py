@@ -122,7 +122,7 @@ async def follow_run(
             scope.start(_act_as_watchdog(launcher, run, control, meter, watcher))
             if watcher is not None:
                 scope.start(watcher.replace_dead_workers(run, merge_control))
-            scope.start(_record_stalls(launcher, run, meter, merge_control))
+            scope.start(_record_stalls(launcher, run, meter, merge_control, watcher or launcher))
             scope.start(_record_cost_limit(launcher, run, meter, merge_control))
             await scope.wait_for(scope.start(poll_until_end()))
         if not has_succeeded(run, control):
@@ -231,8 +231,20 @@ async def _append_stall(
     )
 
 
+def _estimate_round_age(submitter: WorkerLauncher, run: Run, control: Control) -> float:
+    """Return the age of the open round, but at most that of `control` on its author's own clock."""
+    if control.author != submitter.launcher_id:
+        return 0.0
+    commit_time = run.latest.manifest.commit_time if run.latest else -math.inf
+    return max(0.0, submitter.get_wall_time() - max(control.time, commit_time))
+
+
 async def _record_stalls(
-    launcher: WorkerLauncher, run: Run, meter: UsageMeter, merge_control: _MergeControl
+    launcher: WorkerLauncher,
+    run: Run,
+    meter: UsageMeter,
+    merge_control: _MergeControl,
+    submitter: WorkerLauncher,
 ) -> None:
     """Record a stall that no worker has recorded, or raise `StoreUnavailableError` in time."""
     refresh_seconds = max(MIN_REFRESH_SECONDS, merge_control().limits.stall_timeout_seconds / 4)
@@ -251,6 +263,7 @@ async def _record_stalls(
                 refresh_seconds,
                 max_age_seconds,
                 meter.is_client_blocked,
+                estimate_round_age=lambda: _estimate_round_age(submitter, run, merge_control()),
             )
             async with asyncio.timeout(RECORD_TIMEOUT_SECONDS):
                 now = launcher.get_wall_time()

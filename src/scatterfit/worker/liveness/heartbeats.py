@@ -150,8 +150,14 @@ class HeartbeatWriter:
         )
         claims = [item for item in claim_manager.held.values() if item.round_index >= round_index]
         attempt_index = self._attempt_indices.get(progress.row_attempt)
+        # A restarted worker that finishes no task in its whole lifetime is a failed restart too.
+        has_failed_restart = restart_count > 1 or (
+            restart_count == 1
+            and claim_manager.overlaps_predecessor
+            and any(claim.kind == "handover" and claim.round_attempt_count > 1 for claim in claims)
+        )
         # Restarts count the failures of a whole round, and the records those of a task.
-        is_failing = restart_count > 1 and attempt_index in (None, RECORDED_ATTEMPT_COUNT)
+        is_failing = has_failed_restart and attempt_index in (None, RECORDED_ATTEMPT_COUNT)
         is_failing |= attempt_count > MAX_ADVANCING_ATTEMPT_COUNT
         is_failing |= any(claim.follows_failed_retry for claim in claims)
         is_retry = restart_count > 0 or claim_manager.is_retry(
