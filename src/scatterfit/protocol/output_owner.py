@@ -1,6 +1,7 @@
 """Keeps a scoring run from writing to an output URL that another run owns.
 
 A user may empty the prefix at any time and give it to another run, so every write checks the owner.
+A part is checked within its multipart upload, which the next owner aborts, so none arrives late.
 """
 
 from contextlib import suppress
@@ -9,7 +10,7 @@ import msgspec
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.output_paths import parse_output_url
-from scatterfit.errors import InvalidJobError, StoreError
+from scatterfit.errors import InvalidJobError, StoreError, StoreUnavailableError
 from scatterfit.protocol.scoring import (
     OWNER_NAME,
     SUCCESS_NAME,
@@ -20,6 +21,7 @@ from scatterfit.protocol.scoring import (
 )
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
+from scatterfit.storage.interface import Location
 
 MAX_OWNER_SIZE = 1024
 
@@ -64,7 +66,9 @@ async def create_output_file(
         if name != SUCCESS_NAME or await read_own_index(client, scoring, run_id):
             await client.delete([location])
 
-    if not await client.create(location, content) and name == SUCCESS_NAME:
+    if name != SUCCESS_NAME and parse_output_url(scoring.output):
+        await _upload_part(client, scoring, run_id, location, content)
+    elif not await client.create(location, content) and name == SUCCESS_NAME:
         index = await wait_briefly(lambda: read_own_index(client, scoring, run_id))
         if index is None:
             raise _describe_foreign_file(scoring, name)
@@ -76,6 +80,23 @@ async def create_output_file(
         with suppress(StoreError):
             await wait_briefly(delete_file)  # After a pause, an earlier attempt is still in flight.
         raise
+
+
+async def _upload_part(
+    client: StoreClient, scoring: ScoringSpec, run_id: str, location: Location, content: Buffer
+) -> None:
+    async def is_owner() -> bool:
+        owner = await client.get_confirmed(scoring.locate_file(OWNER_NAME), range(MAX_OWNER_SIZE))
+        return bytes(owner or b"") == run_id.encode()
+
+    async def upload_once() -> bool | None:
+        if await client.head(location) or await client.put_revocably(location, content, is_owner):
+            return True
+        await reserve_output(client, scoring, run_id)
+        return None
+
+    if not await wait_briefly(upload_once):
+        raise StoreUnavailableError(f"every multipart upload of {location.key} was aborted")
 
 
 async def _check_indexed_parts(client: StoreClient, scoring: ScoringSpec, run_id: str) -> None:

@@ -13,6 +13,7 @@ SUCCESS_NAME = "_SUCCESS"
 """Written last. An output without it is incomplete."""
 OWNER_NAME = "_RUN"
 """Has the id of the only run that may write to an output URL."""
+PART_NAME_PREFIX = "part-"
 ROW_COUNT_KEY = "scored_row_count"
 """In the profile of the run's result."""
 
@@ -58,11 +59,11 @@ class OutputIndex(msgspec.Struct, frozen=True):
 
 def format_part_name(run_id: str, shard_index: int, part_index: int) -> str:
     """The names sort in input order. A late worker of another run cannot occupy one."""
-    return f"part-{shard_index:04}-{part_index:05}-{run_id}.parquet"
+    return f"{PART_NAME_PREFIX}{shard_index:04}-{part_index:05}-{run_id}.parquet"
 
 
 def is_part_of_run(name: str, run_id: str) -> bool:
-    return name.startswith("part-") and name.endswith(f"-{run_id}.parquet")
+    return name.startswith(PART_NAME_PREFIX) and name.endswith(f"-{run_id}.parquet")
 
 
 async def list_output(client: StoreClient, prefix: Location) -> dict[str, ObjectInfo]:

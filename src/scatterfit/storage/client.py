@@ -15,6 +15,7 @@ from scatterfit.core.billing import Usage
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import gather, get_monotonic_time
 from scatterfit.errors import (
+    ObjectChangedError,
     ObjectExistsError,
     ObjectNotFoundError,
     StoreError,
@@ -27,6 +28,7 @@ from scatterfit.storage.interface import (
     DirectoryLister,
     Location,
     ObjectInfo,
+    RevocableWriter,
     Store,
     get_directory_names,
     list_body_parts,
@@ -182,6 +184,34 @@ class StoreClient:
                 await self.store.put(location, data)
 
         await self.retry(lambda: self._uploads.send(send_request, location, len(data)))
+
+    async def put_revocably(
+        self, location: Location, data: Buffer, is_permitted: Callable[[], Awaitable[bool]]
+    ) -> bool:
+        """Write an object that may replace an equivalent one. See `RevocableWriter`.
+
+        False means that `is_permitted` returned False, or that the upload was aborted.
+        """
+        store = self.store
+        if not isinstance(store, RevocableWriter):
+            await self.create(location, data)
+            return True
+
+        async def check_permission() -> None:
+            if not await is_permitted():
+                raise ObjectChangedError(f"the write of {location.key} is no longer permitted")
+
+        async def send_request() -> None:
+            with self._count_request("put"):
+                await store.put_revocably(location, data, check_permission)
+            self.usage.requests.put += 2  # The creation and the completion of the upload.
+            self.usage.stored_bytes += len(data)
+
+        try:
+            await self.retry(lambda: self._uploads.send(send_request, location, len(data)))
+        except (ObjectChangedError, ObjectNotFoundError):
+            return False
+        return True
 
     async def list_objects(
         self, prefix: Location, max_listing_count: int = MAX_LISTING_COUNT

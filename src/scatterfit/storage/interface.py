@@ -1,6 +1,6 @@
 """The store interface. Each call is one attempt: `StoreClient` adds retries and hedging."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import NamedTuple, Protocol, runtime_checkable
@@ -100,6 +100,20 @@ class DirectoryLister(Protocol):
 
     async def list_directories(self, prefix: Location) -> set[str]:
         """Return the names of the directories directly under `prefix.key`, which ends in `/`."""
+
+
+@runtime_checkable
+class RevocableWriter(Protocol):
+    """An optional method of a `Store` in which a request can arrive late."""
+
+    async def put_revocably(
+        self, location: Location, data: Buffer, check_permission: Callable[[], Awaitable[None]]
+    ) -> None:
+        """Create a multipart upload, await `check_permission`, and then complete it with `data`.
+
+        Whoever withdraws the permission and then aborts the incomplete uploads excludes a late
+        write. Raises `ObjectNotFoundError` after such an abort, or the `StoreError` of the check.
+        """
 
 
 def get_directory_names(prefix: Location, objects: Iterable[ObjectInfo]) -> set[str]:

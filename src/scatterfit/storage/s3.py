@@ -4,7 +4,7 @@ import contextlib
 import os
 import re
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from datetime import timedelta
 from functools import cache
 from itertools import chain
@@ -266,6 +266,22 @@ class S3Store:
     async def put(self, location: Location, data: Buffer) -> None:
         with _translate_conflict():
             await self._write_object(location, data, is_exclusive=False)
+
+    async def put_revocably(
+        self, location: Location, data: Buffer, check_permission: Callable[[], Awaitable[None]]
+    ) -> None:
+        async def iterate_chunks() -> AsyncIterator[memoryview]:
+            await check_permission()  # obstore creates the upload before it reads a chunk.
+            yield memoryview(data)
+
+        with _translate_conflict(), _translate_errors(location), report_upload_progress(len(data)):
+            await obstore.put_async(
+                self._get_client(location.bucket),
+                _validate_key(location.key),
+                iterate_chunks(),
+                use_multipart=True,
+                chunk_size=len(data),
+            )
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         try:

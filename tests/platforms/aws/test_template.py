@@ -20,6 +20,7 @@ from tests.nightly import test_retention
 IMAGE = "123456789012.dkr.ecr.eu-west-1.amazonaws.com/scatterfit:1"
 KMS_KEY = "arn:aws:kms:eu-west-1:123456789012:key/1234abcd"
 BOUNDARY = "arn:aws:iam::123456789012:policy/boundary"
+WRITE_ACTIONS = {"GetObject", "PutObject", "AbortMultipartUpload"}
 DEPLOYMENT = Deployment(
     image=IMAGE,
     log_locations=("s3://ads/logs/",),
@@ -131,15 +132,15 @@ def test_schedule_sends_the_event_of_the_watchdog():
         ("ads/logs/day_1.gz", {"GetObject"}),
         ("ads/logs-private/day_1.gz", set()),
         ("out", {"ListBucket"}),
-        ("out/scores/a/part.parquet", {"GetObject", "PutObject"}),
+        ("out/scores/a/part.parquet", WRITE_ACTIONS),
         ("out/scores-private/a", set()),
         ("other/logs/day_1.gz", set()),
         ("{}-7", {"ListBucket"}),
-        ("{}-7/runs/a/rounds/1", {"GetObject", "PutObject", "DeleteObject"}),
-        ("{}-0/active/a/0", {"GetObject", "PutObject", "DeleteObject"}),
-        ("{}-0/index/a", {"GetObject", "PutObject", "DeleteObject"}),
-        ("{}-7/models/a/versions/1", {"GetObject", "PutObject"}),
-        ("{}-0/registry/a/1.json", {"GetObject", "PutObject"}),
+        ("{}-7/runs/a/rounds/1", {*WRITE_ACTIONS, "DeleteObject"}),
+        ("{}-0/active/a/0", {*WRITE_ACTIONS, "DeleteObject"}),
+        ("{}-0/index/a", {*WRITE_ACTIONS, "DeleteObject"}),
+        ("{}-7/models/a/versions/1", WRITE_ACTIONS),
+        ("{}-0/registry/a/1.json", WRITE_ACTIONS),
     ],
 )
 def test_role_allows_only_the_expected_actions(path, expected_actions):

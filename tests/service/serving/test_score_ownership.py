@@ -50,6 +50,19 @@ def empty_output(platform):
     asyncio.run(platform.store.delete("outputs", list(read_bucket(platform, "outputs"))))
 
 
+def record_worker_tasks(platform, monkeypatch):
+    """Return a list to which each worker appends its task when it starts."""
+    workers = []
+    start_task = platform.start_task
+
+    async def run_worker(coroutine):
+        workers.append(asyncio.current_task())
+        await coroutine
+
+    monkeypatch.setattr(platform, "start_task", lambda coroutine: start_task(run_worker(coroutine)))
+    return workers
+
+
 def assert_whole_output(platform, run_id, bucket="outputs"):
     objects = {k: v for k, v in read_bucket(platform, bucket).items() if k.startswith("scores/")}
     index = json.loads(objects.pop("scores/_SUCCESS"))
@@ -125,11 +138,7 @@ def test_late_index_does_not_mark_an_emptied_output_complete(
     platform, model_directory, monkeypatch, is_cancelled
 ):
     create_object = platform.store.create
-    start_task = platform.start_task
-
-    async def run_worker(coroutine):
-        workers.append(asyncio.current_task())
-        await coroutine
+    workers = record_worker_tasks(platform, monkeypatch)
 
     async def delay_index(location, data):
         if location.key == "scores/_SUCCESS":
@@ -141,8 +150,6 @@ def test_late_index_does_not_mark_an_emptied_output_complete(
             await cancel_run(platform.create_launcher(), run)
             workers[0].cancel()
 
-    workers = []
-    monkeypatch.setattr(platform, "start_task", lambda coroutine: start_task(run_worker(coroutine)))
     monkeypatch.setattr(platform.store, "create", delay_index)
     result = scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
     assert result.state == ("cancelled" if is_cancelled else "stalled")
@@ -156,11 +163,7 @@ def test_exiting_worker_removes_its_late_part_from_the_next_output(
     other_objects = {k: v for k, v in platform.store.objects.items() if k.bucket == "outputs"}
     empty_output(platform)
     create_object = platform.store.create
-    start_task = platform.start_task
-
-    async def run_worker(coroutine):
-        workers.append(asyncio.current_task())
-        await coroutine
+    workers = record_worker_tasks(platform, monkeypatch)
 
     async def delay_part(location, data):
         await create_object(location, data)
@@ -178,22 +181,10 @@ def test_exiting_worker_removes_its_late_part_from_the_next_output(
             await asyncio.sleep(0)
         await create_object(location, data)
 
-    workers, late_writes = [], []
-    monkeypatch.setattr(platform, "start_task", lambda coroutine: start_task(run_worker(coroutine)))
+    late_writes = []
     monkeypatch.setattr(platform.store, "create", delay_part)
     scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
     assert_whole_output(platform, other.run_id)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its writer removes a part")
-def test_request_of_a_dead_worker_adds_no_part_to_the_next_output(platform, model_directory):
-    scatterfit.score(model_directory, "rows.parquet", URL, platform=platform)
-    parts = {k: v for k, v in read_bucket(platform, "outputs").items() if "/part-" in k}
-    empty_output(platform)
-    run_id = scatterfit.score(model_directory, "rows.parquet", URL, platform=platform).run_id
-    for key, data in parts.items():
-        asyncio.run(platform.store.create(Location("outputs", key), data))
-    assert_whole_output(platform, run_id)
 
 
 def test_verify_reports_a_part_of_another_run_at_the_url(platform, model_directory):

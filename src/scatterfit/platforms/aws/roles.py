@@ -37,7 +37,9 @@ def create_function_role(deployment: Deployment, function_names: Iterable[str]) 
     resources_by_actions: dict[tuple[str, ...], list[Any]] = {
         # Without ListBucket on the whole bucket, a missing key gives 403 instead of 404.
         ("s3:ListBucket",): buckets + log_buckets,
-        ("s3:GetObject", "s3:PutObject"): [f"{arn}/*" for arn in writable],
+        ("s3:GetObject", "s3:PutObject", "s3:AbortMultipartUpload"): [
+            f"{arn}/*" for arn in writable
+        ],
         ("s3:DeleteObject",): deletable,
         ("s3:GetObject",): [f"arn:aws:s3:::{path}" for path in sorted(log_objects)],
         ("kms:Decrypt",): list(deployment.kms_key_arns),

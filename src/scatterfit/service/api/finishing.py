@@ -24,7 +24,7 @@ from scatterfit.service.runs.liveness import (
     add_platform_failures,
     wait_for_workers,
 )
-from scatterfit.service.runs.score_output import finish_output
+from scatterfit.service.runs.score_output import abort_part_uploads, finish_output
 from scatterfit.service.status import (
     RunResult,
 )
@@ -82,6 +82,8 @@ async def finish_run(
         if result.state == "succeeded" and run.spec.scoring is not None:
             async with _add_run_note(run, "the download of its output"):
                 await finish_output(run, run.spec.scoring, output_directory)
+            with suppress(StoreError):  # Those of killed workers and of hedges are billed.
+                await abort_part_uploads(connection, run.spec.scoring)
         elif result.state == "succeeded" and output_directory is not None:
             if result.promotion is None or result.promotion.is_promoted:  # It may be served.
                 async with (

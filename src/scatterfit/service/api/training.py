@@ -138,7 +138,7 @@ def resume(
 
     async def resume_and_finish(connection: Connection, run: Run) -> RunResult:
         if run.spec.scoring:
-            await check_resumed_output(run, run.spec.scoring, output_directory)
+            await check_resumed_output(connection, run, run.spec.scoring, output_directory)
         else:
             await check_store_output(connection, output_directory)
         launcher = connection.platform.create_launcher()

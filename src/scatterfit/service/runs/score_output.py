@@ -1,6 +1,7 @@
 """The client's part in the output of a scoring run: checking a URL, or filling a directory."""
 
 import asyncio
+import logging
 import os
 import tempfile
 from collections.abc import Iterable
@@ -13,18 +14,20 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.directory_locks import lock_directory
 from scatterfit.core.output_paths import OutputPath, parse_output_url
-from scatterfit.errors import InvalidJobError
+from scatterfit.errors import InvalidJobError, StoreError, StoreUnavailableError
 from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.output_owner import read_own_index, reserve_output
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.scoring import (
+    PART_NAME_PREFIX,
     SUCCESS_NAME,
     OutputIndex,
     ScoringSpec,
     list_output,
 )
 from scatterfit.protocol.visibility import wait_briefly
+from scatterfit.service.connection import Connection
 from scatterfit.service.maintenance.staged_scores import (
     DOWNLOAD_CONCURRENCY,
     read_staged_index,
@@ -33,6 +36,8 @@ from scatterfit.service.maintenance.staged_scores import (
 from scatterfit.service.outputs import translate_output_errors
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
+
+_logger = logging.getLogger(__name__)
 
 
 def locate_output(output: OutputPath) -> Location | None:
@@ -54,7 +59,35 @@ async def check_output(client: StoreClient, output: str) -> None:
         _check_empty(output, _list_visible_names(path))
 
 
-async def check_resumed_output(run: Run, scoring: ScoringSpec, output: OutputPath | None) -> None:
+async def acquire_output(connection: Connection, scoring: ScoringSpec, run_id: str) -> None:
+    """Reserve the output, and keep the pending writes of its earlier owners from completing."""
+    with translate_output_errors(scoring.output):
+        await reserve_output(connection.client, scoring, run_id)
+    try:
+        await abort_part_uploads(connection, scoring)
+    except StoreUnavailableError:
+        raise
+    except StoreError as error:
+        _logger.warning(
+            f"note: a late worker of an earlier run could add a file to {scoring.output}, because "
+            f"its incomplete multipart uploads cannot be aborted: {error}"
+        )
+
+
+async def abort_part_uploads(connection: Connection, scoring: ScoringSpec) -> None:
+    """Abort the incomplete uploads of all parts at a URL. A worker of its owner repeats its own."""
+    if scoring.is_outside_copy or not locate_output(scoring.output):
+        return
+    uploader = connection.platform.create_uploader(connection.client)
+    bucket, key_prefix = scoring.locate_file(PART_NAME_PREFIX)
+    uploads = await uploader.list_incomplete_uploads(bucket)
+    parts = (upload for upload in uploads if upload.location.key.startswith(key_prefix))
+    await map_concurrently(uploader.abort_upload, parts)
+
+
+async def check_resumed_output(
+    connection: Connection, run: Run, scoring: ScoringSpec, output: OutputPath | None
+) -> None:
     """Raise `InvalidJobError` unless the run may write its parts and deliver them to `output`."""
     if output is not None and locate_output(output) != locate_output(scoring.output):
         alternative = "" if locate_output(scoring.output) else ", or name a local directory"
@@ -64,8 +97,7 @@ async def check_resumed_output(run: Run, scoring: ScoringSpec, output: OutputPat
         )
     await run.find_latest_commit()
     if not run.is_finished() and (await find_last_control_record(run)).state != "failed":
-        with translate_output_errors(scoring.output):
-            await reserve_output(run.client, scoring, run.spec.run_id)
+        await acquire_output(connection, scoring, run.spec.run_id)
 
 
 def locate_parts(keys: KeyLayout, output: str) -> Location:

@@ -31,16 +31,14 @@ from scatterfit.planner.choice import list_larger_memory_sizes
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
-from scatterfit.protocol.output_owner import reserve_output
 from scatterfit.protocol.scoring import ScoringSpec
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.stages import StageKind, StageSpec
 from scatterfit.service.api.finishing import finish_run
 from scatterfit.service.connection import Connection, open_connection
-from scatterfit.service.outputs import translate_output_errors
 from scatterfit.service.runs.follow import ProgressCallback
 from scatterfit.service.runs.liveness import find_dead_launch
-from scatterfit.service.runs.score_output import check_output, locate_parts
+from scatterfit.service.runs.score_output import acquire_output, check_output, locate_parts
 from scatterfit.service.serving.score_planning import InputSample, plan_scoring, sample_input
 from scatterfit.service.serving.store_access import StoreAccess, StoredExport
 from scatterfit.service.status import RunResult, add_total_seconds
@@ -133,8 +131,7 @@ async def _prepare_spec(
         schema=sample.schema,
         part_row_count=sample.part_row_count,
     )
-    with translate_output_errors(output):
-        await reserve_output(connection.client, scoring, run_id)
+    await acquire_output(connection, scoring, run_id)
     larger_sizes = () if job.workers.memory_mb else list_larger_memory_sizes(planned, environment)
     return RunSpec(
         run_id=run_id,
