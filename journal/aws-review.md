@@ -75,6 +75,21 @@ MinIO enforces the role's statements as a session policy in `tests/platforms/aws
 sample keys had missed: `registry.keep_count` also deletes a run's marker under `backups/manual-requests/`, which the role did not
 allow, so no deletion ever finished. The first guess was a race with the emulator's shutdown, until the function's log showed `AccessDenied`.
 
+## The fixes after commit 785eb06d
+
+Each was compared with excerpts or stored copies of the pages below. None contradicts its source, and none ran on AWS.
+
+| Fix | What the source says | Source |
+| --- | --- | --- |
+| [`kms:GenerateDataKey` for `--scores`](bugs/aws-permissions-and-alarm.md) | A multipart upload with SSE-KMS needs that and `kms:Decrypt`. The role has both | 19 |
+| `FILL` in the watchdog's alarm | An alarm retrieves more periods than it evaluates, and ignores `TreatMissingData` while one of them has data. AWS's page on `FILL` was not found, so that remedy rests on a user's report | 20, 21 |
+| The rights of an export | It lists, gets, puts and deletes. Its multipart uploads need only `s3:PutObject` | 19 |
+| [`doctor` waits for an inactive function](bugs/doctor-fails-on-inactive-function.md) | Invocations fail until the function is active, for an image with `CodeArtifactUserPendingException`. No duration is stated, so two minutes are a guess | 5 |
+| [Another account's Glue catalog is refused](bugs/glue-catalog-id-dropped.md) | Each account has one catalog in a region, and the ARN of a table contains both | 22 |
+| [Underscores in a catalog's name](bugs/glue-catalog-with-underscore.md) | The name of an environment variable has only letters, digits and underscores | 23 |
+| [Parts of scores are multipart uploads](bugs/paused-score-worker-adds-part.md) | An aborted upload accepts no further part. Aborting needs `s3:AbortMultipartUpload`, and listing needs `s3:ListBucketMultipartUploads` on the bucket. Incomplete uploads are billed | 19 |
+| Their checksum | `CompletedPart` has `ChecksumCRC64NVME`. obstore names the algorithm at creation, sends the part's checksum with the part and at completion, and raises an error that has status 200 (measured). An open report of `BadDigest` shows an upload without parts, which is never sent | 24, 25 |
+
 ## Known differences that remain
 
 - The emulator delivers a queued event as soon as there is capacity. Lambda backs off from 1 s to 5 minutes (8), so a job above the quota is slower on AWS.
@@ -101,6 +116,13 @@ allow, so no deletion ever finished. The first guess was a race with the emulato
 16. Third-party copies of S3's list of error codes
 17. Known behavior of S3, for which no page was opened
 18. Excerpts of the AWS Knowledge Center: `cloudwatch-configure-alarm-sns`, `s3-large-file-encryption-kms-key` and `lambda-ecr-image`
+19. S3 User Guide: "Uploading and copying objects using multipart upload", `doc_source/mpuoverview.md` in awsdocs/amazon-s3-userguide
+20. CloudWatch User Guide: "How Alarm State is Evaluated When Data is Missing", `doc_source/AlarmThatSendsEmail.md` in awsdocs/amazon-cloudwatch-user-guide
+21. A copy of the answer to "CloudWatch alarm not triggering on missing data", coderapp.vercel.app/answer/72093282
+22. Glue Developer Guide: "Specifying AWS Glue resource ARNs", docs.aws.amazon.com/glue/latest/dg/glue-specifying-resource-arns.html
+23. Lambda Developer Guide, in Japanese and Korean: docs.aws.amazon.com/ko_kr/lambda/latest/dg/configuration-envvars.html
+24. S3 API Reference: `CompletedPart`
+25. apache/arrow-rs-object-store issue 709
 
 Three suspicions were checked later, and led to no change. The watchdog has 512 MB on AWS and 1,024 MB in the emulator: its
 imports and its client peak at 77 MB (measured), without the specs that it reads. A submission's local join wrote 14.7 bytes

@@ -10,6 +10,6 @@ round's monitor asks only for heartbeats, of which the first is due 2 s into a t
 **Fix:** While leases are on, and in the first 5 s of a task, the monitor spares a holder whose lease changes. A slow, partitioned or ended holder
 is not spared. In 96 histories with such a hang, those with a takeover after it fell from 7 to 0 (simulated). The failing test is unchanged.
 
-About one history in five still has one needless takeover during the first deaths, before any hang. That was not examined.
+About one history in five had one needless takeover before any hang, which has [another cause](index-without-lease-is-taken-over-twice.md).
 
 **Test:** `test_holder_of_a_lease_whose_task_a_hang_has_delayed_is_not_taken_over` in `tests/simulation/test_churn.py`

@@ -9,10 +9,28 @@ The output then had every row twice.
 
 **Fix:** An exiting worker gives each write and its check 3 s, within its lifetime. The deletion is repeated meanwhile: with a
 single one, the first attempt arrived just after it, and the script still failed.
-A part still stays if its worker is
-killed in between, or if a request arrives after the deletion, because no write can depend on another key. `_SUCCESS` does
-not name such a part, and `verify` now reports it.
+That left the part if its worker was killed in between, if a request arrived after the deletion, and on AWS, where the role may not
+delete under `--scores`. `verify` reports such a part.
 
-**Test:** `test_exiting_worker_removes_its_late_part_from_the_next_output` and
-`test_verify_reports_a_part_of_another_run_at_the_url` in `tests/service/serving/test_score_ownership.py`.
-For the part that stays, `test_request_of_a_dead_worker_adds_no_part_to_the_next_output` is expected to fail.
+**Second fix:** A part at a URL is a multipart upload. The worker reads `_RUN` after it has created the upload, and before it sends the
+bytes. `score` and `resume` abort the incomplete uploads of parts after they have written `_RUN`. So either the worker sees the new
+owner, or its upload is aborted, or it completes before the abort, and the new run refuses the foreign file. An abort is always safe,
+because a worker of the owner repeats its upload.
+
+| Option, rejected by reasoning | Reason |
+| --- | --- |
+| Names without the run's id, which the next owner occupies | The earlier run may have more parts |
+| An empty placeholder, replaced with `If-Match` | A late placeholder stays, and pyarrow refuses an empty file. The emulator lacks that condition |
+| A hidden object in the prefix, and then CopyObject | The role would need the right to delete there, and the emulator cannot copy |
+
+`_SUCCESS` remains a create-only write, since a multipart upload of obstore would replace that of the next owner. A late one cannot
+enter a complete output. Before that, its writer deletes it, or else the next run fails and names it.
+
+**Cost:** Two more PUTs and two more GETs or HEADs for each part of up to 48 MB, and two listings of the bucket's uploads (from the code).
+That projects to about 4% of a scoring run's bill. The role needs `s3:AbortMultipartUpload`. A client that may not list or abort uploads
+proceeds with a note, and has only the first fix, as has a store without `RevocableWriter`. A cancelled run can leave incomplete uploads.
+
+**Test:** `tests/service/serving/test_late_score_parts.py` pauses a writer after each check of the owner, on the emulator and on MinIO, and
+lets it delete nothing. It replaces an expected failure that repeated a plain create, which no worker sends there any more.
+`test_exiting_worker_removes_its_late_part_from_the_next_output` and `test_verify_reports_a_part_of_another_run_at_the_url` in
+`tests/service/serving/test_score_ownership.py` cover the first fix.

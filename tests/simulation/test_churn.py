@@ -76,6 +76,12 @@ def test_holder_of_a_lease_whose_task_a_hang_has_delayed_is_not_taken_over(seed)
     assert max(list_takeover_times(simulate_and_check(SCENARIO, *EARLY_KILLS, **changes))) < 15
 
 
+@pytest.mark.parametrize("seed", [2, 4, 5, 7, 23])
+def test_watchers_of_an_index_without_a_lease_take_it_over_once(seed):
+    world = simulate_and_check(SCENARIO, *EARLY_KILLS, bucket_count=4, seed=seed)
+    assert len(list_takeover_times(world)) == len(EARLY_KILLS)
+
+
 @pytest.mark.parametrize("shard_count", [1, 4, MIN_LARGE_FLEET_SIZE])
 @pytest.mark.parametrize(
     "changes",

@@ -151,7 +151,8 @@ class LeaseKeeper:
             may_lack_lease = claim.kind == "reclaim" or not self._alarm.is_large_fleet
             if may_lack_lease and holder_id != claim.invocation_id:
                 return holder_id
-            if holder_id not in (None, claim.invocation_id):
+            # Another watcher may have just taken over an index that never had a lease.
+            if holder_id != claim.invocation_id and (holder_id or claim.kind != "launch"):
                 return claim.invocation_id
             if await self._run.client.head(self._run.keys.get_report(claim.invocation_id)):
                 return claim.invocation_id
