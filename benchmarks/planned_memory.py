@@ -3,8 +3,8 @@
 Each job has two nights on the local emulator, which kills a function at its memory size. A schedule
 submits the second, which is a warm start with another shard count. Both pass through the gate, and
 the served model then scores the holdout.
-Usage: `python -m benchmarks.planned_memory [FIRST_SEED [COUNT [VALUE_COUNT]]]`. A job can take
-minutes and 20 GB.
+Usage: `python -m benchmarks.planned_memory [FIRST_SEED [COUNT [VALUE_COUNT [MAX_PARAMETERS]]]]`.
+A job can take minutes, 20 GB of memory and 6 GB of disk.
 """
 
 import datetime
@@ -118,8 +118,8 @@ def run_nights(
     yield scatterfit.score(*arguments, trust_code=True, platform=platform)
 
 
-def compare_memory(seed: int, value_count: int) -> None:
-    parameter_count = Random(seed).choice([10**6, 3 * 10**7, 10**8])
+def compare_memory(seed: int, value_count: int, max_parameter_count: int) -> None:
+    parameter_count = min(Random(seed).choice([10**6, 3 * 10**7, 10**8]), max_parameter_count)
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         jobs = write_random_jobs(directory, seed, value_count, parameter_count, 999)
@@ -140,7 +140,7 @@ def compare_memory(seed: int, value_count: int) -> None:
 
 
 if __name__ == "__main__":
-    defaults = (0, 10, 6 * 10**7)
-    first_seed, count, value_count = [*map(int, sys.argv[1:]), *defaults[len(sys.argv) - 1 :]]
+    defaults = (0, 10, 6 * 10**7, 10**8)
+    first_seed, count, *sizes = [*map(int, sys.argv[1:]), *defaults[len(sys.argv) - 1 :]]
     for seed in range(first_seed, first_seed + count):
-        compare_memory(seed, value_count)
+        compare_memory(seed, *sizes)
