@@ -272,7 +272,7 @@ class S3Store:
     ) -> None:
         async def iterate_chunks() -> AsyncIterator[memoryview]:
             await check_permission()  # obstore creates the upload before it reads a chunk.
-            yield memoryview(data)
+            yield memoryview(data).cast("B")
 
         with _translate_conflict(), _translate_errors(location), report_upload_progress(len(data)):
             await obstore.put_async(

@@ -19,7 +19,7 @@ from scatterfit.storage.multipart import Uploader
 from tests.minio import start_minio
 from tests.service.serving.logs import generate_rows
 
-CONTENT = Random(0).randbytes(100_000)
+CONTENT = memoryview(Random(0).randbytes(100_000)).cast("b")  # The format of an Arrow buffer.
 PART_NAME = format_part_name("old", 0, 0)
 
 
@@ -104,7 +104,7 @@ def test_owner_repeats_an_upload_that_its_own_resume_aborts(store_platform):
         await write_part_with_pause(store_platform, scoring, 1, resume_run)
         return await connection.client.get(scoring.locate_file(PART_NAME))
 
-    assert bytes(asyncio.run(write_and_read())) == CONTENT
+    assert bytes(asyncio.run(write_and_read())) == bytes(CONTENT)
 
 
 def test_request_of_a_dead_worker_adds_no_part_to_the_next_output(platform, model_directory):
