@@ -6,10 +6,10 @@
 
 **Cause:** That client deletes the record or writes one without a revision, which looked like an emptied or restored bucket.
 
-**Fix:** The first bucket has a receipt of the mirrored revision. If that is current, the bucket has lost nothing, and its record counts.
+**Fix:** The first bucket has a [receipt](late-write-restores-schedule.md) of each revision. If the newest is among them, the bucket has lost nothing, and its record counts.
 The watchdog does not mirror such a deletion, because a bucket that is being emptied can look the same for a moment.
 
-**Cost:** One PUT for each change. Deleting only `schedules/NAME` removes the schedule, as in 785eb06d. A later loss of the first bucket
+**Cost:** Deleting only `schedules/NAME` removes the schedule, as in 785eb06d. A later loss of the first bucket
 can still undo the change of an earlier client.
 
 **Test:** `test_edit_and_removal_of_an_earlier_release_stay` in `tests/nightly/test_schedule_mirror.py`.

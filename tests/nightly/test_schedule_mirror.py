@@ -86,6 +86,22 @@ def test_removed_schedule_is_not_submitted_after_a_restore(bucket):
         scatterfit.unschedule("views", platform=platform)
 
 
+@pytest.mark.parametrize("bucket_count", [1, 2])
+@pytest.mark.parametrize("expected", [{}, {"clicks": "03:00"}])
+def test_late_writes_do_not_undo_a_later_change(expected, bucket_count):
+    platform = SchedulePlatform(("first", "second")[:bucket_count])
+    platform.schedule_job()
+    late_objects = dict(platform.store.objects)
+    if expected:
+        platform.schedule_job(time_of_day="03:00")
+    else:
+        scatterfit.unschedule("clicks", platform=platform)
+    platform.store.objects.update(late_objects)
+    assert platform.list_times() == expected
+    assert platform.run_watchdog() == list(expected)
+    assert platform.list_times() == expected
+
+
 def remove_revision(platform, time_of_day="02:00"):
     """Overwrite the first bucket's record as release 785eb06d does."""
     with open_connection(platform) as connection:

@@ -3,13 +3,14 @@
 A schedule is overwritten, so each write has a revision, and a removal is a write too. The copy with
 the higher revision counts. The watchdog synchronizes both copies, and then uses the first bucket's.
 
-An earlier release writes no revision and deletes the record. The first bucket therefore has a
-receipt of the mirrored revision, which such a change leaves and a loss of the bucket does not.
+The first bucket also has a write-once receipt of each revision, which a late write cannot undo. An
+earlier release writes no revision, and deletes the record. Unlike a loss of the bucket, that leaves
+the receipts.
 """
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 
 from msgspec.structs import replace
@@ -27,9 +28,10 @@ from scatterfit.nightly.schedules import (
 from scatterfit.protocol.backups import StoredRecord, read_copy, read_intact_copy
 from scatterfit.protocol.records import encode_record
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.interface import Location
+from scatterfit.storage.interface import Buffer, Location
 
 MIRROR_TIMEOUT_SECONDS = 10.0
+RECEIPT_PREFIX = f"{SCHEDULE_PREFIX}_revisions/"
 
 Copy = StoredRecord[ScheduleRevision]
 
@@ -82,33 +84,37 @@ async def _read_copies(
     return copies
 
 
-def _select_latest(copies: dict[Location, Copy | None]) -> Copy | None:
-    """Of equal revisions, that of the first bucket counts."""
-    return max(filter(None, copies.values()), key=lambda copy: copy.record.revision, default=None)
+def _select_latest(copies: Iterable[Copy | None]) -> Copy | None:
+    """Of equal revisions, the first counts."""
+    return max(filter(None, copies), key=lambda copy: copy.record.revision, default=None)
+
+
+async def _read_last_receipt(client: StoreClient, bucket: str, name: str) -> Copy | None:
+    listing = await client.list_objects(Location(bucket, f"{RECEIPT_PREFIX}{name}/"))
+    if not listing:
+        return None
+    return await read_intact_copy(client, Location(bucket, listing[-1].key), ScheduleRevision)
+
+
+async def _create_receipt(
+    client: StoreClient, bucket: str, name: str, revision: int, data: Buffer
+) -> None:
+    await client.create(Location(bucket, f"{RECEIPT_PREFIX}{name}/{revision:020}"), data)
 
 
 async def _find_current_copy(
-    client: StoreClient, locations: Sequence[Location], copies: dict[Location, Copy | None]
+    client: StoreClient, bucket: str, name: str, copies: dict[Location, Copy | None]
 ) -> Copy | None:
     """Return the latest copy, unless an earlier release has since changed or deleted the first."""
-    first = copies[locations[0]]
-    latest = _select_latest(copies)
-    if latest is None or latest is first or (first and first.record.revision):
+    location = get_schedule_location(bucket, name)
+    first = copies[location]
+    receipt = await _read_last_receipt(client, bucket, name)
+    latest = _select_latest([*copies.values(), receipt])
+    if latest is None or receipt is None or receipt.record.revision < latest.record.revision:
         return latest
-    receipt = await read_intact_copy(client, _get_receipt_location(locations), ScheduleRevision)
-    if receipt is None or receipt.record.revision < latest.record.revision:
-        return latest
-    is_corrupt = first is None and await client.head(locations[0])
-    return latest if is_corrupt else first
-
-
-def _get_receipt_location(locations: Sequence[Location]) -> Location:
-    return Location(locations[0].bucket, locations[1].key)
-
-
-async def _write_receipt(client: StoreClient, locations: Sequence[Location], revision: int) -> None:
-    record = ScheduleRevision(revision=revision)
-    await client.put(_get_receipt_location(locations), encode_record(record))
+    if first is None:
+        return latest if await client.head(location) else None  # A corrupt record exists.
+    return latest if first.record.revision else first
 
 
 async def read_latest_schedule(
@@ -116,7 +122,8 @@ async def read_latest_schedule(
 ) -> Schedule | None:
     locations = _list_schedule_locations(buckets, name)
     copies = await _read_copies(client, locations)
-    return decode_schedule(await _find_current_copy(client, locations, copies), locations[0].key)
+    current = await _find_current_copy(client, buckets[0], name, copies)
+    return decode_schedule(current, locations[0].key)
 
 
 async def list_mirrored_names(client: StoreClient, buckets: Sequence[str]) -> list[str]:
@@ -134,16 +141,19 @@ async def write_revision(
     """Replace the schedule in both buckets. None removes it."""
     locations = _list_schedule_locations(buckets, name)
     revision = int(now * 1000)  # The time orders this write after a copy that cannot be read.
+    copies = [await _read_last_receipt(client, buckets[0], name)]
     with suppress(CorruptObjectError):
-        if latest := _select_latest(await _read_copies(client, locations)):
-            revision = max(revision, latest.record.revision + 1)
+        copies += (await _read_copies(client, locations)).values()
+    if latest := _select_latest(copies):
+        revision = max(revision, latest.record.revision + 1)
     record = replace(schedule or ScheduleRevision(is_removed=True), revision=revision)
-    await client.put(locations[0], encode_record(record))
+    data = encode_record(record)
+    await client.put(locations[0], data)
+    await _create_receipt(client, buckets[0], name, revision, data)
     for location in locations[1:]:
-        await _write_receipt(client, locations, revision)
         try:
             with suppress(BucketNotFoundError):
-                await client.put(location, encode_record(record))
+                await client.put(location, data)
         except StoreError as error:
             raise StoreError(
                 f"the change of the schedule of {name} is in effect, but has no mirror until the "
@@ -152,14 +162,10 @@ async def write_revision(
 
 
 async def synchronize_schedule(client: StoreClient, buckets: Sequence[str], name: str) -> None:
-    """Overwrite a missing, corrupt or outdated copy of the schedule with the other one."""
-    if len(buckets) == 1:
+    """Overwrite a missing, corrupt or outdated copy of the schedule with the current one."""
+    copies = await _read_copies(client, _list_schedule_locations(buckets, name))
+    if (latest := await _find_current_copy(client, buckets[0], name, copies)) is None:
         return
-    locations = _list_schedule_locations(buckets, name)
-    copies = await _read_copies(client, locations)
-    if (latest := await _find_current_copy(client, locations, copies)) is None:
-        return
-    revision = max(copy.record.revision for copy in copies.values() if copy)
     for location, copy in copies.items():
         if copy is not None and copy.data == latest.data:
             continue
@@ -168,7 +174,7 @@ async def synchronize_schedule(client: StoreClient, buckets: Sequence[str], name
         else:
             async with _tolerate_outage():
                 await client.put(location, latest.data)
-        await _write_receipt(client, locations, revision)
+        await _create_receipt(client, buckets[0], name, latest.record.revision, latest.data)
 
 
 async def synchronize_marker(client: StoreClient, buckets: Sequence[str], marker: Location) -> None:

@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from scatterfit.config.job import Job, load_job
 from scatterfit.config.model_types import list_unused_keys
 from scatterfit.errors import InvalidJobError, ScatterfitError
+from scatterfit.nightly.schedule_mirror import read_latest_schedule
 from scatterfit.nightly.schedules import (
     Submission,
     SubmissionError,
     SubmissionKeys,
-    read_schedule,
 )
 from scatterfit.protocol.garbage import list_directory
 from scatterfit.protocol.records import (
@@ -61,7 +61,7 @@ async def submit_scheduled_job(connection: Connection, name: str, date: datetime
 
 
 async def _read_scheduled_job(connection: Connection, name: str) -> Job:
-    schedule = await read_schedule(connection.client, connection.buckets[0], name)
+    schedule = await read_latest_schedule(connection.client, connection.buckets, name)
     if schedule is None:
         raise InvalidJobError(f"job {name} has no schedule")
     job = schedule.job
