@@ -28,7 +28,7 @@ from scatterfit.nightly.schedules import (
 from scatterfit.protocol.backups import StoredRecord, read_copy, read_intact_copy
 from scatterfit.protocol.records import encode_record
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.interface import Buffer, Location
+from scatterfit.storage.interface import Body, Location
 
 MIRROR_TIMEOUT_SECONDS = 10.0
 RECEIPT_PREFIX = f"{SCHEDULE_PREFIX}_revisions/"
@@ -97,7 +97,7 @@ async def _read_last_receipt(client: StoreClient, bucket: str, name: str) -> Cop
 
 
 async def _create_receipt(
-    client: StoreClient, bucket: str, name: str, revision: int, data: Buffer
+    client: StoreClient, bucket: str, name: str, revision: int, data: Body
 ) -> None:
     await client.create(Location(bucket, f"{RECEIPT_PREFIX}{name}/{revision:020}"), data)
 
