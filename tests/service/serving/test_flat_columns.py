@@ -10,7 +10,6 @@ from scatterfit.errors import InvalidInputError
 INDICES = np.arange(600)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a parent is recorded by its prefix")
 def test_object_that_never_has_the_member_does_not_hide_its_serving_value():
     rows = pd.DataFrame({"label": INDICES % 4 == 0, "page.position": 1 + INDICES % 2})
     rows["page"] = [{"id": str(index % 3)} if index % 5 else None for index in INDICES]

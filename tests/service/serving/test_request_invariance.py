@@ -17,7 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 import scatterfit
-from scatterfit.data.features.columns import is_flat_column
+from scatterfit.data.features.columns import list_parent_paths
 from scatterfit.errors import InvalidInputError
 from scatterfit.service.serving.inference_protocol import decode_request, describe_signature
 from tests.service.serving.logs import export_model, generate_rows
@@ -419,15 +419,30 @@ def test_value_without_an_object_is_no_parent_of_a_flat_column(file_format, use)
 NO_PARENTS = pytest.mark.xfail(strict=True, reason="feature version 5 records no parents")
 
 
-@pytest.mark.parametrize(
-    "use", ["feature", "cross", "expression", pytest.param("unread", marks=NO_PARENTS)]
-)
-def test_scalar_is_no_parent_in_feature_version_5(use):
-    rows = generate_rows(600)
-    rows = rows.assign(page=rows.site[100:], **{"page.position": rows.ad % 3})
-    config = train_position_model(rows, "csv", **PAGE_USES[use]).description.data
+def list_version_5_parents(model):
+    config = model.description.data
     config = replace(config, features=replace(config.features, version=5))
-    assert is_flat_column(config, "page.position")
+    return list_parent_paths(config, "page.position")
+
+
+@pytest.mark.parametrize(
+    ("use", "null_count"),
+    [
+        *((use, 50) for use in ("feature", "cross", "expression")),
+        ("unread", 0),
+        pytest.param("unread", 50, marks=NO_PARENTS),
+    ],
+)
+def test_scalar_is_no_parent_in_feature_version_5(use, null_count):
+    rows = generate_rows(600)
+    rows = rows.assign(page=rows.site[100:], **{"page.position": rows.ad[null_count:] % 3})
+    assert not list_version_5_parents(train_position_model(rows, "csv", **PAGE_USES[use]))
+
+
+def test_object_with_nulls_is_a_parent_in_feature_version_5():
+    rows = generate_rows(600)
+    rows = rows.assign(page=[{"position": ad % 3} if ad % 4 else None for ad in rows.ad])
+    assert list_version_5_parents(train_position_model(rows, "parquet")) == {"position"}
 
 
 @pytest.mark.parametrize("file_format", ["jsonl", "parquet"])

@@ -1,7 +1,7 @@
 """Selects the columns that a job names from record batches. Only imported for table input."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import chain, takewhile
+from itertools import accumulate, chain, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +23,7 @@ from scatterfit.data.arrow.maps import (
     is_map_type,
     look_up_key,
 )
-from scatterfit.data.features.columns import ends_with_map_key, get_features, is_flat_column
+from scatterfit.data.features.columns import ends_with_map_key, get_features, list_parent_paths
 from scatterfit.data.schema import (
     ColumnFinder,
     ColumnPath,
@@ -91,12 +91,8 @@ class ColumnSelector:
                 readings = list(self._iterate_readings(name, array.type, source.field_name))
                 path, is_complete = self._choose_reading(name, array, readings)
                 default = get_serving_values(self._config).get(name)
-                values = self._extract_field(array, path, is_complete, default)
-                if default and is_flat_column(self._config, name):
-                    is_parent = _find_objects(array)
-                    values = values if is_parent.any() else pa.nulls(len(array))
-                    values = _fill_rows(values, pa.array(~is_parent), default)
-                array = values
+                parents = self._mark_parents(name, source.field_name, path) if default else ()
+                array = self._extract_field(array, path, is_complete, default, parents)
             arrays[name] = array
         return arrays
 
@@ -109,10 +105,17 @@ class ColumnSelector:
                 indices = find_flattened_rows(arrays[name], batch.column(member_name))
                 yield FlattenedRows(name, member_name, indices)
 
-    def list_parent_names(self, schema: pa.Schema) -> list[str]:
-        """Return the nested top-level columns inside which a selected name is looked up."""
-        names = {self._names[index] for index, field_name in self._paths.values() if field_name}
-        return [name for name in names if pa.types.is_nested(schema.field(name).type)]
+    def iterate_served_paths(self, batch: pa.RecordBatch) -> Iterator[tuple[str, FieldPath]]:
+        """Yield each nested name of `data.serving_values` that `batch` has, with its keys."""
+        for name, (index, field_name) in self._paths.items():
+            if field_name is not None and name in self._config.serving_values:
+                array = batch.column(self._names[index])
+                readings = list(self._iterate_readings(name, array.type, field_name))
+                path, is_complete = self._choose_reading(name, array, readings)
+                if not _find_lacking_rows(
+                    array, path, is_complete, [False] * (1 + len(path))
+                ).all():
+                    yield name, (self._names[index], *path)
 
     def list_field_paths(self, schema: pa.Schema) -> list[tuple[int, FieldPath | None]]:
         """Return the column index and the struct fields below it, for each name that is stored.
@@ -209,35 +212,46 @@ class ColumnSelector:
         paths = get_features(self._config).object_paths
         return f"{fold_name(name)}.MAP" in (path.replace("[].", "") for path in paths)
 
+    def _mark_parents(self, name: str, field_name: str, path: FieldPath) -> list[bool]:
+        """Return whether training read `name` from its column, and from each part of `path`."""
+        parent_paths = list_parent_paths(self._config, name)
+        keys = field_name.split(".")
+        starts = accumulate((1 + part.count(".") for part in path), initial=0)
+        return [".".join(keys[start:]) in parent_paths for start in starts]
+
     def _extract_field(
-        self, array: pa.Array, path: FieldPath, is_complete: bool, default: str | None
+        self,
+        array: pa.Array,
+        path: FieldPath,
+        is_complete: bool,
+        default: str | None,
+        parents: Sequence[bool] = (),
     ) -> pa.Array:
         """A field is null where a parent is null. The field of a list of structs is a list.
 
-        A map or a struct that lacks the key has the serving value `default`.
+        The rows of `_find_lacking_rows` have the serving value `default`.
         """
-        if path and _has_key(array.type, path[0]):
-            members = look_up_key(array, path[0])
-            values = self._extract_field(members, path[1:], is_complete, default)
-            if default:
-                is_lacking = pc.and_(array.is_valid(), find_lacking_maps(array, path[0]))
-                return _fill_rows(values, is_lacking, default)
-            return values
-        if is_list_type(array.type) and (path or not is_complete):
+        if not path and is_complete:
+            return array
+        if is_list_type(array.type) and not (path and _has_key(array.type, path[0])):
             offsets, elements = flatten_lists(array)
-            values = self._extract_field(elements, path, is_complete, default)
+            values = self._extract_field(elements, path, is_complete, default, parents)
             # Before feature version 3, the field of a null list was an empty list.
             has_nulls = array.null_count and get_features(self._config).version >= 3
             mask = array.is_null() if has_nulls else None
-            return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
-        if not path:
-            if is_complete:
-                return array
-            if not default:
-                return pa.nulls(len(array))
-            return pc.if_else(array.is_null(nan_is_null=True), None, pa.scalar(default))
-        field = pc.struct_field(array, [array.type.get_field_index(path[0])])
-        return self._extract_field(field, path[1:], is_complete, default)
+            values = pa.LargeListArray.from_arrays(offsets, values, mask=mask)
+        elif path:
+            members = _select_members(array, path[0])
+            values = self._extract_field(members, path[1:], is_complete, default, parents[1:])
+            if default and array.null_count and not parents[1] and (path[1:] or not is_complete):
+                values = pc.if_else(array.is_null(), None, values)
+        else:
+            values = pa.nulls(len(array))
+        if not default:
+            return values
+        is_lacking = _find_lacking_rows(array, path, is_complete, parents)
+        values = pa.nulls(len(array)) if is_lacking.all() else values
+        return _fill_rows(values, pa.array(is_lacking), default)
 
 
 def _require_path(reading: _Reading) -> tuple[FieldPath, bool]:
@@ -246,14 +260,33 @@ def _require_path(reading: _Reading) -> tuple[FieldPath, bool]:
     return reading.path, reading.is_complete
 
 
-def _find_objects(array: pa.Array) -> NDArray[np.bool_]:
-    """Return which values of `array` are a struct or a map, or a list that contains one."""
-    if pa.types.is_struct(array.type) or is_map_type(array.type):
-        return np.asarray(array.is_valid())
-    if not is_list_type(array.type):
+def _select_members(array: pa.Array, key: str) -> pa.Array:
+    """Return the value of `key` in each map or struct of `array`."""
+    if _has_key(array.type, key):
+        return look_up_key(array, key)
+    return pc.struct_field(array, [array.type.get_field_index(key)])
+
+
+def _find_lacking_rows(
+    array: pa.Array, path: FieldPath, is_complete: bool, parents: Sequence[bool]
+) -> NDArray[np.bool_]:
+    """Return which rows have neither the field `path`, nor null or a list in a parent of training.
+
+    `parents` is the result of `_mark_parents`.
+    """
+    if not path and is_complete:
         return np.zeros(len(array), np.bool_)
-    offsets, elements = flatten_lists(array)
-    return np.diff(np.flatnonzero(_find_objects(elements)).searchsorted(offsets)) > 0
+    is_map = bool(path) and _has_key(array.type, path[0])
+    is_lacking = np.ones(len(array), np.bool_)
+    if is_list_type(array.type) and not is_map:
+        offsets, elements = flatten_lists(array)
+        indices = np.flatnonzero(~_find_lacking_rows(elements, path, is_complete, parents))
+        is_lacking = (np.diff(indices.searchsorted(offsets)) == 0) & (not parents[0])
+    elif path:
+        members = _select_members(array, path[0])
+        is_lacking = _find_lacking_rows(members, path[1:], is_complete, parents[1:])
+        is_lacking |= np.asarray(find_lacking_maps(array, path[0])) if is_map else False
+    return np.where(array.is_null(nan_is_null=True), not parents[0], is_lacking)
 
 
 def _fill_rows(array: pa.Array, mask: pa.Array, text: str) -> pa.Array:

@@ -1,12 +1,13 @@
 """What the columns of training have, and a data frame or Python objects cannot represent."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import accumulate
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from scatterfit.config.data import DataConfig, Format
+from scatterfit.config.data import Format
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.profile import ObservedValues
 from scatterfit.core.rows import ValueSample
@@ -73,11 +74,13 @@ def observe_inputs(arrays: Arrays, features: FeatureSpec) -> Iterator[ObservedVa
             yield ObservedValues("object_paths", fold_name(name), paths)
 
 
-def observe_parents(keys: Iterable[str], config: DataConfig) -> Iterator[ObservedValues]:
-    """Yield the `object_paths` of those of the parents `keys` that have a serving value below."""
-    for key in map(fold_name, keys):
-        if any(fold_name(name).startswith(f"{key}.") for name in config.serving_values):
-            yield ObservedValues("object_paths", key, [PARENT_PATH])
+def observe_parents(paths: Iterable[tuple[str, Sequence[str]]]) -> Iterator[ObservedValues]:
+    """Yield the `object_paths` of names with a serving value, given the keys that lead to each."""
+    for name, keys in paths:
+        parents = map(fold_name, accumulate(keys[:-1], "{}.{}".format))
+        yield ObservedValues(
+            "object_paths", fold_name(name), [f"{PARENT_PATH}.{parent}" for parent in parents]
+        )
 
 
 def _has_nulls(array: pa.Array) -> bool:

@@ -20,7 +20,7 @@ JSON_OBJECT_PATH = "JSON.object"
 NESTED_ARRAY_PATH = "JSON.nested_array"
 """This follows such a column if one of its objects has an array of arrays."""
 PARENT_PATH = "PARENT"
-"""This follows a column in whose objects training found a name that has a serving value."""
+"""This is between a name with a serving value and each object from which training read it."""
 
 
 class ListColumnError(InvalidInputError):
@@ -64,24 +64,28 @@ def ends_with_map_key(config: DataConfig, name: str) -> bool:
     return is_object and features.version < 6
 
 
-def is_flat_column(config: DataConfig, name: str) -> bool:
-    """Return whether training is known to have had no parent of `name`, which has a serving value.
+def list_parent_paths(config: DataConfig, name: str) -> set[str]:
+    """Return the rest of `name` below each object from which training read that name.
 
-    Only a value with an object is then a parent, and null is not.
+    Only in such a parent does null, or a list, replace the serving value of `name`.
     """
     features = get_features(config)
-    prefixes = [name[:index] for index, character in enumerate(name) if character == "."]
     paths = features.object_paths
+    rests = {name[:index]: name[index + 1 :] for index, text in enumerate(name) if text == "."}
     if features.version >= 6:
-        return not any(f"{fold_name(prefix)}.{PARENT_PATH}" in paths for prefix in prefixes)
-    # Earlier versions record no parents, but a column whose values the model reads is none.
+        prefix = f"{fold_name(name)}.{PARENT_PATH}."
+        return {rest for key, rest in rests.items() if prefix + fold_name(key) in paths}
+    # Earlier releases record no parents. A column whose values the model reads is none, and a
+    # feature without missing values had no null one.
     value_names = {*config.list_feature_columns()}.difference(config.derived)
     value_names.update(
         key
         for key, kind in features.column_types.items()
         if not re.search(r"STRUCT\(|MAP\(", kind) and f"{fold_name(key)}.JSON" not in paths
     )
-    return not value_names.isdisjoint(prefixes)
+    is_dense = any(p.name == name and not p.missing_share for p in features.profiles)
+    is_dense &= not is_list_column(features, name)
+    return set(rests.values()) if value_names.isdisjoint(rests) and not is_dense else set()
 
 
 def is_sparse_column(config: DataConfig, name: str) -> bool:

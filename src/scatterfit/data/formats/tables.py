@@ -158,7 +158,7 @@ class TableConverter:
         if self._context.has_label:
             observed += observe_columns(batch, features, bool(self._evaluator), self._format)
             observed += observe_inputs(stored, features)
-            observed += observe_parents(self.selector.list_parent_names(batch.schema), self._config)
+            observed += observe_parents(self.selector.iterate_served_paths(batch))
         offset = 0
         failures: list[RowFailure] = []
         selections = self._select_rows(batch, dict(stored), failures)

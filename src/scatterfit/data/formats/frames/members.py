@@ -28,6 +28,8 @@ class MemberSelector:
     ignores_case: bool = True
     ends_with_map_key: bool = False
     """Whether the rest of the name is one key at the first map."""
+    parent_paths: Collection[str] = ()
+    """With `default`, the result of `list_parent_paths`."""
     has_key: bool = False
     """Whether any object had the key, even with None."""
     has_value: bool = False
@@ -41,19 +43,30 @@ class MemberSelector:
 
         The member of an array of objects is a list. That of `[]` is a list only if `is_list`.
         """
+        member = self._find_member(value, path, is_list)
+        return self.default if member is ABSENT else member
+
+    def _find_member(self, value: Any, path: str, is_list: bool) -> Any:
+        """Like `select_member`, with `ABSENT` for a value that needs `default`."""
+        is_parent = self.default is None or path in self.parent_paths
         if isinstance(value, list | tuple | np.ndarray):
             items = value.tolist() if isinstance(value, np.ndarray) else value
             if (value := self._convert_entries(items, path)) is None:
-                members = [self.select_member(item, path) for item in items]
+                members = [self._find_member(item, path, False) for item in items]
+                if not is_parent and all(member is ABSENT for member in members):
+                    return ABSENT
+                members = [self.default if member is ABSENT else member for member in members]
                 return members if members or is_list else None
         if isinstance(value, dict | Mapping):
             return self._select_from_object(value, path, is_list)
+        if not is_parent:
+            return ABSENT
         if is_missing(value):
             return None
         is_blank = isinstance(value, str | bytes) and not value
         if not is_blank and (self.scalar_parent is None or is_json_text(value)):
             self.scalar_parent = value
-        return self.default
+        return ABSENT
 
     def _select_from_object(self, value: Mapping[Any, Any], path: str, is_list: bool) -> Any:
         """A key that contains dots takes precedence over the path that it spells."""
@@ -68,10 +81,12 @@ class MemberSelector:
         while key := key.rpartition(".")[0]:
             parent = get_member(value, key, ignores_case)
             if parent is not ABSENT and not (is_map and np.isscalar(parent)):
-                return self.select_member(parent, path[len(key) + 1 :], is_list)
+                nested = self._find_member(parent, path[len(key) + 1 :], is_list)
+                if nested is not ABSENT or self.default is None:
+                    return nested
         if member is ABSENT and value and not is_map:
             self.lacking_object = value
-        return self.default
+        return ABSENT
 
     def _convert_entries(self, items: Any, path: str) -> dict[Any, Any] | None:
         """Return the map of the pairs that pandas has for it, or of the entries of Polars."""
@@ -94,14 +109,6 @@ def get_member(value: Mapping[Any, Any], name: str, ignores_case: bool) -> Any:
         if normalize_key(_format_key(key)) == name:
             return member
     return ABSENT
-
-
-def has_object(value: Any) -> bool:
-    """Return whether `value` is a dict or a map, or a list that contains one."""
-    if isinstance(value, list | tuple | np.ndarray):
-        items = value.tolist() if isinstance(value, np.ndarray) else value
-        return is_pair_list(items) or any(map(has_object, items or ()))
-    return isinstance(value, Mapping)
 
 
 def _format_key(key: Any) -> str:

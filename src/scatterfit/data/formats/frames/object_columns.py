@@ -9,12 +9,12 @@ from scatterfit.config.features import FeatureSpec
 from scatterfit.data.features.columns import (
     ends_with_map_key,
     get_features,
-    is_flat_column,
     is_rarely_missing,
     is_sparse_column,
+    list_parent_paths,
 )
 from scatterfit.data.formats.frames.json_objects import find_replacing_keys, list_object_keys
-from scatterfit.data.formats.frames.members import MemberSelector, has_object, is_json_text
+from scatterfit.data.formats.frames.members import MemberSelector, is_json_text
 from scatterfit.data.json_paths import check_renamed_key, split_sibling_keys
 from scatterfit.data.schema import fold_name, format_names, is_optional
 from scatterfit.errors import InvalidInputError
@@ -95,19 +95,17 @@ def select_members(
     is_list = features.column_types.get(name, "").endswith("[]")
     known_keys = features.json_keys.get(name.removesuffix(f".{path}"), ())
     map_paths = resolve_object_paths(features, name)[1]
-    stored_values = values
-    if default is not None and is_flat_column(config, name):
-        values = _remove_false_parents(values, name, path)
     # As in a JSON file, letter case matters, unless no row has the exact key.
     selector = MemberSelector(default, map_paths, is_json, ignores_case=not is_json)
     selector.ends_with_map_key = ends_with_map_key(config, name)
+    selector.parent_paths = () if default is None else list_parent_paths(config, name)
     members = [selector.select_member(value, path, is_list) for value in values]
     other_keys = (fold_name(key) for key in known_keys if key != path)
     if is_json and not selector.has_value and fold_name(path) not in other_keys:
         selector = replace(selector, ignores_case=True)
         members = [selector.select_member(value, path, is_list) for value in values]
     if has_label and default is not None and selector.has_key:
-        return select_members(stored_values, name, path, config, None, has_label)
+        return select_members(values, name, path, config, None, has_label)
     may_lack_key = default is not None or is_optional(name, config)
     is_required = not may_lack_key and _is_required(config, name, is_json)
     _check_parents(selector, name, is_required, accepts_scalars=is_json or may_lack_key)
@@ -118,13 +116,6 @@ def select_members(
         elif features.version >= 5 and any(member is None for member in members):
             _check_partial_rename(values, name, path, known_keys)
     return members
-
-
-def _remove_false_parents(values: Iterable[Any], name: str, path: str) -> list[Any]:
-    """Let each value without an object lack `path`. If that is `name`, `values` are whole rows."""
-    if path != name:
-        return [value if has_object(value) else {} for value in values]
-    return [{k: v for k, v in row.items() if k == name or has_object(v)} for row in values]
 
 
 def _is_required(config: DataConfig, name: str, is_json: bool) -> bool:

@@ -115,10 +115,15 @@ def _add_sparse_columns(
     """A key that was never missing in training stays required, so that a misspelling fails."""
     names = [name for name in list_source_names(config, has_label=False) if name not in columns]
     finder = ColumnFinder(list(map(str, columns)) if names else [], TABLE_NAME)
-    for name in filterfalse(config.serving_values.__contains__, names):
-        is_absent = finder.find_path(name) is None and is_sparse_column(config, name)
-        if is_absent and not (is_rarely_missing(config, name) and _has_unread_key(columns, config)):
+    absent_names = [name for name in names if finder.find_path(name) is None]
+    for name in filterfalse(config.serving_values.__contains__, absent_names):
+        if is_sparse_column(config, name) and not (
+            is_rarely_missing(config, name) and _has_unread_key(columns, config)
+        ):
             columns[name] = [None] * row_count
+    for name in config.serving_values.keys() & absent_names:
+        if not columns.keys().isdisjoint(_list_prefixes(name)):  # An added null is no parent.
+            columns[name] = [str(config.serving_values[name])] * row_count
     return columns
 
 

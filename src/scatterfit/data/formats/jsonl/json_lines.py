@@ -5,7 +5,7 @@ rows in its batch, and identifiers keep all their digits. journal/json-decoding.
 """
 
 import re
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -13,10 +13,10 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
+from scatterfit.data.arrow.observations import observe_parents
 from scatterfit.data.formats.delimited.parser import DecodedRows, TextParser, view_bytes
 from scatterfit.data.formats.jsonl import json_kernels
 from scatterfit.data.formats.jsonl.json_kernels import PADDING, Bytes, Integers
-from scatterfit.data.formats.jsonl.json_syntax import OPEN_BRACE
 from scatterfit.data.formats.jsonl.key_presence import RenameDetector
 from scatterfit.data.formats.jsonl.nested_keys import observe_keys
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError, OverlongRowError
@@ -30,6 +30,9 @@ _NULL_INITIALS = tuple(b"nN")
 """The first bytes of `null` and `NaN`."""
 _LINE_FEED = re.compile(b"\n")
 _COMPLETE_LINES = re.compile(b"(?s:.*\n)?")
+
+_Columns = tuple[dict[str, pa.Array], dict[str, NDArray[np.bool_]]]
+"""The values by name, and for each name with a serving value the rows that need that value."""
 
 
 class _KeyTree:
@@ -87,12 +90,12 @@ class JsonDecoder:
         lists_keys: bool = False,
         rename_detector: RenameDetector | None = None,
         default_values: Mapping[str, str] | None = None,
-        flat_names: Collection[str] = (),
+        parent_paths: Mapping[str, Collection[str]] | None = None,
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
 
         In `number_names`, an object or an array stays text, which makes only its row invalid.
-        `flat_names` are those of `default_values` for which `is_flat_column` holds.
+        `parent_paths` has the result of `list_parent_paths` for each of `data.serving_values`.
         """
         self._number_names = number_names
         self._lists_keys = lists_keys
@@ -103,7 +106,7 @@ class JsonDecoder:
         self._defaults = default_values or {}
         self._partition_names = list(find_partition_values(file_name, names))
         self._serving_names = self._defaults.keys() - self._partition_names
-        self._flat_prefixes = {key for name in flat_names for key in _list_parent_keys(name)}
+        self._parent_paths = parent_paths or {}
         self._input_names = set(input_types)
         self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
         self._absent_names = absent_names
@@ -146,6 +149,14 @@ class JsonDecoder:
         columns = self._decode_columns(window, members)
         parents = self._tree.list_children(members) if self._lists_keys else ()
         observed = tuple(observe_keys(key, window, members[key]) for key in parents)
+        observed += tuple(
+            observe_parents(
+                (name, path)
+                for name in self._tree.paths
+                if parents and name in self._parent_paths
+                for path in _iterate_stored_paths(window, members, self._tree, name)
+            )
+        )
         rows = DecodedRows(offsets[:count], hashes, codes, skipped_count, size, error, observed)
         return rows, columns
 
@@ -155,7 +166,9 @@ class JsonDecoder:
 
     def _decode_columns(self, text: Bytes, members: Mapping[str, Integers]) -> dict[str, pa.Array]:
         self._unquoted_names = set(self._defaults)
-        columns = self._decode_members(text, members, self._tree, self._list_names, True)
+        columns, lacking = self._decode_members(text, members, self._tree, self._list_names)
+        for name, is_lacking in lacking.items():
+            columns[name] = self._fill_default(columns[name], name, is_lacking)
         if self._rename_detector:
             self._rename_detector.check_batch(text, members, columns)
         self._absences = {}  # A caller keeps those of earlier batches.
@@ -180,41 +193,32 @@ class JsonDecoder:
         return {name: array for name, array in columns.items() if name not in omitted_names}
 
     def _decode_members(
-        self,
-        text: Bytes,
-        members: Mapping[str, Integers],
-        tree: _KeyTree,
-        list_names: set[str],
-        is_present: NDArray[np.bool_] | bool,
-    ) -> dict[str, pa.Array]:
+        self, text: Bytes, members: Mapping[str, Integers], tree: _KeyTree, list_names: set[str]
+    ) -> _Columns:
         """A key that contains dots takes precedence over the path that it spells.
 
-        A serving value replaces only a key that an object lacks, or a member of a scalar, and
-        neither null nor its members.
+        If it is null, it does so only for a name with a serving value.
         """
         columns: dict[str, pa.Array] = {}
-        parents = dict(members)
-        for key in self._flat_prefixes.intersection(members) if tree is self._tree else ():
-            parents[key] = np.where(_find_objects(text, members[key]), members[key], 0)
+        lacking: dict[str, NDArray[np.bool_]] = {}
 
-        def add_values(name: str, values: pa.Array, spans: Integers) -> None:
-            if (nested := columns.get(name)) is not None and name in self._serving_names:
-                nested = pc.if_else(spans == 0, nested, None)
+        def add_values(name: str, values: pa.Array, is_lacking: NDArray[np.bool_] | None) -> None:
+            nested = columns.get(name)
+            if is_lacking is not None:
+                nested = None if nested is None else pc.if_else(is_lacking, nested, None)
+                lacking[name] = is_lacking & lacking.get(name, True)
             columns[name] = values if nested is None else _coalesce_arrays(values, nested)
 
-        for key, child in tree.list_children(parents).items():
-            for name, values in self._decode_parents(text, parents[key], child, list_names).items():
-                add_values(name, values, parents[key])
+        for key, child in tree.list_children(members).items():
+            child_columns, masks = self._decode_parents(text, members[key], child, list_names)
+            for name, values in child_columns.items():
+                add_values(name, values, masks.get(name))
         for name, path in tree.paths.items():
             spans = members[path]
             if name not in columns or spans.any():
-                add_values(name, self._decode_values(text, spans, name), spans)
-            if name in self._serving_names:
-                is_absent = is_present & (spans == 0)
-                for key in _list_parent_keys(path):
-                    is_absent &= parents[key] == 0
-                columns[name] = self._fill_default(columns[name], name, is_absent)
-        return columns
+                is_lacking = spans == 0 if name in self._serving_names else None
+                add_values(name, self._decode_values(text, spans, name), is_lacking)
+        return columns, lacking
 
     def _fill_default(self, array: pa.Array, name: str, is_absent: NDArray[np.bool_]) -> pa.Array:
         default = pa.scalar(self._defaults[name] or None, pa.large_string())
@@ -222,24 +226,31 @@ class JsonDecoder:
 
     def _decode_parents(
         self, text: Bytes, parents: Integers, tree: _KeyTree, list_names: set[str]
-    ) -> dict[str, pa.Array]:
+    ) -> _Columns:
         """The member of an array of objects is a list.
 
         PHP writes an empty object as `[]`, so that alone is a list only in `list_names`.
         """
         offsets, elements, is_array = json_kernels.split_arrays(text, parents)
-        if np.diff(offsets)[is_array].any():
-            columns = self._decode_parents(text, elements, tree, set())
-            return {name: _create_lists(offsets, item, is_array) for name, item in columns.items()}
-        spans = np.empty((len(tree.keys), len(parents)), np.int64)
-        json_kernels.scan_objects(text, parents, tree.table, spans)
-        members = dict(zip(tree.keys, spans, strict=True))
-        is_present = (parents != 0) & ~is_array & ~np.isin(text[parents >> 32], _NULL_INITIALS)
-        columns = self._decode_members(text, members, tree, list_names, is_present)
-        for name in list_names.intersection(columns):
+        if has_elements := np.diff(offsets)[is_array].any():
+            columns, lacking = self._decode_parents(text, elements, tree, set())
+            for name, is_lacking in lacking.items():
+                columns[name] = self._fill_default(columns[name], name, is_lacking)
+                lacking[name] = np.diff(np.flatnonzero(~is_lacking).searchsorted(offsets)) == 0
+            columns = {name: _create_lists(offsets, columns[name], is_array) for name in columns}
+        else:
+            members = _scan_members(text, parents, tree)
+            columns, lacking = self._decode_members(text, members, tree, list_names)
+        for name in () if has_elements else list_names.intersection(columns):
             empty_lists = _create_lists(offsets, pa.nulls(len(elements), "large_string"), is_array)
             columns[name] = _coalesce_arrays(columns[name], empty_lists)
-        return columns
+        for name, is_lacking in lacking.items():
+            if tree.paths[name] in self._parent_paths[name]:
+                is_null = (parents != 0) & np.isin(text[parents >> 32], _NULL_INITIALS)
+                is_lacking &= ~(is_array | is_null)
+            values = pa.nulls(len(parents), "large_string") if is_lacking.all() else columns[name]
+            columns[name] = pc.if_else(is_lacking, None, values)
+        return columns, lacking
 
     def _decode_values(self, text: Bytes, values: Integers, name: str) -> pa.Array:
         *buffers, has_unquoted, has_arrays, has_objects = json_kernels.copy_values(text, values)
@@ -258,12 +269,30 @@ class JsonDecoder:
         return pa.Array.from_buffers(pa.large_string(), len(values), [*map(pa.py_buffer, buffers)])
 
 
-def _find_objects(text: Bytes, values: Integers) -> NDArray[np.bool_]:
-    """Return which of the spans `values` are an object, or an array that contains one."""
-    offsets, elements, is_array = json_kernels.split_arrays(text, values)
-    if not is_array.any():
-        return np.asarray((values != 0) & (text[values >> 32] == OPEN_BRACE))
-    return np.diff(np.flatnonzero(_find_objects(text, elements)).searchsorted(offsets)) > 0
+def _scan_members(text: Bytes, objects: Integers, tree: _KeyTree) -> dict[str, Integers]:
+    """Return the span of each key of `tree` in each of `objects`, or 0."""
+    spans = np.empty((len(tree.keys), len(objects)), np.int64)
+    json_kernels.scan_objects(text, objects, tree.table, spans)
+    return dict(zip(tree.keys, spans, strict=True))
+
+
+def _iterate_stored_paths(
+    text: Bytes, members: Mapping[str, Integers], tree: _KeyTree, name: str
+) -> Iterator[tuple[str, ...]]:
+    """Yield each sequence of keys by which an object has the column `name`.
+
+    As among the columns of a table, the longest key of an object takes precedence.
+    """
+    is_unread = members[tree.paths[name]] == 0
+    if not is_unread.all():
+        yield (tree.paths[name],)
+    children = tree.list_children(members)
+    for key in filter(children.__contains__, reversed(_list_parent_keys(tree.paths[name]))):
+        objects = json_kernels.split_arrays(text, members[key][is_unread])[1]
+        inner = _scan_members(text, objects, children[key])
+        for path in _iterate_stored_paths(text, inner, children[key], name):
+            yield key, *path
+        is_unread &= members[key] == 0
 
 
 def _find_absences(
@@ -273,11 +302,8 @@ def _find_absences(
     path = tree.paths[name]
     is_absent: NDArray[np.bool_] = members[path] == 0
     for key, child in tree.list_children(members).items():
-        if name not in child.paths:
-            continue
-        spans = np.empty((len(child.keys), len(is_absent)), np.int64)
-        json_kernels.scan_objects(text, members[key], child.table, spans)
-        is_absent &= _find_absences(text, dict(zip(child.keys, spans, strict=True)), child, name)
+        if name in child.paths:
+            is_absent &= _find_absences(text, _scan_members(text, members[key], child), child, name)
     return is_absent
 
 

@@ -14,13 +14,11 @@ from numpy.typing import NDArray
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.profile import ObservedValues
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.flattened_members import list_object_names
-from scatterfit.data.arrow.observations import observe_parents
 from scatterfit.data.arrow.usage import list_plain_names
 from scatterfit.data.batches import create_empty_batch
-from scatterfit.data.features.columns import get_features, is_flat_column
+from scatterfit.data.features.columns import get_features, list_parent_paths
 from scatterfit.data.formats.delimited.parser import (
     DecodedRows,
     Parser,
@@ -48,7 +46,6 @@ from scatterfit.data.schema import (
     Schema,
     Source,
     find_default_values,
-    get_serving_values,
     list_job_steps,
     list_source_names,
     resolve_columns,
@@ -168,8 +165,7 @@ class TableParser(Parser):
         if batch.positions is not None:
             batch = dataclasses.replace(batch, positions=rows.row_offsets[batch.positions])
         skipped_count = batch.skipped_row_count + rows.skipped_count
-        parents = observe_parents(_list_parent_names(rows), self._config)
-        observations = (*batch.observations, *rows.observations, *parents)
+        observations = (*batch.observations, *rows.observations)
         batch = dataclasses.replace(batch, observations=observations)
         return dataclasses.replace(batch, skipped_row_count=skipped_count), rows.size
 
@@ -200,12 +196,6 @@ class TableParser(Parser):
             if gap is None:
                 raise create_gap_error(self._name, key)
             self._gaps[key] = gap
-
-
-def _list_parent_names(rows: DecodedRows) -> list[str]:
-    """Return the JSON keys in whose values the decoder has found further keys."""
-    observations = (item for item in rows.observations if isinstance(item, ObservedValues))
-    return [item.column_name for item in observations if item.kind == "json_keys" and item.values]
 
 
 def _create_stages(
@@ -250,7 +240,7 @@ def _create_stages(
         lists_keys=has_label,
         rename_detector=None if has_label else RenameDetector(name, config),
         default_values=find_default_values(name, column_names, config),
-        flat_names=[key for key in get_serving_values(config) if is_flat_column(config, key)],
+        parent_paths={key: list_parent_paths(config, key) for key in config.serving_values},
     )
     return _Stages(partial(_decode_json, decoder), column_names, get_converter)
 
