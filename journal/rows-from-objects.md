@@ -27,6 +27,27 @@ as Parquet and another as a data frame. No rule by row fits both, because a tabl
 therefore missing in every form. An exception for a struct type that lacks the field was
 [tried and undone](bugs/null-parent-depends-on-format.md).
 
+## The rule for a dotted name
+
+Four fixes in turn each caused a regression, because no rule was written down and each reader had its own test for a parent. The rule is now:
+
+1. A row that has the name keeps its value, also null.
+2. The name is missing below a null in place of an object from which training read it, unless a flat member has a value in that row.
+3. Any other row has the serving value.
+
+`list_parent_paths` gives those objects to the readers of Arrow, JSON lines and Python objects. `tests/service/serving/test_serving_value_rule.py`
+checks them against an oracle in plain Python, for names of two to four parts in every division into keys, with and without an unrelated neighbor.
+
+| Option | Result |
+| --- | --- |
+| No second clause | Needs no record, but a log's null parent would have a position that training and `evaluate` never give it |
+| One flag for each name | A null `ctx.page` hides the key `page.position` of `ctx` |
+| Parents by name and level | Chosen |
+
+Exports of earlier releases have no record. Every prefix counts as a parent there, unless the model reads one as a value or the feature had no missing
+value. On 20 exports of 785eb06d and 292 rows in 7 forms (measured), that release gave 148 rows more than one result. Of the other 144, two
+change: an unrelated list in place of a guessed parent is now refused as a list.
+
 ## Absent keys
 
 A key that all dicts of a call lack is either sparse or misspelled. It is accepted if training had missing values in that column.

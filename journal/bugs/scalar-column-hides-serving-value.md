@@ -9,7 +9,7 @@ differed by up to 0.26.
 **Cause:** Any value of `page` counted as a parent. Only a feature was exempt, and not in JSON lines.
 
 **Fix:** A scalar is no parent in any format. A null cannot tell its type, so training records `PARENT` for the
-columns in which it found a name with a serving value, and `is_flat_column` decides from that. For a flat column, only
+columns in which it found a name with a serving value, and `list_parent_paths` decides from that. For a flat column, only
 a value with an object is a parent. Deciding by the column's type or by other rows was rejected, because a row's
 prediction would depend on its request. Recording the scalar columns instead was rejected, because training does not
 see the unread columns of a data frame.
@@ -21,4 +21,4 @@ see the unread columns of a data frame.
 even if other rows have the key. `evaluate` keeps it missing in a file that has the key.
 
 **Still open:** Exports before feature version 6 record no parents. There, a null `page` hides the serving value
-unless the model reads `page` as a value. Such an export is the same for a struct and for a flat column of Parquet.
+unless the model reads `page` as a value, or the feature had no missing values. Such an export is the same for a struct and for a flat column of Parquet.

@@ -164,8 +164,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     object_paths: tuple[str, ...] = ()
     """Where training had maps, JSON or NaN, which Python objects do not tell from structs and
     nulls. Examples are `user.tags.MAP`, `user.JSON` and `prices.[].NaN`. A column that crosses or
-    expressions read can also have `LIST` and `MISSING`, and a nested name with a serving value has
-    its parents, as in `page.position.PARENT.page`. Earlier releases have `os.NULL` instead of
+    expressions read can also have `LIST` and `MISSING`, and `page.position.PARENT.page` names a
+    parent that matters for a serving value. Earlier releases have `os.NULL` instead of
     `null_words`. This and the next three fields come from the sample in a run's spec, and from all
     rows in its export."""
     json_keys: dict[str, tuple[str, ...]] = {}

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit.data.features.columns import list_parent_paths
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving.serving_input import iterate_input_batches
 from scatterfit.service.serving.inference_protocol import decode_request, describe_signature
 from tests.service.serving.logs import export_model, generate_rows
 
@@ -481,12 +482,26 @@ def test_flat_column_with_the_prefix_of_an_expression_input_is_no_member():
         np.testing.assert_array_equal(model.predict(rows), model.predict(train))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an object is its stored text")
 def test_object_as_a_string_does_not_depend_on_json_whitespace():
-    records = [{"label": index % 2, "items": [{"id": index % 2}]} for index in range(300)]
+    names = ["a b", 'a" b\\', "é/€ 😀", "<a>\n\x01", "\\u00e9 ", ""]
+    items = [{"id": index, name: [name, {"b": 1.5}, None]} for index, name in enumerate(names)]
+    records = [{"label": index % 7 == 0, "items": [items[index % 6]]} for index in range(300)]
     data = {"numeric": [], "categorical": ["x"], "derived": {"x": "concat(items[1], 'a')"}}
     model = export_model("model", data | {"train": write_records("rows.jsonl", records)})
-    np.testing.assert_array_equal(model.predict(records), model.predict("rows.jsonl"))
+    expected = model.predict(records)
+    assert len(set(expected)) == len(names)
+    np.testing.assert_array_equal(model.predict("rows.jsonl"), expected)
+    for separators, is_ascii in (((",", ":"), False), ((" ,\t", " : "), True)):
+        lines = [json.dumps(row, separators=separators, ensure_ascii=is_ascii) for row in records]
+        text = "\n".join(lines).replace("/", "\\/").replace("<", "\\u003C")
+        Path("rows.jsonl").write_text(text, "utf-8")
+        np.testing.assert_array_equal(model.predict("rows.jsonl"), expected)
+    config = model.description.data
+    config = replace(config, features=replace(config.features, version=5))
+    stored, compact = (
+        next(iterate_input_batches(rows, config)) for rows in ("rows.jsonl", records)
+    )
+    assert (stored.hashes != compact.hashes).all()  # An earlier export keeps the stored text.
 
 
 def nest_value(rng, keys, value):

@@ -5,6 +5,7 @@ import json
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -128,9 +129,25 @@ def test_kept_columns_have_one_type_in_all_parts(platform, model_directory):
     tables = (pq.read_table(f"{index}.parquet", columns=names) for index in range(2))
     expected = [row for table in tables for row in table.to_pylist()]
     assert pq.read_table("scores", columns=names).to_pylist() == expected
-    rows.assign(number="007").to_parquet("2.parquet")
+    rows.assign(number=[[7]] * 3000).to_parquet("2.parquet")
     with pytest.raises(InvalidInputError, match="different types"):
         scatterfit.score(model_directory, "?.*", "new", keep_columns=["number"], platform=platform)
+
+
+def test_kept_column_of_parquet_beside_text_has_strings(platform, model_directory):
+    rows = generate_rows(20).assign(flag=True, time=pd.Timestamp("2026-03-01 12:00", tz="UTC"))
+    table = pa.table(rows).append_column("ratio", pa.array([0.1, np.nan] * 10))
+    pq.write_table(table, "0.parquet")
+    rows.assign(id="007", ratio=0.5).to_csv("1.csv", index=False)
+    rows.assign(ratio=0.5).to_json("2.jsonl", orient="records", lines=True, date_format="iso")
+    names = ["id", "ratio", "flag", "time"]
+    result = scatterfit.score(model_directory, "?.*", "out", keep_columns=names, platform=platform)
+    assert result.state == "succeeded"
+    columns = pq.read_table("out").to_pydict()
+    assert columns["id"] == [*map(str, rows.id), *["007"] * 20, *map(str, rows.id)]
+    assert columns["ratio"] == ["0.1", "nan"] * 10 + ["0.5"] * 40
+    assert {text.lower() for text in columns["flag"]} == {"true"}
+    assert set(map(pd.Timestamp, columns["time"])) == {rows.time[0]}
 
 
 def test_malformed_row_leaves_no_complete_output(platform, model_directory):

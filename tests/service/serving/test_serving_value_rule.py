@@ -196,3 +196,37 @@ def test_each_name_has_its_own_parents(file_format):
             pages = [row.get("page") and {"rank": 0} for row in rows]
             expected = model.predict(resolve_columns(rows, layouts) | {"page": pages})
             np.testing.assert_array_equal(model.predict(source), expected, f"{form}: {rows}")
+
+
+@pytest.mark.parametrize("file_format", ["jsonl", "parquet"])
+@pytest.mark.parametrize("parents", [("page",), ("ctx", "page")])
+def test_null_that_flattening_leaves_of_an_object_is_no_null_parent(file_format, parents):
+    """`site` is nested in training and `id` is flat. The model does not read `url`."""
+    rng = random.Random(0)
+    prefix = ".".join(parents)
+    name = f"{prefix}.position"
+
+    def generate_record():
+        page = {"position": rng.randrange(3), "site": rng.choice("ab")}
+        members = nest_value(parents, rng.choice([page, page, None]))
+        return {"label": rng.randrange(2), f"{prefix}.id": 7} | members
+
+    records = [generate_record() for _ in range(200)]
+    pq.write_table(pa.Table.from_pylist(records), "train.parquet")
+    write_json_lines("train.jsonl", records)
+    data = {"numeric": [], "categorical": [name, f"{prefix}.site", f"{prefix}.id"]}
+    data |= {"train": f"train.{file_format}", "serving_values": {name: SERVING_VALUE}}
+    model = export_model("model", data)
+    pages = [{"site": "a"}, {"url": "a.com"}, None]
+    requests = [{f"{prefix}.id": 7} | nest_value(parents, page) for page in pages]
+    columns = {name: [1, 1, None], f"{prefix}.site": ["a", None, None], f"{prefix}.id": 7}
+    expected = model.predict(columns)
+    frame = pd.json_normalize(requests)
+    for indices in ([0, 1, 2], [0], [1], [2]):
+        part = frame.iloc[indices].reset_index(drop=True)
+        rows = json.loads(part.to_json(orient="records"))
+        sparse_rows = [row | {f"other_{index}": 1} for index, row in enumerate(rows)]
+        sources = [part, part.to_dict("records"), sparse_rows]
+        sources += [source for _, source, _ in iterate_forms(model, rows, pa.table(part).schema)]
+        for source in sources:
+            np.testing.assert_array_equal(model.predict(source), expected[indices], str(source))

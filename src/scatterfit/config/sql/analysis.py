@@ -107,9 +107,18 @@ def _format_condition(node: Node, is_negated: bool) -> str:
 def mask_conditions(sql: str, column_count: int) -> str:
     """Return a condition that is null if its value depends on an unknown column, or if it fails.
 
-    Column `column_count + i` says whether column i is unknown, and with it each operand of AND, OR
-    and NOT that reads it.
+    Column `column_count + i` says whether column i is unknown, and with it each operand of AND,
+    OR, NOT and CASE that reads it.
     """
+
+    def format_mask(node: Node) -> str:
+        masks = [f"c{column_count + index}" for index in sorted(_find_columns(node))]
+        return " OR ".join(masks) or "false"
+
+    def format_branch(condition: Node, result: Node) -> str:
+        sql = format_node(condition)
+        unknown = f"WHEN ({sql}) IS NULL AND ({format_mask(condition)}) THEN NULL"
+        return f"{unknown} WHEN {sql} THEN {format_node(result)}"
 
     def format_node(node: Node) -> str:
         operands = (f"({format_node(child)})" for child in list_children(node))
@@ -117,8 +126,11 @@ def mask_conditions(sql: str, column_count: int) -> str:
             return f"NOT {next(operands)}"
         if node["class"] == "CONJUNCTION":
             return (" AND " if node["type"] == "CONJUNCTION_AND" else " OR ").join(operands)
-        masks = [f"c{column_count + index}" for index in sorted(_find_columns(node))]
-        return f"if({' OR '.join(masks) or 'false'}, NULL, TRY(({format_tree(node)})::BOOLEAN))"
+        if node["class"] == "CASE" or get_function_name(node) == "if":
+            *branches, default = list_children(node)
+            clauses = " ".join(map(format_branch, branches[::2], branches[1::2]))
+            return f"CASE {clauses} ELSE {format_node(default)} END"
+        return f"if({format_mask(node)}, NULL, TRY(({format_tree(node)})::BOOLEAN))"
 
     return format_node(parse_tree(sql))
 

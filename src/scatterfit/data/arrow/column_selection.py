@@ -23,7 +23,13 @@ from scatterfit.data.arrow.maps import (
     is_map_type,
     look_up_key,
 )
-from scatterfit.data.features.columns import ends_with_map_key, get_features, list_parent_paths
+from scatterfit.data.features.columns import (
+    ends_with_map_key,
+    get_features,
+    list_flat_members,
+    list_parent_paths,
+    list_tracked_names,
+)
 from scatterfit.data.schema import (
     ColumnFinder,
     ColumnPath,
@@ -74,7 +80,14 @@ class ColumnSelector:
         members = find_flattened_members(names, config)
         self.flattened_members = {name: members[name] for name in members if name in self.sources}
         """By selected object that an expression reads, the flat columns of its members."""
-        self.member_indices = {names.index(key) for key in chain(*self.flattened_members.values())}
+        self.flat_siblings = {
+            name: list_flat_members(config, names[index], names)
+            for name, (index, field_name) in self._paths.items()
+            if field_name and name in get_serving_values(config) and list_parent_paths(config, name)
+        }
+        """By nested name with a serving value, the flat columns of its column's members."""
+        flat_names = chain(*self.flattened_members.values(), *self.flat_siblings.values())
+        self.member_indices = set(map(names.index, flat_names))
         indices = self.member_indices | {path.column_index for path in self._paths.values()}
         self.column_names = [names[index] for index in sorted(indices)]
         """The top-level columns that `select_columns` needs."""
@@ -92,7 +105,11 @@ class ColumnSelector:
                 path, is_complete = self._choose_reading(name, array, readings)
                 default = get_serving_values(self._config).get(name)
                 parents = self._mark_parents(name, source.field_name, path) if default else ()
+                is_flattened = np.zeros(len(array), np.bool_)
+                for key in self.flat_siblings.get(name, ()):
+                    is_flattened[find_flattened_rows(array, batch.column(key))] = True
                 array = self._extract_field(array, path, is_complete, default, parents)
+                array = _fill_rows(array, pa.array(is_flattened), default) if default else array
             arrays[name] = array
         return arrays
 
@@ -105,10 +122,11 @@ class ColumnSelector:
                 indices = find_flattened_rows(arrays[name], batch.column(member_name))
                 yield FlattenedRows(name, member_name, indices)
 
-    def iterate_served_paths(self, batch: pa.RecordBatch) -> Iterator[tuple[str, FieldPath]]:
-        """Yield each nested name of `data.serving_values` that `batch` has, with its keys."""
-        for name, (index, field_name) in self._paths.items():
-            if field_name is not None and name in self._config.serving_values:
+    def iterate_tracked_paths(self, batch: pa.RecordBatch) -> Iterator[tuple[str, FieldPath]]:
+        """Yield each of `list_tracked_names` that `batch` has inside a column, with its keys."""
+        for name in filter(self._paths.__contains__, list_tracked_names(self._config)):
+            index, field_name = self._paths[name]
+            if field_name is not None:
                 array = batch.column(self._names[index])
                 readings = list(self._iterate_readings(name, array.type, field_name))
                 path, is_complete = self._choose_reading(name, array, readings)

@@ -21,6 +21,10 @@ from scatterfit.data.schema import fold_name, get_serving_values, list_job_steps
 from scatterfit.errors import InvalidInputError
 
 
+class FlattenedRowsError(InvalidInputError):
+    """The job may select a row whose object is null beside a flat column with its member."""
+
+
 class FlattenedRows(NamedTuple):
     """The rows of a batch whose object `name` is null beside a value in `member_name`."""
 
@@ -117,8 +121,8 @@ def find_flattened_rows(objects: pa.Array, members: pa.Array) -> NDArray[np.int6
     return indices[np.flatnonzero(has_value)]
 
 
-def create_flattened_error(file_name: str, name: str, member_name: str) -> InvalidInputError:
-    return InvalidInputError(
+def create_flattened_error(file_name: str, name: str, member_name: str) -> FlattenedRowsError:
+    return FlattenedRowsError(
         f"{file_name}: an expression reads the objects of the column {name!r}, which is null "
         f"beside the flattened column {member_name!r}; pass the nested objects in {name!r}, or "
         "read both columns in one expression"

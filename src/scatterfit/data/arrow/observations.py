@@ -75,7 +75,7 @@ def observe_inputs(arrays: Arrays, features: FeatureSpec) -> Iterator[ObservedVa
 
 
 def observe_parents(paths: Iterable[tuple[str, Sequence[str]]]) -> Iterator[ObservedValues]:
-    """Yield the `object_paths` of names with a serving value, given the keys that lead to each."""
+    """Yield the `object_paths` of `list_tracked_names`, given the keys that lead to each."""
     for name, keys in paths:
         parents = map(fold_name, accumulate(keys[:-1], "{}.{}".format))
         yield ObservedValues(

@@ -1,7 +1,7 @@
 """The feature columns of a row."""
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, create_released_spec
 from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowOptions
-from scatterfit.data.schema import fold_name
+from scatterfit.data.schema import fold_name, list_source_names
 from scatterfit.errors import InvalidInputError
 
 LIST_PATH = "LIST"
@@ -20,7 +20,7 @@ JSON_OBJECT_PATH = "JSON.object"
 NESTED_ARRAY_PATH = "JSON.nested_array"
 """This follows such a column if one of its objects has an array of arrays."""
 PARENT_PATH = "PARENT"
-"""This is between a name with a serving value and each object from which training read it."""
+"""This is between each of `list_tracked_names` and each object from which training read it."""
 
 
 class ListColumnError(InvalidInputError):
@@ -64,6 +64,13 @@ def ends_with_map_key(config: DataConfig, name: str) -> bool:
     return is_object and features.version < 6
 
 
+def list_tracked_names(config: DataConfig) -> list[str]:
+    """Return the dotted names with a serving value, and those that may share a parent with one."""
+    prefixes = tuple(f"{name.partition('.')[0]}." for name in config.serving_values if "." in name)
+    names = list_source_names(config, has_label=True) if prefixes else ()
+    return [name for name in names if name.startswith(prefixes)]
+
+
 def list_parent_paths(config: DataConfig, name: str) -> set[str]:
     """Return the rest of `name` below each object from which training read that name.
 
@@ -86,6 +93,17 @@ def list_parent_paths(config: DataConfig, name: str) -> set[str]:
     is_dense = any(p.name == name and not p.missing_share for p in features.profiles)
     is_dense &= not is_list_column(features, name)
     return set(rests.values()) if value_names.isdisjoint(rests) and not is_dense else set()
+
+
+def list_flat_members(config: DataConfig, parent: str, keys: Iterable[str]) -> list[str]:
+    """Return the `keys` below `parent`, except for the names that training had as flat columns.
+
+    `pandas.json_normalize` leaves a null `parent` beside them, which hides no serving value.
+    """
+    members = [key for key in keys if fold_name(key).startswith(f"{fold_name(parent)}.")]
+    names = list_tracked_names(config) if members else ()
+    flat_names = {fold_name(name) for name in names if not list_parent_paths(config, name)}
+    return [key for key in members if fold_name(key) not in flat_names]
 
 
 def is_sparse_column(config: DataConfig, name: str) -> bool:

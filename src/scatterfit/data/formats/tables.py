@@ -44,7 +44,7 @@ from scatterfit.data.arrow.row_times import convert_times, drop_excluded_rows, r
 from scatterfit.data.arrow.segment_names import spell_segments
 from scatterfit.data.arrow.value_samples import sample_values
 from scatterfit.data.batches import concatenate_batches, select_rows
-from scatterfit.data.features.columns import get_features
+from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.features.spelling_codes import Codes
 from scatterfit.data.features.spellings import SpellingObserver
 from scatterfit.data.formats.frames.conversion import (
@@ -55,7 +55,12 @@ from scatterfit.data.formats.frames.conversion import (
 from scatterfit.data.formats.frames.lossy_types import check_lossy_types
 from scatterfit.data.formats.frames.readings import check_readings, has_readings
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
-from scatterfit.data.schema import ColumnFinder, list_job_steps, list_source_names
+from scatterfit.data.schema import (
+    ColumnFinder,
+    list_job_steps,
+    list_source_names,
+    list_time_sources,
+)
 from scatterfit.errors import InvalidInputError
 
 BATCH_VALUE_COUNT = 1 << 20
@@ -158,7 +163,7 @@ class TableConverter:
         if self._context.has_label:
             observed += observe_columns(batch, features, bool(self._evaluator), self._format)
             observed += observe_inputs(stored, features)
-            observed += observe_parents(self.selector.iterate_served_paths(batch))
+            observed += observe_parents(self.selector.iterate_tracked_paths(batch))
         offset = 0
         failures: list[RowFailure] = []
         selections = self._select_rows(batch, dict(stored), failures)
@@ -209,12 +214,30 @@ class TableConverter:
                 raise create_flattened_error(self._name, name, member_name)
 
     def _may_keep_rows(self, batch: pa.RecordBatch, indices: Indices, name: str) -> bool:
-        """Return whether the filter may keep one of the rows `indices` with another `name`."""
-        if name not in list_input_names(list_steps(self._config, (), has_filter=True)):
+        """Return whether the job may select one of the rows `indices` with another `name`."""
+        rows = _take_rows(batch, indices)
+        has_ranges = bool(self._context.columns.excluded_intervals)
+        decides_time = has_ranges and name in list_time_sources(self._config)
+        if has_ranges and not decides_time:
+            rows = _take_rows(rows, self._list_rows_in_ranges(rows))
+        is_read = name in list_input_names(list_steps(self._config, (), has_filter=True))
+        if not (len(rows) and (is_read or decides_time)):
             return False
-        arrays = [replace_views(array).take(indices) for array in batch.columns]
-        rows = pa.record_batch(arrays, batch.schema.names)
-        return None in self.list_filter_outcomes(rows, {name: np.ones(len(rows), np.bool_)})
+        outcomes = self.list_filter_outcomes(rows, {name: np.ones(len(rows), np.bool_)})
+        return (is_read and None in outcomes) or True in outcomes
+
+    def _list_rows_in_ranges(self, batch: pa.RecordBatch) -> Indices:
+        """Return the indices of the rows that the time ranges keep without the filter."""
+        assert self._evaluator is not None
+        steps = list_steps(self._config, [str(self._config.time)], has_filter=False)
+        evaluator = replace(self._evaluator, steps=steps, optional_names=())
+        arrays = self.selector.select_columns(batch)
+        try:
+            parts = list(evaluator.evaluate_rows(arrays, range(len(batch))))
+        except ExpressionError:  # The filter may drop the rows on which a derived time fails.
+            return np.arange(len(batch))
+        kept = [self._apply_time_ranges(part.arrays, part.row_indices)[1][:-1] for part in parts]
+        return np.concatenate([*kept, *(item.rows for part in parts for item in part.failures)])
 
     def list_filter_outcomes(
         self, batch: pa.RecordBatch, absences: Mapping[str, NDArray[np.bool_]]
@@ -319,6 +342,11 @@ class TableConverter:
         except ColumnTypeError as error:
             column = self.selector.describe_column(name)
             raise InvalidInputError(f"{self._name}: {column} {error}") from None
+
+
+def _take_rows(batch: pa.RecordBatch, indices: Indices) -> pa.RecordBatch:
+    arrays = [replace_views(array).take(indices) for array in batch.columns]
+    return pa.record_batch(arrays, batch.schema.names)
 
 
 def _list_replaced_kept_names(

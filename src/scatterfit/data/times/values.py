@@ -10,6 +10,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, create_column_fields
 from scatterfit.config.sql.program import list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
+from scatterfit.data.arrow.flattened_members import FlattenedRowsError
 from scatterfit.data.arrow.row_times import Times, convert_times
 from scatterfit.data.date_notations import parse_partition_time
 from scatterfit.data.expressions.typed_calls import call_with_types
@@ -58,7 +59,10 @@ class TimeReader:
             arrays = (batch.times for batch in cursor.read_rows(0, part.end))
             return np.concatenate([np.empty(0), *(times for times in arrays if times is not None)])
 
-        return call_with_types(read_part, self._config)
+        try:
+            return call_with_types(read_part, self._config)
+        except FlattenedRowsError:  # Only a reader with the time ranges can refuse those rows.
+            return call_with_types(read_part, replace(self._config, filter=None))
 
 
 def has_column(file: InputFile, name: str, config: DataConfig, source: FileSource) -> bool:
@@ -83,7 +87,10 @@ def has_time_column(files: Sequence[InputFile], config: DataConfig, source: File
     def test_file(file: InputFile) -> bool:
         if not (file.size and has_column(file, str(config.time), config, source)):
             return False
-        return len(reader.read_times(file, "instant", HEAD_SIZE)) > 0
+        try:
+            return len(reader.read_times(file, "instant", HEAD_SIZE)) > 0
+        except FlattenedRowsError:  # The job's filter may drop those rows.
+            return True
 
     return any(map_ahead(test_file, files, CONCURRENCY))
 

@@ -34,6 +34,7 @@ def create_schema(
         raise InvalidJobError(f"cannot keep {min(repeated_names)!r}: a prediction has that name")
     schemas = [pa.schema((name, pa.null()) for name in kept_names)]
     schemas += (pa.schema((f.name, _get_plain_type(f.type)) for f in s.schema) for s in samples)
+    schemas = _promote_to_strings(schemas)
     try:
         kept = pa.unify_schemas(schemas, promote_options="permissive")
     except pa.ArrowException as error:
@@ -101,6 +102,21 @@ def _get_plain_type(kind: pa.DataType) -> pa.DataType:
     return _PLAIN_TYPES.get(kind, kind)
 
 
+def _promote_to_strings(schemas: Sequence[pa.Schema]) -> list[pa.Schema]:
+    """Text files have no types, so a column that has strings in one file has them in all."""
+    string_types = (pa.string(), pa.list_(pa.string()))
+    kinds = {f.name: f.type for schema in schemas for f in schema if f.type in string_types}
+
+    def promote_field(field: pa.Field) -> pa.Field:
+        kind = kinds.get(field.name, field.type)
+        is_same_shape = is_list_type(kind) == is_list_type(field.type)
+        value_type = field.type.value_type if is_list_type(field.type) else field.type
+        is_plain = pa.types.is_primitive(value_type) or pa.types.is_decimal(value_type)
+        return field.with_type(kind) if is_same_shape and is_plain else field
+
+    return [pa.schema(map(promote_field, schema)) for schema in schemas]
+
+
 def _replace_null_type(kind: pa.DataType) -> pa.DataType:
     return pa.string() if pa.types.is_null(kind) else kind
 
@@ -133,6 +149,7 @@ def _cast_column(array: pa.Array, field: pa.Field) -> pa.Array:
         result = plain.cast(field.type)
         is_same = plain.type == field.type or plain.null_count == len(plain)
         is_same |= (plain.type, field.type) == (pa.float32(), pa.float64())  # NaN equals nothing.
+        is_same |= field.type == pa.string() and pa.types.is_floating(plain.type)
         if not (is_same or result.cast(plain.type).equals(plain)):
             raise pa.ArrowInvalid("that would change a value")
         result.validate(full=True)  # The parsers of text do not check UTF-8.

@@ -17,7 +17,12 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import replace_table_views
-from scatterfit.data.features.columns import JSON_OBJECT_PATH, NESTED_ARRAY_PATH, get_features
+from scatterfit.data.features.columns import (
+    JSON_OBJECT_PATH,
+    NESTED_ARRAY_PATH,
+    get_features,
+    list_flat_members,
+)
 from scatterfit.data.formats.frames.json_objects import (
     convert_map_entries,
     convert_pair_lists,
@@ -29,6 +34,7 @@ from scatterfit.data.formats.frames.members import (
     is_json_text,
     is_missing,
     is_pair_list,
+    replace_flattened_parent,
 )
 from scatterfit.data.formats.frames.object_columns import (
     JSON_TEXT,
@@ -117,12 +123,23 @@ def _convert_columns(
             continue  # A feature such as `ad` is no parent of the absent column `ad.size`.
         values = columns[key]
         if isinstance(values, list | tuple) or str(getattr(values, "dtype", "")) == "object":
+            is_served = path.field_name and name in get_serving_values(config)
+            if is_served and (flat_keys := list_flat_members(config, key, keys)):
+                rows = zip(*(_list_values(columns[flat]) for flat in flat_keys), strict=False)
+                values = list(map(replace_flattened_parent, _list_values(values), rows))
             members[key][name] = _convert_member(values, name, path.field_name, config, has_label)
     arrays: dict[str, pa.Array] = {}
     for key, values in columns.items():
         paths = select_paths(features.object_paths, key)
         arrays |= members[key] or {key: _convert_column(values, paths)}
     return arrays
+
+
+def _list_values(column: Any) -> Any:
+    """Return Python objects, with None for a null of Arrow or a masked value."""
+    if isinstance(column, pa.Array | pa.ChunkedArray):
+        return column.to_pylist()
+    return column.tolist() if np.ma.isMaskedArray(column) else column
 
 
 def _convert_member(

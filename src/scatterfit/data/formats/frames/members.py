@@ -1,7 +1,7 @@
 """Selects a nested column from Python objects. No row affects the member of another one."""
 
 import json
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -133,6 +133,12 @@ def is_missing(value: Any, is_nan_null: bool = True) -> bool:
     """Return whether `value` is None, or another notation of it in pandas or NumPy."""
     is_nan = is_nan_null and isinstance(value, float | np.floating) and value != value
     return bool(value is None or is_nan or type(value).__name__ in ("NAType", "NaTType"))
+
+
+def replace_flattened_parent(parent: Any, members: Iterable[Any]) -> Any:
+    """Return an empty object for a missing `parent` if one of its flat `members` has a value."""
+    values = (member for member in members if not isinstance(member, str | bytes) or member)
+    return {} if is_missing(parent) and not all(map(is_missing, values)) else parent
 
 
 def is_json_text(value: Any) -> bool:

@@ -9,7 +9,8 @@ import numpy as np
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names
-from scatterfit.data.features.columns import is_rarely_missing, is_sparse_column
+from scatterfit.data.features.columns import is_rarely_missing, is_sparse_column, list_flat_members
+from scatterfit.data.formats.frames.members import replace_flattened_parent
 from scatterfit.data.formats.frames.object_columns import TABLE_NAME, select_members
 from scatterfit.data.schema import (
     ColumnFinder,
@@ -69,7 +70,12 @@ def _transpose_rows(
         parents = [k for k in parents if k not in names or not all(map(_is_leaf, columns[k]))]
         has_several_keys = len(parents) + (name in columns) > 1
         if has_several_keys or (parents and name in defaults):  # A row may lack the parent.
-            members = select_members(rows, name, name, config, defaults.get(name), has_label)
+            objects = (
+                _replace_flattened_parents(rows, parents, columns, config)
+                if name in defaults
+                else rows
+            )
+            members = select_members(objects, name, name, config, defaults.get(name), has_label)
             columns[name] = [
                 row.get(name, member) for row, member in zip(rows, members, strict=True)
             ]
@@ -79,11 +85,26 @@ def _transpose_rows(
     return dict.fromkeys(other_keys, [None] * len(rows)) | columns or {"": [None] * len(rows)}
 
 
+def _replace_flattened_parents(
+    rows: Sequence[Any], parents: Iterable[str], keys: Collection[str], config: DataConfig
+) -> Sequence[Any]:
+    for parent in parents:
+        if flat_keys := list_flat_members(config, parent, keys):
+            rows = [
+                row | {parent: replace_flattened_parent(row[parent], map(row.get, flat_keys))}
+                if parent in row
+                else row
+                for row in rows
+            ]
+    return rows
+
+
 def _list_flattened_keys(keys: Sequence[Any], config: DataConfig) -> list[str]:
     """Return those of `keys` that may be flattened members, which `ColumnSelector` checks."""
     dotted_keys = [key for key in keys if isinstance(key, str) and "." in key]
-    names = list_input_names(list_job_steps(config, has_label=True)) if dotted_keys else ()
-    prefixes = tuple(f"{fold_name(name)}." for name in names)
+    names = list_input_names(list_job_steps(config, has_label=True)) if dotted_keys else []
+    parents = [name.partition(".")[0] for name in config.serving_values if "." in name]
+    prefixes = tuple(f"{fold_name(name)}." for name in (*names, *parents))
     return [key for key in dotted_keys if fold_name(key).startswith(prefixes)]
 
 

@@ -32,7 +32,7 @@ def iterate_flattened_records(
         if not arrays[name].null_count:
             continue
         is_null = arrays[name].is_null().to_numpy(zero_copy_only=False)
-        for key, starts in _find_flat_keys(text, name).items():
+        for key, starts in find_flat_keys(text, name).items():
             if name not in find_flattened_members([key], config):
                 continue
             rows = np.unique(bounds.searchsorted(starts, "right") - 1)
@@ -45,7 +45,7 @@ def iterate_flattened_records(
             yield FlattenedRows(name, key, np.array(indices, np.int64))
 
 
-def _find_flat_keys(text: memoryview, name: str) -> dict[str, list[int]]:
+def find_flat_keys(text: memoryview, name: str) -> dict[str, list[int]]:
     """Return the offsets of each key at any depth that starts with `name.` and has a value."""
     offsets = defaultdict(list)
     for prefix in {json.dumps(f"{name}.", ensure_ascii=flag)[:-1] for flag in (True, False)}:

@@ -40,12 +40,36 @@ Integers = NDArray[np.int64]
 PADDING = b"\n" + bytes(15)
 """What follows every `text`."""
 
-_LINE_FEED, _N, _U = b"\nnu"
+_LINE_FEED, _SPACE, _N, _U = b"\n nu"
 _SEPARATORS = tuple(b" \t\r\n,\x1e")
 _ESCAPED_BYTES = np.frombuffer(bytes.maketrans(b"bfnrt", b"\b\f\n\r\t"), np.uint8)
 _MULTIPLIER = uint64(0x9E3779B97F4A7C15)
 _PREFETCH_ROW_COUNT = 16
 _MAX_TOKEN_SIZE = len("-Infinity")
+
+
+@inline_kernel
+def _parse_escape(address: int) -> tuple[int, int]:
+    """Return the code point of the valid escape or surrogate pair at `address`, and its end."""
+    if load_byte(address + 1) != _U:
+        return int(np.int64(_ESCAPED_BYTES[load_byte(address + 1)])), address + 2
+    code = parse_code_unit(address + 2)
+    address += 6
+    is_escape = load_byte(address) == BACKSLASH and load_byte(address + 1) == _U
+    low = parse_code_unit(address + 2) if is_escape else 0
+    if code >> 10 == 0xD800 >> 10 and low >> 10 == 0xDC00 >> 10:
+        return 0x10000 + ((code & 0x3FF) << 10 | low & 0x3FF), address + 6
+    return code, address
+
+
+@inline_kernel
+def _store_code_point(code: int, target: int) -> int:
+    """Write `code` as UTF-8, and return the address after it."""
+    tail_size = (code >= 0x80) + (code >= 0x800) + (code >= 0x10000)
+    store_byte(target, code >> 6 * tail_size | (0xF80 >> tail_size if tail_size else 0))
+    for index in range(tail_size):
+        store_byte(target + tail_size - index, 0x80 | code >> 6 * index & 0x3F)
+    return target + 1 + tail_size
 
 
 @kernel
@@ -62,22 +86,30 @@ def _unescape_string(address: int, target: int) -> int:
         target += size
         if load_byte(address) == QUOTE:
             return target
-        if load_byte(address + 1) != _U:
-            code = int(np.int64(_ESCAPED_BYTES[load_byte(address + 1)]))
-            address += 2
+        code, address = _parse_escape(address)
+        target = _store_code_point(code, target)
+
+
+@kernel
+def _compact_object(address: int, end: int, target: int) -> int:
+    """Copy valid JSON without whitespace and optional escapes. Return the address after it."""
+    is_string = False
+    while address < end:
+        byte = load_byte(address)
+        if byte != BACKSLASH:
+            is_string ^= byte == QUOTE
+            store_byte(target, byte)
+            target += is_string or byte > _SPACE
+            address += 1
+            continue
+        code, following = _parse_escape(address)
+        if code < _SPACE or code in (QUOTE, BACKSLASH) or code >> 11 == 0xD800 >> 11:
+            copy_words(address, following - address, target)
+            target += following - address
         else:
-            code = parse_code_unit(address + 2)
-            address += 6
-            is_escape = load_byte(address) == BACKSLASH and load_byte(address + 1) == _U
-            low = parse_code_unit(address + 2) if is_escape else 0
-            if code >> 10 == 0xD800 >> 10 and low >> 10 == 0xDC00 >> 10:
-                code = 0x10000 + ((code & 0x3FF) << 10 | low & 0x3FF)
-                address += 6
-        tail_size = (code >= 0x80) + (code >= 0x800) + (code >= 0x10000)
-        store_byte(target, code >> 6 * tail_size | (0xF80 >> tail_size if tail_size else 0))
-        for index in range(tail_size):
-            store_byte(target + tail_size - index, 0x80 | code >> 6 * index & 0x3F)
-        target += 1 + tail_size
+            target = _store_code_point(code, target)
+        address = following
+    return target
 
 
 @inline_kernel_without_refcounts
@@ -276,9 +308,14 @@ def split_arrays(text: Bytes, values: Integers) -> tuple[Integers, Integers, NDA
 
 
 @kernel
-def copy_values(text: Bytes, values: Integers) -> tuple[Bytes, Integers, Bytes, bool, bool, bool]:
+def copy_values(
+    text: Bytes, values: Integers, is_compact: bool
+) -> tuple[Bytes, Integers, Bytes, bool, bool, bool]:
     """Return the Arrow buffers of the spans `values` as text, and whether any of them is not a
-    string, is an array, is an object. An absent member, `null` and `NaN` are null."""
+    string, is an array, is an object. An absent member, `null` and `NaN` are null.
+
+    With `is_compact`, an object has the text that `format_objects` gives to its dict.
+    """
     base = get_address(text)
     capacity = 8
     for span in values:
@@ -295,6 +332,9 @@ def copy_values(text: Bytes, values: Integers) -> tuple[Bytes, Integers, Bytes, 
         byte = load_byte(start) if span else _N
         if byte == QUOTE:
             target = _unescape_string(start, target)
+        elif byte == OPEN_BRACE and is_compact:
+            target = _compact_object(start, base + (span & 0xFFFFFFFF), target)
+            has_unquoted = has_objects = True
         elif byte | 32 != _N:
             size = base + (span & 0xFFFFFFFF) - start
             copy_words(start, size, target)

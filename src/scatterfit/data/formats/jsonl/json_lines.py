@@ -5,7 +5,7 @@ rows in its batch, and identifiers keep all their digits. journal/json-decoding.
 """
 
 import re
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -16,7 +16,9 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.data.arrow.observations import observe_parents
 from scatterfit.data.formats.delimited.parser import DecodedRows, TextParser, view_bytes
 from scatterfit.data.formats.jsonl import json_kernels
+from scatterfit.data.formats.jsonl.flattened_keys import find_flat_keys
 from scatterfit.data.formats.jsonl.json_kernels import PADDING, Bytes, Integers
+from scatterfit.data.formats.jsonl.json_syntax import QUOTE
 from scatterfit.data.formats.jsonl.key_presence import RenameDetector
 from scatterfit.data.formats.jsonl.nested_keys import observe_keys
 from scatterfit.data.malformed_rows import InvalidValueError, MalformedRowError, OverlongRowError
@@ -91,13 +93,16 @@ class JsonDecoder:
         rename_detector: RenameDetector | None = None,
         default_values: Mapping[str, str] | None = None,
         parent_paths: Mapping[str, Collection[str]] | None = None,
+        list_flat_members: Callable[[str, Iterable[str]], list[str]] = lambda parent, keys: [],
+        compacts_objects: bool = False,
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
 
         In `number_names`, an object or an array stays text, which makes only its row invalid.
-        `parent_paths` has the result of `list_parent_paths` for each of `data.serving_values`.
+        `parent_paths` has the result of `list_parent_paths` for each of `list_tracked_names`.
         """
         self._number_names = number_names
+        self._compacts_objects = compacts_objects
         self._lists_keys = lists_keys
         self._rename_detector = rename_detector
         self._parser = parser
@@ -107,6 +112,7 @@ class JsonDecoder:
         self._partition_names = list(find_partition_values(file_name, names))
         self._serving_names = self._defaults.keys() - self._partition_names
         self._parent_paths = parent_paths or {}
+        self._list_flat_members = list_flat_members
         self._input_names = set(input_types)
         self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
         self._absent_names = absent_names
@@ -146,7 +152,7 @@ class JsonDecoder:
         if parser and not json_kernels.hash_members(window, spans, parser.workspace, hashes, codes):
             raise InvalidValueError(0, "a member is not a valid scalar")
         members = dict(zip(keys, spans[:, :count], strict=True))
-        columns = self._decode_columns(window, members)
+        columns = self._decode_columns(window, members, offsets[:count])
         parents = self._tree.list_children(members) if self._lists_keys else ()
         observed = tuple(observe_keys(key, window, members[key]) for key in parents)
         observed += tuple(
@@ -164,9 +170,12 @@ class JsonDecoder:
         """Return for each of `watched_names` which records of the last batch lack it."""
         return self._absences
 
-    def _decode_columns(self, text: Bytes, members: Mapping[str, Integers]) -> dict[str, pa.Array]:
+    def _decode_columns(
+        self, text: Bytes, members: Mapping[str, Integers], offsets: Integers
+    ) -> dict[str, pa.Array]:
         self._unquoted_names = set(self._defaults)
-        columns, lacking = self._decode_members(text, members, self._tree, self._list_names)
+        spans = self._remove_flattened_parents(text, members, offsets)
+        columns, lacking = self._decode_members(text, spans, self._tree, self._list_names)
         for name, is_lacking in lacking.items():
             columns[name] = self._fill_default(columns[name], name, is_lacking)
         if self._rename_detector:
@@ -191,6 +200,23 @@ class JsonDecoder:
             if columns[name].null_count == len(columns[name]):
                 columns[name] = pa.nulls(len(columns[name]))
         return {name: array for name, array in columns.items() if name not in omitted_names}
+
+    def _remove_flattened_parents(
+        self, text: Bytes, members: Mapping[str, Integers], offsets: Integers
+    ) -> dict[str, Integers]:
+        """Omit each null parent of a serving value in whose record a flat member has a value."""
+        spans = dict(members)
+        names = [name for name in self._serving_names if self._parent_paths.get(name)]
+        for parent in {key for name in names for key in _list_parent_keys(name)}:
+            is_null = _find_nulls(text, members[parent])
+            keys = find_flat_keys(text.data, parent) if is_null.any() else ()
+            if flat_keys := self._list_flat_members(parent, keys):
+                records = np.where(is_null, offsets << 32 | len(text), 0)
+                for values in _scan_members(text, records, _KeyTree({}, flat_keys)).values():
+                    is_empty = (text[values >> 32] == QUOTE) & (text[(values >> 32) + 1] == QUOTE)
+                    has_value = (values != 0) & ~_find_nulls(text, values) & ~is_empty
+                    spans[parent] = np.where(has_value, 0, spans[parent])
+        return spans
 
     def _decode_members(
         self, text: Bytes, members: Mapping[str, Integers], tree: _KeyTree, list_names: set[str]
@@ -246,14 +272,15 @@ class JsonDecoder:
             columns[name] = _coalesce_arrays(columns[name], empty_lists)
         for name, is_lacking in lacking.items():
             if tree.paths[name] in self._parent_paths[name]:
-                is_null = (parents != 0) & np.isin(text[parents >> 32], _NULL_INITIALS)
-                is_lacking &= ~(is_array | is_null)
+                is_lacking &= ~(is_array | _find_nulls(text, parents))
             values = pa.nulls(len(parents), "large_string") if is_lacking.all() else columns[name]
             columns[name] = pc.if_else(is_lacking, None, values)
         return columns, lacking
 
     def _decode_values(self, text: Bytes, values: Integers, name: str) -> pa.Array:
-        *buffers, has_unquoted, has_arrays, has_objects = json_kernels.copy_values(text, values)
+        *buffers, has_unquoted, has_arrays, has_objects = json_kernels.copy_values(
+            text, values, self._compacts_objects
+        )
         if name in self._number_names:
             has_arrays = has_objects = False
         if has_objects and name not in self._input_names:
@@ -267,6 +294,11 @@ class JsonDecoder:
         if has_unquoted:
             self._unquoted_names.add(name)
         return pa.Array.from_buffers(pa.large_string(), len(values), [*map(pa.py_buffer, buffers)])
+
+
+def _find_nulls(text: Bytes, values: Integers) -> NDArray[np.bool_]:
+    """Return which of the spans `values` are null, and not absent."""
+    return np.asarray((values != 0) & np.isin(text[values >> 32], _NULL_INITIALS))
 
 
 def _scan_members(text: Bytes, objects: Integers, tree: _KeyTree) -> dict[str, Integers]:

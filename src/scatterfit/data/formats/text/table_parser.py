@@ -18,7 +18,12 @@ from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.flattened_members import list_object_names
 from scatterfit.data.arrow.usage import list_plain_names
 from scatterfit.data.batches import create_empty_batch
-from scatterfit.data.features.columns import get_features, list_parent_paths
+from scatterfit.data.features.columns import (
+    get_features,
+    list_flat_members,
+    list_parent_paths,
+    list_tracked_names,
+)
 from scatterfit.data.formats.delimited.parser import (
     DecodedRows,
     Parser,
@@ -220,13 +225,13 @@ def _create_stages(
         parser = _create_plain_parser(schema, columns, sources) or create_tokenizer(schema)
         indices = {key: names.index(key) for key in column_names}
         return _Stages(partial(_decode_delimited, parser, indices), column_names, get_converter)
-    types = (columns.declared_features or get_features(config)).column_types
+    features = columns.declared_features or get_features(config)
     input_names = list_input_names(list_job_steps(config, has_label))
     keys = list(dict.fromkeys(plain_names))
     decoder = JsonDecoder(
         name,
         column_names,
-        {key: types.get(key, "") for key in input_names},
+        {key: features.column_types.get(key, "") for key in input_names},
         schema.absent_keys,
         keys,
         _create_plain_parser(
@@ -240,7 +245,9 @@ def _create_stages(
         lists_keys=has_label,
         rename_detector=None if has_label else RenameDetector(name, config),
         default_values=find_default_values(name, column_names, config),
-        parent_paths={key: list_parent_paths(config, key) for key in config.serving_values},
+        parent_paths={key: list_parent_paths(config, key) for key in list_tracked_names(config)},
+        list_flat_members=partial(list_flat_members, config),
+        compacts_objects=features.version >= 6,
     )
     return _Stages(partial(_decode_json, decoder), column_names, get_converter)
 
