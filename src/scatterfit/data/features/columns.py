@@ -1,7 +1,7 @@
 """The feature columns of a row."""
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, create_released_spec
 from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowOptions
-from scatterfit.data.schema import fold_name
+from scatterfit.data.schema import fold_name, list_source_names
 from scatterfit.errors import InvalidInputError
 
 LIST_PATH = "LIST"
@@ -20,7 +20,7 @@ JSON_OBJECT_PATH = "JSON.object"
 NESTED_ARRAY_PATH = "JSON.nested_array"
 """This follows such a column if one of its objects has an array of arrays."""
 PARENT_PATH = "PARENT"
-"""This follows a column in whose objects training found a name that has a serving value."""
+"""This is between each of `list_tracked_names` and each object from which training read it."""
 
 
 class ListColumnError(InvalidInputError):
@@ -64,24 +64,46 @@ def ends_with_map_key(config: DataConfig, name: str) -> bool:
     return is_object and features.version < 6
 
 
-def is_flat_column(config: DataConfig, name: str) -> bool:
-    """Return whether training is known to have had no parent of `name`, which has a serving value.
+def list_tracked_names(config: DataConfig) -> list[str]:
+    """Return the dotted names with a serving value, and those that may share a parent with one."""
+    prefixes = tuple(f"{name.partition('.')[0]}." for name in config.serving_values if "." in name)
+    names = list_source_names(config, has_label=True) if prefixes else ()
+    return [name for name in names if name.startswith(prefixes)]
 
-    Only a value with an object is then a parent, and null is not.
+
+def list_parent_paths(config: DataConfig, name: str) -> set[str]:
+    """Return the rest of `name` below each object from which training read that name.
+
+    Only in such a parent does null, or a list, replace the serving value of `name`.
     """
     features = get_features(config)
-    prefixes = [name[:index] for index, character in enumerate(name) if character == "."]
     paths = features.object_paths
+    rests = {name[:index]: name[index + 1 :] for index, text in enumerate(name) if text == "."}
     if features.version >= 6:
-        return not any(f"{fold_name(prefix)}.{PARENT_PATH}" in paths for prefix in prefixes)
-    # Earlier versions record no parents, but a column whose values the model reads is none.
+        prefix = f"{fold_name(name)}.{PARENT_PATH}."
+        return {rest for key, rest in rests.items() if prefix + fold_name(key) in paths}
+    # Earlier releases record no parents. A column whose values the model reads is none, and a
+    # feature without missing values had no null one.
     value_names = {*config.list_feature_columns()}.difference(config.derived)
     value_names.update(
         key
         for key, kind in features.column_types.items()
         if not re.search(r"STRUCT\(|MAP\(", kind) and f"{fold_name(key)}.JSON" not in paths
     )
-    return not value_names.isdisjoint(prefixes)
+    is_dense = any(p.name == name and not p.missing_share for p in features.profiles)
+    is_dense &= not is_list_column(features, name)
+    return set(rests.values()) if value_names.isdisjoint(rests) and not is_dense else set()
+
+
+def list_flat_members(config: DataConfig, parent: str, keys: Iterable[str]) -> list[str]:
+    """Return the `keys` below `parent`, except for the names that training had as flat columns.
+
+    `pandas.json_normalize` leaves a null `parent` beside them, which hides no serving value.
+    """
+    members = [key for key in keys if fold_name(key).startswith(f"{fold_name(parent)}.")]
+    names = list_tracked_names(config) if members else ()
+    flat_names = {fold_name(name) for name in names if not list_parent_paths(config, name)}
+    return [key for key in members if fold_name(key) not in flat_names]
 
 
 def is_sparse_column(config: DataConfig, name: str) -> bool:
