@@ -125,3 +125,13 @@ def _detect_text_type(array: pa.Array, is_quoted: bool) -> str:
                 continue
             return name
     return "VARCHAR"
+
+
+def convert_structure(structure: str) -> list[str]:
+    """Return the struct type of a result of `detect_structure`, if it has one."""
+    literal = structure.replace('"UBIGINT"', '"BIGINT"').replace("'", "''")
+    try:
+        name = run_query(f"from_json('{{}}', '{literal}')", [], 1).type_name
+    except duckdb.Error:
+        return []
+    return [name.replace(NULL_TYPE, "VARCHAR")] if name and name.startswith("STRUCT") else []

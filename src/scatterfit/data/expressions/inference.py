@@ -11,7 +11,6 @@ from collections.abc import Callable, Collection, Mapping
 from functools import reduce
 from itertools import islice, product
 
-import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
@@ -34,13 +33,14 @@ from scatterfit.data.expressions.detection import (
     NULL_TYPE,
     TEXT_ORIGINS,
     Origin,
+    convert_structure,
     detect_implied_type,
     detect_structure,
     detect_type,
     flatten_strings,
 )
 from scatterfit.data.expressions.evaluation import EvaluatedRows, Evaluator
-from scatterfit.data.expressions.queries import run_query, unify_types
+from scatterfit.data.expressions.queries import unify_types
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.schema import list_job_steps
 from scatterfit.errors import InvalidInputError
@@ -380,7 +380,7 @@ def _list_candidates(
         names += [name + suffix for name in _ALTERNATIVE_TYPES]
         names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
         names += ["DOUBLE"] * (type_name == "VARCHAR")
-        names += [name + suffix for name in _convert_structure(structure)] if structure else []
+        names += [name + suffix for name in convert_structure(structure)] if structure else []
     # Reading these strings as numbers changes them.
     pattern = r"^(\+\d+|0\d+|\d+\.\d*|-?\d{19,})$"
     is_verbatim = any(pc.match_substring_regex(texts, pattern).true_count for texts in strings)
@@ -391,16 +391,6 @@ def _list_candidates(
         InputType(name, is_text, is_verbatim and name.startswith("VARCHAR"), implied_name)
         for name in dict.fromkeys(names)
     ]
-
-
-def _convert_structure(structure: str) -> list[str]:
-    """Return the struct type of a result of `detect_structure`, if it has one."""
-    literal = structure.replace('"UBIGINT"', '"BIGINT"').replace("'", "''")
-    try:
-        name = run_query(f"from_json('{{}}', '{literal}')", [], 1).type_name
-    except duckdb.Error:
-        return []
-    return [name.replace(NULL_TYPE, "VARCHAR")] if name and name.startswith("STRUCT") else []
 
 
 def _detect_structures(failures: list[ExpressionError]) -> dict[str, str]:
