@@ -5,8 +5,9 @@ family, or is refused if a value would change. The engine's cast then narrows it
 """
 
 import json
+import re
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import duckdb
 import numpy as np
@@ -68,13 +69,28 @@ class InvalidValuesError(ColumnTypeError):
         return f"{value!r:.60} is not {self._expected}"
 
 
+class Placeholder(NamedTuple):
+    """Replaces each struct member that cannot become a string, unless `sql` has its name."""
+
+    text: str | None
+    sql: str
+
+    def replaces_member(self, name: str) -> bool:
+        return not re.search(rf"(?<!\w){re.escape(name)}(?!\w)", self.sql, re.IGNORECASE)
+
+
 def resolve_column_type(column_type: str) -> InputType:
     """Return the SQL type of a `ColumnType`."""
     name, bracket, _ = column_type.partition("[")
     return InputType(_SQL_TYPE_NAMES[name] + "[]" * bool(bracket), True, name == "verbatim")
 
 
-def convert_column(array: pa.Array, input_type: InputType, is_exact: bool = True) -> TypedArray:
+def convert_column(
+    array: pa.Array,
+    input_type: InputType,
+    is_exact: bool = True,
+    placeholder: Placeholder | None = None,
+) -> TypedArray:
     """Return `array` as an argument of the type `input_type`, or raise `ColumnTypeError`.
 
     Without `is_exact`, as before feature version 4, the engine's lenient casts apply to decimals,
@@ -83,7 +99,7 @@ def convert_column(array: pa.Array, input_type: InputType, is_exact: bool = True
     is_version_2 = input_type.is_version_2
     input_type = resolve_column_type(input_type.name) if is_version_2 else input_type
     try:
-        converter = _Converter(input_type, is_version_2, is_exact)
+        converter = _Converter(input_type, is_version_2, is_exact, placeholder)
         converted = converter.convert(array, parse_type(input_type.name))
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
         raise ColumnTypeError(str(error)[:200]) from None
@@ -109,7 +125,14 @@ def get_value_type(array: pa.Array) -> pa.DataType:
 
 
 class _Converter:
-    def __init__(self, input_type: InputType, is_version_2: bool, is_exact: bool) -> None:
+    def __init__(
+        self,
+        input_type: InputType,
+        is_version_2: bool,
+        is_exact: bool,
+        placeholder: Placeholder | None,
+    ) -> None:
+        self._placeholder = placeholder
         self._input_type = input_type
         self._is_version_2 = is_version_2
         self._is_exact = is_exact
@@ -194,8 +217,17 @@ class _Converter:
             names = (field.name.casefold() for field in array.type)
             stored = dict(zip(names, array.flatten(), strict=True))
             fields = [stored.get(name.casefold(), pa.nulls(len(array))) for name in children]
-        converted = list(map(self._convert_child, fields, children.values()))
+        converted = list(map(self._convert_member, children, fields, children.values()))
         return pa.StructArray.from_arrays(converted, list(children), mask=mask)
+
+    def _convert_member(self, name: str, array: pa.Array, target: DuckDBPyType) -> pa.Array:
+        try:
+            return self._convert_child(array, target)
+        except (ColumnTypeError, pa.ArrowInvalid):
+            placeholder = self._placeholder
+            if not (placeholder and target.id == "varchar" and placeholder.replaces_member(name)):
+                raise
+            return pa.repeat(pa.scalar(placeholder.text, pa.large_string()), len(array))
 
     def _convert_child(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
         """DuckDB 2.0 computes `list_has_any` and others wrongly on a nested dictionary."""

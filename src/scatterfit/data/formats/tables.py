@@ -207,11 +207,16 @@ class TableConverter:
         for name, member_name, indices in flattened_rows:
             if not len(indices):
                 continue
-            selections = self._select_rows(batch, self.selector.select_columns(batch), [])
-            kept = [rows[:-1] for _, rows in starmap(self._apply_time_ranges, selections)]
-            is_kept = np.isin(indices, np.concatenate(kept)).any()
+            is_kept = np.isin(indices, self.list_selected_rows(batch)).any()
             if is_kept or self._may_keep_rows(batch, indices, name):
                 raise create_flattened_error(self._name, name, member_name)
+
+    def list_selected_rows(self, batch: pa.RecordBatch) -> Indices:
+        """Return the indices of the rows that the filter and the time ranges keep."""
+        selections = self._select_rows(batch, self.selector.select_columns(batch), [])
+        return np.concatenate(
+            [rows[:-1] for _, rows in starmap(self._apply_time_ranges, selections)]
+        )
 
     def _may_keep_rows(self, batch: pa.RecordBatch, indices: Indices, name: str) -> bool:
         """Return whether the job may select one of the rows `indices` with another `name`."""

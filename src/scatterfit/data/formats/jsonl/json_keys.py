@@ -11,10 +11,13 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.core.rows import Columns
+from scatterfit.data.features.columns import get_features
+from scatterfit.data.formats.frames.object_columns import resolve_object_paths
 from scatterfit.data.json_paths import add_paths, list_paths
 from scatterfit.data.schema import (
     Schema,
     find_partition_values,
+    fold_name,
     format_names,
     is_optional,
     list_job_steps,
@@ -53,7 +56,15 @@ def find_absent_keys(
     absent_names = sorted(
         key for key in expected_names - has_content.keys() if not key.startswith(empty_parents)
     )
-    missing_names = [key for key in absent_names if not is_optional(key, config)]
+    missing_names = [
+        key
+        for key in absent_names
+        if not is_optional(key, config)
+        # A map may lack any key.
+        and not any(
+            key.removesuffix(f".{path}") in has_content for path in list_map_paths(config, key)
+        )
+    ]
     if missing_names:
         raise InvalidInputError(
             f"{name}: no row in the first {len(head)} bytes has the key "
@@ -61,6 +72,18 @@ def find_absent_keys(
             "the key is rare, or only some files have it, list it in data.optional_columns"
         )
     return tuple(absent_names)
+
+
+def list_map_paths(config: DataConfig, name: str) -> set[str]:
+    """Return the rest of `name` below each map of training, unless it is a field of the entries."""
+    features = get_features(config)
+    return {
+        path
+        for path in resolve_object_paths(features, name)[1]
+        if path.lower() not in ("key", "value")
+        # The array of a list of maps has no entries.
+        and f"{fold_name(name.removesuffix(f'.{path}'))}.[].MAP" not in features.object_paths
+    }
 
 
 def add_usual_keys(schema: Schema, head: bytes, name: str, config: DataConfig) -> Schema:

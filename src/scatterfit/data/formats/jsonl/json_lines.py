@@ -95,14 +95,24 @@ class JsonDecoder:
         parent_paths: Mapping[str, Collection[str]] | None = None,
         list_flat_members: Callable[[str, Iterable[str]], list[str]] = lambda parent, keys: [],
         compacts_objects: bool = False,
+        map_paths: Mapping[str, Collection[str]] | None = None,
+        scalar_names: Collection[str] = (),
+        list_selected_rows: Callable[[dict[str, pa.Array]], Integers] | None = None,
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
 
         In `number_names`, an object or an array stays text, which makes only its row invalid.
-        `parent_paths` has the result of `list_parent_paths` for each of `list_tracked_names`.
+        `parent_paths` has the result of `list_parent_paths` for each of `list_tracked_names`, and
+        `map_paths` that of `list_map_paths`. Only in the rows of `list_selected_rows` does an
+        object refuse its column, and an array make lists of one of `scalar_names`.
         """
         self._number_names = number_names
         self._compacts_objects = compacts_objects
+        self._map_paths = map_paths or {}
+        self._scalar_names = set(scalar_names).difference(input_types)
+        self._list_selected_rows = list_selected_rows
+        self._object_names: set[str] = set()
+        """The columns of the current batch that have an object which no expression reads."""
         self._lists_keys = lists_keys
         self._rename_detector = rename_detector
         self._parser = parser
@@ -152,7 +162,7 @@ class JsonDecoder:
         if parser and not json_kernels.hash_members(window, spans, parser.workspace, hashes, codes):
             raise InvalidValueError(0, "a member is not a valid scalar")
         members = dict(zip(keys, spans[:, :count], strict=True))
-        columns = self._decode_columns(window, members, offsets[:count])
+        columns = self._decode_selected_rows(window, members, offsets[:count])
         parents = self._tree.list_children(members) if self._lists_keys else ()
         observed = tuple(observe_keys(key, window, members[key]) for key in parents)
         observed += tuple(
@@ -170,10 +180,33 @@ class JsonDecoder:
         """Return for each of `watched_names` which records of the last batch lack it."""
         return self._absences
 
+    def _decode_selected_rows(
+        self, text: Bytes, members: Mapping[str, Integers], offsets: Integers
+    ) -> dict[str, pa.Array]:
+        """A column with unexpected objects or arrays is null in the rows that the job excludes."""
+        columns = self._decode_columns(text, members, offsets)
+        list_names = {name for name in columns if pa.types.is_large_list(columns[name].type)}
+        names = self._object_names | (list_names & self._scalar_names)
+        if names and self._list_selected_rows:
+            absences = self._absences
+            is_selected = np.isin(np.arange(len(offsets)), self._list_selected_rows(columns))
+            spans = {key: np.where(is_selected, members[key], 0) for key in members}
+            selected = self._decode_columns(text, spans, offsets)
+            columns = {name: columns[name] for name in columns if name not in names}
+            columns |= {name: selected[name] for name in selected if name in names}
+            self._absences = absences
+        if name := min(self._object_names, default=None):
+            raise InvalidInputError(
+                f"{self._file_name}: column {name!r} has a JSON object, expected a value or an "
+                f"array of values; name one of its members, as in '{name}.id'"
+            )
+        return columns
+
     def _decode_columns(
         self, text: Bytes, members: Mapping[str, Integers], offsets: Integers
     ) -> dict[str, pa.Array]:
         self._unquoted_names = set(self._defaults)
+        self._object_names = set()
         spans = self._remove_flattened_parents(text, members, offsets)
         columns, lacking = self._decode_members(text, spans, self._tree, self._list_names)
         for name, is_lacking in lacking.items():
@@ -258,7 +291,12 @@ class JsonDecoder:
         PHP writes an empty object as `[]`, so that alone is a list only in `list_names`.
         """
         offsets, elements, is_array = json_kernels.split_arrays(text, parents)
-        if has_elements := np.diff(offsets)[is_array].any():
+        entries = self._scan_maps(text, parents, tree) if is_array.any() else None
+        has_elements = np.diff(offsets)[is_array].any()
+        if entries is not None:
+            columns, lacking = self._decode_members(text, entries, tree, list_names)
+            is_array[:] = False
+        elif has_elements:
             columns, lacking = self._decode_parents(text, elements, tree, set())
             for name, is_lacking in lacking.items():
                 columns[name] = self._fill_default(columns[name], name, is_lacking)
@@ -267,7 +305,9 @@ class JsonDecoder:
         else:
             members = _scan_members(text, parents, tree)
             columns, lacking = self._decode_members(text, members, tree, list_names)
-        for name in () if has_elements else list_names.intersection(columns):
+        for name in (
+            list_names.intersection(columns) if entries is None and not has_elements else ()
+        ):
             empty_lists = _create_lists(offsets, pa.nulls(len(elements), "large_string"), is_array)
             columns[name] = _coalesce_arrays(columns[name], empty_lists)
         for name, is_lacking in lacking.items():
@@ -275,7 +315,32 @@ class JsonDecoder:
                 is_lacking &= ~(is_array | _find_nulls(text, parents))
             values = pa.nulls(len(parents), "large_string") if is_lacking.all() else columns[name]
             columns[name] = pc.if_else(is_lacking, None, values)
+        fields = {name: path for name, path in tree.paths.items() if path in ("key", "value")}
+        if entries is not None and fields:  # These are fields of the entries, and no keys.
+            field_columns, masks = self._decode_parents(text, parents, _KeyTree(fields), list_names)
+            return columns | field_columns, lacking | masks
         return columns, lacking
+
+    def _scan_maps(
+        self, text: Bytes, parents: Integers, tree: _KeyTree
+    ) -> dict[str, Integers] | None:
+        """Like `_scan_members`, if training had maps and each array is a list of their entries."""
+        if not any(path in self._map_paths.get(name, ()) for name, path in tree.paths.items()):
+            return None
+        offsets, elements, is_array = json_kernels.split_arrays(text, parents)
+        rows = np.repeat(np.arange(len(parents)), np.diff(offsets))
+        entries = _scan_members(text, elements[is_array[rows]], _KeyTree({}, ["key", "value"]))
+        if not entries["key"].all():
+            return None
+        buffers = json_kernels.copy_values(text, entries["key"], False)[:3]
+        keys = pa.Array.from_buffers(
+            pa.large_string(), len(entries["key"]), [*map(pa.py_buffer, buffers)]
+        )
+        members = _scan_members(text, parents, tree)
+        for key, spans in members.items():
+            indices = np.flatnonzero(pc.equal(keys, key).fill_null(False))
+            spans[rows[is_array[rows]][indices]] = entries["value"][indices]
+        return members
 
     def _decode_values(self, text: Bytes, values: Integers, name: str) -> pa.Array:
         *buffers, has_unquoted, has_arrays, has_objects = json_kernels.copy_values(
@@ -284,10 +349,7 @@ class JsonDecoder:
         if name in self._number_names:
             has_arrays = has_objects = False
         if has_objects and name not in self._input_names:
-            raise InvalidInputError(
-                f"{self._file_name}: column {name!r} has a JSON object, expected a value or an "
-                f"array of values; name one of its members, as in '{name}.id'"
-            )
+            self._object_names.add(name)
         if has_arrays:
             offsets, elements, is_array = json_kernels.split_arrays(text, values)
             return _create_lists(offsets, self._decode_values(text, elements, name), is_array)

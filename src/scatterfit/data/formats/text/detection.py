@@ -37,6 +37,7 @@ _JSON_OBJECT = re.compile(rb'[\s\x1e]*\{\s*["}]')
 _QUOTED_VALUE = re.compile(rb'(?<![\w\x80-\xff])"[^"]*+(?:""[^"]*+)*+"?')
 """A quote after a letter or digit, as in `55"`, opens no value."""
 _NUMBER = re.compile(r"-?[0-9.]+")
+_UNNAMED_HEADER = re.compile(b'""\r?\n')
 _BLANK_LINES = re.compile(b"(?:\xef\xbb\xbf)?(?:[,;|\t\r\n]*[\r\n](?=[^\r\n])|[\r\n]*)")
 """Includes the rows of only delimiters that precede another row."""
 
@@ -74,13 +75,16 @@ def detect_schema(text: bytes, name: str, config: DataConfig, is_prediction: boo
     first_line = text[start : start + MAX_ROW_SIZE + 1].partition(b"\n")[0]
     # The columns of JSON lines are those of the job, of which the label is the first.
     json_schema = Schema("jsonl", label=None if is_prediction else 0)
-    if not first_line:
+    # pandas writes only the quoted name of its index for a frame without columns.
+    header_size = len(text) if _UNNAMED_HEADER.fullmatch(text, start) else 0
+    if not first_line or (header_size and not config.column_names):
         # Without rows, any format fits. Criteo text has only the plain columns.
         plain_names = {*config.label_columns, *config.list_field_names()}
         is_plain = config.has_only_plain_columns and plain_names.issuperset(
             list_source_names(config, has_label=True)
         )
-        return _create_headerless_schema(config, True) if is_plain else json_schema
+        schema = _create_headerless_schema(config, True) if is_plain else json_schema
+        return replace(schema, header_size=header_size)
     if declared_format == "parquet":
         raise InvalidInputError(f"{name}: not a Parquet file, but data.format is 'parquet'")
     if declared_format == "jsonl" or _is_json(text[start : start + 2 * MAX_ROW_SIZE], config):

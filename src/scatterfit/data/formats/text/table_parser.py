@@ -34,6 +34,7 @@ from scatterfit.data.formats.jsonl.flattened_keys import iterate_flattened_recor
 from scatterfit.data.formats.jsonl.json_keys import (
     MAX_RARE_SHARE,
     has_new_key,
+    list_map_paths,
     list_watched_time_keys,
     list_weight_keys,
 )
@@ -228,6 +229,14 @@ def _create_stages(
     features = columns.declared_features or get_features(config)
     input_names = list_input_names(list_job_steps(config, has_label))
     keys = list(dict.fromkeys(plain_names))
+
+    def list_selected_rows(arrays: dict[str, pa.Array]) -> NDArray[np.int64]:
+        converter = get_converter(frozenset(column_names).difference(arrays))
+        return converter.list_selected_rows(pa.record_batch(arrays))
+
+    scalar_names = {
+        name for field in features.scalar_fields for name in field.members or [field.name]
+    }
     decoder = JsonDecoder(
         name,
         column_names,
@@ -248,6 +257,9 @@ def _create_stages(
         parent_paths={key: list_parent_paths(config, key) for key in list_tracked_names(config)},
         list_flat_members=partial(list_flat_members, config),
         compacts_objects=features.version >= 6,
+        map_paths={key: list_map_paths(config, key) for key in column_names if "." in key},
+        scalar_names=scalar_names if has_label and config.filter else (),
+        list_selected_rows=list_selected_rows if has_label else None,
     )
     return _Stages(partial(_decode_json, decoder), column_names, get_converter)
 

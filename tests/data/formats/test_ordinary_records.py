@@ -1,0 +1,117 @@
+"""Values that a job does not read, and other notations of those that it reads, refuse nothing."""
+
+import json
+from datetime import datetime
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import scatterfit
+from scatterfit.errors import InvalidInputError
+from tests.service.serving.logs import export_model, generate_rows
+
+
+def write_json_lines(records, path="rows.jsonl"):
+    Path(path).write_text("".join(json.dumps(record, default=str) + "\n" for record in records))
+    return path
+
+
+def train_model(source, names, **keys):
+    return export_model("model", {"train": source, "numeric": [], "categorical": names} | keys)
+
+
+@pytest.mark.parametrize("keys", [{}, {"filter": "ad > 1"}])
+@pytest.mark.parametrize("line_end", ["\n", "\r\n"])
+def test_csv_file_of_a_frame_without_columns_is_empty(keys, line_end):
+    generate_rows(300).to_csv("1.csv")
+    expected = train_model("1.csv", ["ad"], **keys).predict("1.csv")
+    for path in ("0.csv", "2.csv"):
+        pd.DataFrame([]).to_csv(path, lineterminator=line_end)
+    model = train_model("?.csv", ["ad"], **keys)
+    np.testing.assert_allclose(model.predict("?.csv"), expected, rtol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("expression", "is_refused"),
+    [
+        ("items[1].id", False),
+        ("list_sum(list_transform(items, lambda item: item.id))", False),
+        ("ad['id'] >= 2", False),
+        ("concat(ad.id, items[1].id, coalesce(items[1].time LIKE '%:00', false))", True),
+        ("concat(items[1].id, to_json(items[1]))", True),
+    ],
+)
+def test_unread_member_of_a_json_object_may_have_another_type(expression, is_refused):
+    items = [{"id": index % 4, "time": datetime(2026, 3, 1)} for index in range(300)]
+    records = [{"label": item["id"] % 2, "items": [item], "ad": item} for item in items]
+    model = train_model(write_json_lines(records), ["x"], derived={"x": expression})
+    expected = model.predict("rows.jsonl")
+    assert len(set(expected)) > 1
+    table = pa.Table.from_pylist(records)
+    pq.write_table(table, "rows.parquet")
+    for source in (table, pl.from_arrow(table), "rows.parquet"):
+        if is_refused:
+            with pytest.raises(InvalidInputError, match="it has the type timestamp"):
+                model.predict(source)
+        else:
+            np.testing.assert_array_equal(model.predict(source), expected)
+
+
+@pytest.mark.parametrize("names", [[], ["params.key"]])
+@pytest.mark.parametrize("keys", [{}, {"serving_values": {"params.slot.id": 1}}])
+def test_list_of_entries_is_a_map_in_json_lines_too(names, keys):
+    def create_entries(index):
+        values = {"ad": {"id": index % 3}, "slot": {"id": index % 4}, "a.b": {"id": index % 2}}
+        values = values | {"slot": None} if index % 7 == 0 else values
+        entries = [{"key": key, "value": value} for key, value in values.items()]
+        return entries[: index % 5] if index % 11 else None
+
+    records = [{"label": index % 3 % 2, "params": create_entries(index)} for index in range(300)]
+    pq.write_table(pa.Table.from_pylist(records), "rows.parquet")
+    names = ["params.ad.id", "params.slot.id", "params.a.b.id", *names]
+    model = train_model("rows.parquet", names, **keys)
+    expected = model.predict("rows.parquet")
+    assert len(set(expected)) > 20
+    np.testing.assert_array_equal(model.predict(write_json_lines(records)), expected)
+    for index, record in enumerate(records[:15]):
+        assert model.predict(write_json_lines([record])) == expected[index]
+
+
+LIST_INPUT = pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="types are inferred before the filter applies"
+)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("data.position", {"x": 3}),
+        ("data.position", [{"x": 3}]),
+        ("data.position", [3, 5]),
+        ("position", {"x": 3}),
+        ("position", [3, 5]),
+        ("slot", {"x": 3}),
+        pytest.param("slot", [3, 5], marks=LIST_INPUT),
+    ],
+)
+def test_events_that_the_filter_drops_may_have_any_value(name, value):
+    def create_records(value):
+        for index in range(300):
+            event, position = ("view", index % 4) if index % 5 else ("click", value)
+            members = {"position": position}
+            yield {"event": event, "label": index % 4 // 3, "data": members} | members
+
+    keys = {"derived": {"slot": "data.position % 3"}, "filter": "event = 'view'"}
+    requests = list(create_records(None))
+    expected = train_model(write_json_lines(requests), [name], **keys).predict(requests)
+    model = train_model(write_json_lines(create_records(value)), [name], **keys)
+    np.testing.assert_allclose(model.predict(requests), expected, rtol=1e-5)
+    assert scatterfit.evaluate(model, "rows.jsonl").row_count == 240
+    if name != "slot" and value != [3, 5]:
+        with pytest.raises(InvalidInputError, match="has a JSON object"):
+            train_model("rows.jsonl", [name], filter="event <> 'purchase'")
