@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 from pyarrow import parquet
 
+from scatterfit.config.times import MICROSECONDS_PER_DAY
 from scatterfit.errors import InvalidJobError
 from tests.nightly.idle_nights import IdlePlatform, commit_rows, draw_times, run_night, write_rows
 from tests.nightly.test_chain import submit_night
@@ -56,6 +57,19 @@ def test_late_row_with_the_time_of_a_deleted_row_is_trained():
     rows.to_parquet("logs/part")
     night = run_night(platform, 2, **RANGE)
     assert min(DAYS[0]) in night.trained | night.evaluated
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="a rewrite has the same counts")
+def test_expiry_of_an_old_file_with_a_wrong_clock_needs_no_key():
+    platform = IdlePlatform()
+    time = max(DAYS[0])
+    write_rows("logs/old", {time - 20 * MICROSECONDS_PER_DAY, time + 1})
+    write_rows("logs/part", DAYS[0])
+    run_night(platform, 1, **RANGE)
+    Path("logs/old").unlink()
+    write_rows("logs/new", DAYS[1] | {time + 2})
+    night = run_night(platform, 2, **RANGE)
+    assert night.trained | night.evaluated == DAYS[1] | {time + 2}
 
 
 @pytest.fixture

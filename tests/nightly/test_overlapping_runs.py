@@ -7,11 +7,20 @@ import pytest
 
 import scatterfit
 from scatterfit.nightly.overlapping_runs import list_overlap_failures
+from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.retention import delete_expired_runs
 from scatterfit.nightly.verdicts import open_registry
 from scatterfit.service.connection import Connection
-from tests.nightly.idle_nights import IdlePlatform, draw_times, finish_run, run_night, write_rows
+from tests.nightly.idle_nights import (
+    IdlePlatform,
+    commit_rows,
+    draw_times,
+    finish_run,
+    run_night,
+    write_rows,
+)
 from tests.nightly.test_chain import RANGE, submit_night
+from tests.nightly.test_promotion import compare_stored_metrics
 from tests.nightly.test_stream_chains import BOTH_LABELS, train_night, write_streams
 from tests.nightly.test_stream_chains import create_job as create_stream_job
 from tests.platforms.test_toy_platform import ToyPlatform
@@ -74,6 +83,32 @@ def test_run_is_refused_if_a_correction_has_replaced_its_base(warm_start):
     with pytest.raises(AssertionError, match="has replaced that base"):
         asyncio.run(finish_run(following))
     assert run_night(platform, 6, **RANGE).base_run_id == corrected.spec.run_id
+
+
+@pytest.mark.parametrize(
+    ("filters", "removed_count", "is_promoted"),
+    [
+        (["ts < '{date}'"] * 2, 0, True),
+        (["ts < '{date}'"] * 2, 1, False),
+        (["user % 7 = 0", "user % 7 > 0"], 0, False),
+    ],
+)
+def test_later_night_is_promoted_if_a_rewrite_has_only_added_rows(
+    filters, removed_count, is_promoted
+):
+    platform = IdlePlatform()
+    days = [draw_times(day, 3000) for day in range(6)]
+    for day, times in enumerate(days):
+        write_rows(f"logs/{day}", times)
+    run_night(platform, 4, **RANGE)
+    first = submit_night(platform, 5, **RANGE, filter=filters[0])
+    asyncio.run(commit_rows(first))
+    write_rows("logs/4", {*sorted(days[4])[removed_count:], max(days[4]) + 1})
+    second = submit_night(platform, 6, **RANGE, filter=filters[1])
+    assert asyncio.run(promote_run(first, compare_stored_metrics, 0.0)).is_promoted
+    asyncio.run(commit_rows(second))
+    failures = asyncio.run(promote_run(second, compare_stored_metrics, 0.0)).failures
+    assert ["rows that this run lacks" in text for text in failures] == [True] * (not is_promoted)
 
 
 def test_retention_keeps_the_base_of_the_second_of_two_concurrent_nights():
