@@ -67,9 +67,9 @@ def test_expiry_of_an_old_file_with_a_wrong_clock_needs_no_key():
     write_rows("logs/part", DAYS[0])
     run_night(platform, 1, **RANGE)
     Path("logs/old").unlink()
-    write_rows("logs/new", DAYS[1] | {time + 2})
+    write_rows("logs/new", DAYS[1] | {time - 1})
     night = run_night(platform, 2, **RANGE)
-    assert night.trained | night.evaluated == DAYS[1] | {time + 2}
+    assert night.trained | night.evaluated == DAYS[1] | {time - 1}
 
 
 @pytest.fixture

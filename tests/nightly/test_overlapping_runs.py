@@ -90,7 +90,7 @@ def test_run_is_refused_if_a_correction_has_replaced_its_base(warm_start):
     [
         (["ts < '{date}'"] * 2, 0, True),
         (["ts < '{date}'"] * 2, 1, False),
-        (["user % 7 = 0", "user % 7 > 0"], 0, False),
+        (["user % 7 < 5", "user % 7 > 0"], 0, False),
     ],
 )
 def test_later_night_is_promoted_if_a_rewrite_has_only_added_rows(
