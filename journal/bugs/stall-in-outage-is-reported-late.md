@@ -14,5 +14,7 @@ the time of a later commit. The store's clock replaces the estimate once it is r
 authors was rejected, because a wrong clock and a brief outage would then end a healthy run's client. So a client that attaches to a
 running run while no write succeeds still counts from then.
 
+With both fixes, the 1,000 histories from seed 67000000 have no violation (simulated).
+
 **Test:** `test_a_delayed_client_that_cannot_write_the_clock_reports_on_time` in `tests/simulation/test_limits.py`, and the seed in
 `tests/simulation/test_combined_histories.py`.

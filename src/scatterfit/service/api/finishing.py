@@ -31,6 +31,8 @@ from scatterfit.service.status import (
 
 OUTAGE_EXIT_MARGIN_SECONDS = 22.0
 """How long after the stall timeout a client awaits its workers. The stall is due after 30 s."""
+MIN_EXIT_TIMEOUT_SECONDS = 3.0
+"""After a recorded stall, whose last progress may be much later than the last version."""
 OUTAGE_BILL_TIMEOUT_SECONDS = 3.0
 """The bill may come from the store, whose outage must not delay the report of a stall."""
 SPEC_TIMEOUT_SECONDS = 2.0
@@ -67,9 +69,12 @@ async def finish_run(
         )
         run.client = connection.client
         if result.state == "stalled" and not result.is_version_lower_bound:
-            with suppress(StoreError):
-                fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
-                result = await add_platform_failures(run, result, fleet)
+            min_deadline = get_monotonic_time() + MIN_EXIT_TIMEOUT_SECONDS
+            deadline = max(min_deadline, stall_time + OUTAGE_EXIT_MARGIN_SECONDS)
+            with suppress(StoreError, TimeoutError):
+                async with asyncio.timeout_at(deadline):
+                    fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
+                    result = await add_platform_failures(run, result, fleet)
         on_progress(result)
         exits = scope.start(wait_for_workers(connection.platform, run, deadline))
         if result.state == "succeeded" and run.spec.job.registry is not None:

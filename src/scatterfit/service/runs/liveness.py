@@ -24,7 +24,11 @@ async def wait_for_workers(platform: Platform, run: Run, deadline: float = math.
     """Wait for the invocations of a run that has ended, so that its bill is complete."""
     deadline = min(deadline, get_monotonic_time() + EXIT_TIMEOUT_SECONDS)
     while get_monotonic_time() < deadline:
-        fleet = await platform.fetch_fleet_report(run.spec.run_id)
+        try:
+            async with asyncio.timeout_at(deadline):
+                fleet = await platform.fetch_fleet_report(run.spec.run_id)
+        except TimeoutError:
+            return
         if fleet is None or not fleet.invocation_count:
             await _wait_for_unknown_workers(run, fleet)
             return
