@@ -46,3 +46,17 @@ each, on a loaded machine). They covered `fm`, `linear` and `deepfm` with both u
 which the second was a warm start with another shard count, their gates and `score`. `dcn` on 1,000 columns of random labels failed
 as diverged. The peak was up to 14% above the prediction. In an earlier run, `fm` on 1,000 columns peaked at 881 MB with 832 MB planned, and finished after
 11 invocations instead of 6.
+
+The benchmark now has a schedule submit the second night in a function, and draws `torch` modules (`benchmarks/sized_module.py`).
+Eleven jobs of 30 million parameters finished both nights, their gates and `score` without a failed invocation (measured, one run each):
+
+| Seeds | Type | Values a night | Widest input |
+| --- | --- | --- | --- |
+| 13, 93 | `torch` | 10 million | 41 columns, lists of 1,000 ids |
+| 38, 53, 73, 118 | `torch` | 4 million | 1,000 columns, lists of 1,000 ids |
+| 9, 19 | `dcn` | 10 and 4 million | 1,000 columns, or lists of 1,000 ids |
+| 20, 11, 17 | `fm`, and `deepfm` and `linear` with working sets | 4 million | 1,000 columns, lists of 1,000 ids |
+
+The gate refused many of these models, because a few thousand rows teach them nothing. The first night's peak was up to 19% above the
+prediction. A `torch` module of 100 million parameters (seed 33) peaked at 2,729 of 3,008 MB, 20% above it, and was stopped in its
+second night for lack of disk space. Every module declared its `model.parameter_count`.

@@ -6,11 +6,15 @@
 after 35 s, but the command exited after 142 s (measured).
 
 **Cause:** After a recorded stall, the client asked the platform for its failures and for the exits of the workers without a deadline.
+With only that fixed, the exit still took 141 s: the interpreter joined the executor thread that made six attempts to send the restart's event.
 
 **Fix:** Both end 22 s after the stall timeout, as in a store outage, or else 3 s after the stall. A request in flight is abandoned.
+Events are sent by daemon threads. The command now exits after 45 s (measured).
 
 **Cost:** The bill that a stalled `train` prints can lack the last seconds of a worker that exits later.
 
-**Still open:** `status` and `cancel` wait for the timeouts of a frozen emulator, which took `status` 106 s. Their results are right.
+**Limit:** `status` and `cancel` still wait for the timeouts of a frozen emulator, which took `status` 106 s. A short timeout was not
+tried, because a loaded emulator would then lose its bill.
 
-**Test:** `test_platform_that_stops_answering_does_not_delay_a_stall` in `tests/service/runs/test_worker_exits.py`
+**Test:** `test_platform_that_stops_answering_does_not_delay_a_stall` and `test_unanswered_event_does_not_delay_the_exit_of_its_process`
+in `tests/service/runs/test_worker_exits.py`

@@ -4,7 +4,6 @@ import asyncio
 import threading
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from importlib import import_module
 from random import SystemRandom
@@ -19,6 +18,7 @@ from scatterfit.config.platform import (
     get_function_name,
     is_loopback_endpoint,
 )
+from scatterfit.core.concurrency import run_in_daemon_thread
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.failures import QUOTA_FAILURE, Failure, create_invocation_failure
@@ -74,7 +74,7 @@ class LambdaLauncher:
         self._store_config = store
         self._function = function
         self._credentials = credentials
-        self._invoke_executor = ThreadPoolExecutor(CONCURRENCY)
+        self._event_semaphore = asyncio.Semaphore(CONCURRENCY)
         self._clients: dict[bool, Any] = {}
         self._client_lock = threading.Lock()
 
@@ -113,8 +113,8 @@ class LambdaLauncher:
     async def send_event(self, event: object, memory_mb: int, lifetime_seconds: int) -> None:
         """Invoke the function with these limits asynchronously, or raise `FunctionError`."""
         name = get_function_name(self._function, memory_mb, lifetime_seconds)
-        loop = asyncio.get_running_loop()
-        await loop.run_in_executor(self._invoke_executor, self._send_event, name, event)
+        async with self._event_semaphore:
+            await run_in_daemon_thread(self._send_event, name, event)
 
     def _create_event(self, invocation: Invocation) -> Event:
         return Event(

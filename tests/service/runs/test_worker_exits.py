@@ -1,6 +1,8 @@
 """A client waits for the reports of workers that its platform cannot see."""
 
 import asyncio
+import subprocess
+import sys
 from types import SimpleNamespace
 
 import pytest
@@ -64,3 +66,23 @@ def test_platform_that_stops_answering_does_not_delay_a_stall(answered_count, mo
     loop.run_until(task.done, 600)
     assert task.result().state == "stalled"
     assert loop.now <= timeout_seconds + 30
+
+
+def test_unanswered_event_does_not_delay_the_exit_of_its_process():
+    script = """
+import asyncio, threading
+from scatterfit.config.platform import FunctionConfig, StoreConfig
+from scatterfit.fleet.invoker import LambdaLauncher
+
+launcher = LambdaLauncher(StoreConfig(buckets=("bucket",)), FunctionConfig())
+is_sent = threading.Event()
+launcher._send_event = lambda *_: (is_sent.set(), threading.Event().wait())
+
+async def abandon_event():
+    request = asyncio.create_task(launcher.send_event({}, 1024, 900))
+    await asyncio.to_thread(is_sent.wait)
+    request.cancel()
+
+asyncio.run(abandon_event())
+"""
+    assert subprocess.run([sys.executable, "-c", script], timeout=60).returncode == 0
