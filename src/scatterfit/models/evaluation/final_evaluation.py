@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import chain, groupby
+from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -31,15 +33,19 @@ from scatterfit.errors import InvalidInputError
 from scatterfit.models.evaluation.head_evaluation import HeadEvaluator, HeadScores
 from scatterfit.models.evaluation.logit_sums import sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics
+from scatterfit.models.evaluation.unlabeled_holdout import HoldoutMarker, LabelIndices
+from scatterfit.models.interface.composite import get_intercept_learner
 
 
-class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True):
+class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     holdout_sums: bytes
     holdout_row_count: int
     train_overlap_sample: EncodedSample
     holdout_overlap_sample: EncodedSample
     profile: InputProfile
     heads: list[HeadScores]
+    early_sums: list[tuple[LabelIndices, bytes]] = []
+    """The holdout rows that `holdout_sums` omits, by the labels whose start they may precede."""
 
 
 class FinalEvaluation(NamedTuple):
@@ -71,30 +77,43 @@ class Evaluator:
         holdout_row_count = 0
         profiles: list[InputProfile] = []
 
-        def select_holdout(item: SetAsideRows | RowBatch) -> RowBatch | None:
+        has_marks = self.plan and self.plan.has_version_7_evaluation
+        has_marks = has_marks and get_intercept_learner(replica)
+        marker = HoldoutMarker(len(self.data.label_names) if has_marks else 0)
+
+        def select_holdout(
+            item: SetAsideRows | RowBatch,
+        ) -> Iterable[tuple[LabelIndices, RowBatch]]:
             if isinstance(item, SetAsideRows):
                 train_sample.add_encoded(item.overlap_sample)
                 profiles.append(item.profile)
                 samples[item.round_index] = item.samples
                 probes.update(enumerate(item.probes))
-                return item.holdout
+                return marker.split_holdout(item)
             holdout_sample.add_rows(item, features)
-            return item
+            return [((), item)]
 
-        def iterate_holdout() -> Iterator[RowBatch]:
+        def iterate_holdout() -> Iterator[tuple[LabelIndices, RowBatch]]:
             nonlocal holdout_row_count
-            for batch in filter(None, map(select_holdout, rows)):
+            for indices, batch in chain.from_iterable(map(select_holdout, rows)):
                 holdout_row_count += batch.row_count
-                yield batch
+                yield indices, batch
 
-        holdout_sums = replica.evaluate_shard(assign_segments(iterate_holdout(), features.segments))
+        def evaluate_batches(batches: Iterable[RowBatch]) -> bytes:
+            return bytes(replica.evaluate_shard(assign_segments(batches, features.segments)))
+
+        sums = {
+            indices: evaluate_batches(map(itemgetter(1), parts))
+            for indices, parts in groupby(iterate_holdout(), itemgetter(0))
+        }
         evaluation = ShardEvaluation(
-            bytes(holdout_sums),
+            sums.pop((), None) or evaluate_batches(()),
             holdout_row_count,
             train_sample.encode_sample(),
             holdout_sample.encode_sample(),
             merge_profiles(profiles),
             [head.score_shard(replica, samples, probes) for head in self._list_heads()],
+            list(sums.items()),
         )
         return msgspec.msgpack.encode(evaluation)
 
@@ -105,11 +124,17 @@ class Evaluator:
         profile = finish_profile(counts, ProfiledRun(self.data, self.training, self.history))
         holdout_row_count = sum(shard.holdout_row_count for shard in shards)
         columns = get_features(self.data).segments
-        sums, segment_sums = detach_segment_sums([shard.holdout_sums for shard in shards], columns)
+        head_sums = [
+            detach_segment_sums(_select_holdout_sums(shards, index, head), columns)
+            for index, head in enumerate(self._list_heads())
+        ]
         first, *further_heads = (
             head.combine_shards(model, [shard.heads[index] for shard in shards], sums, counts)
-            for index, head in enumerate(self._list_heads())
+            for index, (head, (sums, _)) in enumerate(
+                zip(self._list_heads(), head_sums, strict=True)
+            )
         )
+        _, segment_sums = head_sums[0]
         if self.data.holdout_fraction and not holdout_row_count:
             raise InvalidInputError("data.holdout_fraction selects no row: raise it")
         row_count = sum_first_epoch(self.history, self.training).row_count
@@ -147,3 +172,13 @@ class Evaluator:
             train_sample.add_encoded(shard.train_overlap_sample)
             holdout_sample.add_encoded(shard.holdout_overlap_sample)
         check_overlap(train_sample, holdout_sample, size_ratio)
+
+
+def _select_holdout_sums(
+    shards: Sequence[ShardEvaluation], label_index: int, head: HeadEvaluator
+) -> list[bytes]:
+    """If the label starts late, leave out the earlier rows, as the fit of its intercept does."""
+    early_sums = [item for shard in shards for item in shard.early_sums]
+    if early_sums and head.has_late_label([shard.heads[label_index] for shard in shards]):
+        early_sums = [(indices, sums) for indices, sums in early_sums if label_index not in indices]
+    return [shard.holdout_sums for shard in shards] + [sums for _, sums in early_sums]

@@ -100,6 +100,12 @@ class HeadEvaluator:
             scored_probes,
         )
 
+    def has_late_label(self, shards: Sequence[HeadScores]) -> bool:
+        """Return whether the first half of the input or more has no positive row."""
+        scored_rows = join_rounds([shard.scored_rows for shard in shards], self._training)
+        rows = np.frombuffer(scored_rows, SCORED_ROW)
+        return len(rows) > 0 and count_unlabeled_rows(rows, self._totals.positive_count) > 0
+
     def combine_shards(
         self,
         model: Model,
