@@ -7,7 +7,6 @@ import pytest
 import scatterfit
 from scatterfit.core.rows import InputSummary, RowBatch, RowOverlap
 from scatterfit.data.inspection.row_overlap import measure_overlap
-from scatterfit.errors import ModelError
 from scatterfit.models.families.deepfm.merge_rule import _derive_collinearities
 from tests.models import known_truth
 
@@ -115,7 +114,6 @@ def test_deepfm_learns_a_label_that_starts_late(start_fraction, shard_count):
     assert measure_share(rows, logits, labels, shard_count=shard_count) > 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=ModelError, reason="the last rounds overshoot the step")
 def test_second_label_that_starts_in_the_last_tenth_does_not_diverge():
     rows, logits, labels = generate_strong_signal(ROW_COUNT, [2000, 50, 5], -3)
     is_converted = (rows.index % 5 == 0) & (rows.index >= 0.9 * len(logits))
@@ -123,16 +121,37 @@ def test_second_label_that_starts_in_the_last_tenth_does_not_diverge():
     data = {"train": train, "categorical": list(rows), "label": ["clicked", "converted"]}
     training = {"shard_count": 32, "tune": False}
     job = {"data": data, "model": {"type": "deepfm"}, "training": training}
-    assert scatterfit.train_reference(job).state == "succeeded"
+    scatterfit.train_reference(job, "model")
+    predictions = scatterfit.load_model("model").predict(rows, label="converted")
+    rates = 1 / 5 / (1 + np.exp(-logits))
+    assert known_truth.measure_gain_share(predictions, np.log(rates / (1 - rates))) > 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the holdout has unlabeled rows")
-def test_holdout_fraction_of_a_label_that_starts_late_is_calibrated():
+@pytest.mark.parametrize(
+    "training", [{}, {"round_count": 1}, {"shard_count": 8}, {"epoch_count": 2}], ids=str
+)
+def test_holdout_fraction_of_a_label_that_starts_late_is_calibrated(training):
     rows, logits, labels = generate_strong_signal(40_000, [200, 50, 5], -3)
     train = rows.assign(label=labels & (rows.index >= 0.6 * len(logits)))
     data = {"train": train, "categorical": list(rows), "holdout_fraction": 0.1}
-    result = scatterfit.train_reference({"data": data, "training": {"tune": False}})
+    data["segments"] = ["field_2"]
+    result = scatterfit.train_reference({"data": data, "training": {"tune": False} | training})
     assert result.metrics.calibration == pytest.approx(1, abs=0.25)
+    row_count = sum(segment.row_count for segment in result.segment_metrics)
+    assert row_count == pytest.approx(0.1 * 0.4 * len(rows), rel=0.1)
+
+
+def test_holdout_fraction_omits_earlier_rows_only_for_the_label_that_starts_late():
+    rows, logits, labels = generate_strong_signal(40_000, [200, 50, 5], -3)
+    train = rows.assign(clicked=labels, converted=labels & (rows.index >= 0.6 * len(logits)))
+    data = {"train": train, "categorical": list(rows), "label": ["clicked", "converted"]}
+    data |= {"holdout_fraction": 0.1, "segments": ["field_2"]}
+    job = {"data": data, "model": {"type": "deepfm"}}
+    result = scatterfit.train_reference(job | {"training": {"shard_count": 2, "tune": False}})
+    calibrations = [label.metrics.calibration for label in result.labels.values()]
+    assert calibrations == pytest.approx([1, 1], abs=0.25)
+    row_count = sum(segment.row_count for segment in result.segment_metrics)
+    assert row_count == pytest.approx(0.1 * len(rows), rel=0.1)
 
 
 def test_later_epochs_of_deepfm_are_stable_under_a_weekly_cycle():
