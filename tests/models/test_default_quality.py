@@ -6,6 +6,8 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError
+from tests.models import known_truth
+from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.submission.test_repeated_features import NAMES, label_rows, measure_gain
 
 
@@ -17,9 +19,6 @@ def generate_rows(row_count, value_count, seed, effect):
     return pd.DataFrame(values, columns=NAMES).assign(label=labels)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the divergence guard scores training rows"
-)
 def test_model_of_random_labels_is_not_worse_than_a_constant():
     train, holdout = generate_rows(3000, 100, 0, 0), generate_rows(50_000, 100, 1, 0)
     assert measure_gain(train, holdout) > -0.002
@@ -108,3 +107,65 @@ def test_independent_holdout_of_aggregated_rows_is_accepted_without_a_row_id():
     counts = rows[:30_000].value_counts().reset_index().sample(frac=1, random_state=0)
     keys = {"tune": False, "categorical": ["user"], "weight": "count", "weight_kind": "count"}
     assert measure_gain(counts, rows[30_000:].assign(count=1), **keys) > 0
+
+
+def generate_weak_signal(row_count, field_count, deviation):
+    """Return the features, the true logits and the labels of `row_count` and 5,000 more rows."""
+    random = np.random.default_rng(0)
+    rows = known_truth.generate_table(random, row_count + 5000, [100] * field_count, 0)
+    logits = deviation * known_truth.sum_effects(random, rows.to_numpy().T[:10]) - 2.3
+    return rows, logits, known_truth.draw_labels(random, logits)
+
+
+@pytest.mark.parametrize(
+    ("model_type", "row_count", "field_count", "training"),
+    [
+        ("fm", 5000, 100, {"shard_count": 8}),
+        ("linear", 5000, 100, {}),
+        ("deepfm", 5000, 100, {}),
+        ("fm", 5000, 30, {"epoch_count": 8}),
+        ("fm", 50_000, 500, {}),
+    ],
+    ids=str,
+)
+def test_noise_fields_do_not_give_a_model_worse_than_a_constant(
+    model_type, row_count, field_count, training
+):
+    """The trials of the last case have only a part of the rows."""
+    rows, logits, labels = generate_weak_signal(row_count, field_count, 0.3)
+    data = {"train": rows.assign(label=labels)[:row_count], "categorical": list(rows)}
+    job = {"data": data, "model": {"type": model_type}, "training": training}
+    scatterfit.train_reference(job, "model")
+    predictions = scatterfit.load_model("model").predict(rows[row_count:])
+    min_share = -0.25 if row_count < 50_000 else -1  # The possible gain is 1.2% of the loss.
+    assert known_truth.measure_gain_share(predictions, logits[row_count:]) > min_share
+
+
+@pytest.mark.parametrize("layout", ["independent", "changing rate", "sessions"])
+def test_small_input_with_a_signal_keeps_the_default_rates(layout):
+    rows, logits, _ = generate_weak_signal(5000, 10, 1.0)
+    random = np.random.default_rng(1)
+    if layout == "changing rate":
+        logits = logits + 1.5 * (rows.index // 1000 % 2)
+    if layout == "sessions":  # No later block has the ids that decide the labels.
+        rows["field_0"] = rows.index // 50
+        logits = random.normal(-1, 2, 200)[rows.field_0]
+    train = rows.assign(label=known_truth.draw_labels(random, logits))
+    data = {"train": train, "categorical": list(rows), "shuffle": False}
+    assert scatterfit.train_reference({"data": data}).tuned is None
+
+
+def test_warm_start_does_not_inherit_reduced_rates():
+    def create_job(seed, **training):
+        data = {"train": generate_rows(3000, 100, seed, 0), "categorical": NAMES}
+        return {"data": data, "training": training}
+
+    platform = ToyPlatform()
+    base = scatterfit.train(create_job(0), platform=platform)
+    job = create_job(1) | {"warm_start_run": base.run_id}
+    results = (
+        scatterfit.train_reference(job, platform=platform),
+        scatterfit.train_reference(create_job(1, tune=False)),
+    )
+    rate, default_rate = (r.settings["training"]["linear_learning_rate"] for r in results)
+    assert base.tuned.linear_learning_rate < rate == default_rate

@@ -82,6 +82,8 @@ class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
     """Limits the default epochs of counts, also in a warm start, if more have overfitted them."""
     heads: tuple[TunedHead, ...] = ()
     """One per label, if there are several. Each preceding value is then the largest of these."""
+    unreduced: "TunedSettings | None" = None
+    """What a warm start inherits, if the rates were reduced for rows with too little signal."""
 
     @property
     def has_different_heads(self) -> bool:

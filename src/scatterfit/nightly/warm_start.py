@@ -135,11 +135,12 @@ def order_fields_like_base(job: Job, base: Job) -> Job:
 def inherit_tuned_settings(job: Job, base: Job) -> Job:
     """Give `job` the learning rates and the crosses that tuning chose for `base`, if it can.
 
-    The epoch count was validated only for a model that starts from scratch.
+    The epoch count and reduced rates were validated only for a model that starts from scratch.
     """
     tuned = base.training.tuned
     if tuned is None or not job.training.tune:
         return job
+    tuned = tuned.unreduced or tuned
     spellings = {fold_name(name): name for name in job.data.list_field_names()}
     crosses = tuple(
         tuple(spellings[fold_name(name)] for name in cross)

@@ -28,9 +28,10 @@ class TableLearner:
         self._log = create_undo_log(self._table, shape)
         self._row_index = 0
 
-    def train_block(self, rows: RowBatch) -> None:
-        train_batch(self._table, self._shape, rows, self._settings, self._row_index, self._log)
+    def train_block(self, rows: RowBatch) -> Statistics:
+        row_index = self._row_index
         self._row_index += rows.row_count
+        return train_batch(self._table, self._shape, rows, self._settings, row_index, self._log)
 
     def compute_logits(self, rows: RowBatch) -> Floats:
         return compute_logits(self._table, self._shape, float(self._settings.bias), rows)
@@ -45,12 +46,13 @@ class RoundLearner:
         self._state: SliceState | None = None
         self._history: list[Statistics] = []
 
-    def train_block(self, rows: RowBatch) -> None:
+    def train_block(self, rows: RowBatch) -> Statistics:
         contribution = self._replica.train_shard([rows], 0, self._history)
         self._history.append(contribution.statistics)
         sections = contribution.sections
         self._state, delta = self._model.merge_slice(0, self._state, sections, self._history)
         self._replica.apply_delta(0, delta)
+        return contribution.statistics
 
     def compute_logits(self, rows: RowBatch) -> Floats:
         learner = get_intercept_learner(self._replica)

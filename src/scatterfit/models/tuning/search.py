@@ -15,7 +15,7 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.tuning.crosses import MAX_CROSS_COUNT, propose_crosses
-from scatterfit.models.tuning.trials import BLOCK_COUNT, Candidate, Cross, Trials
+from scatterfit.models.tuning.trials import BLOCK_COUNT, Candidate, Cross, Gain, Trials
 
 MIN_STANDARD_ERROR_COUNT = 2.5
 MIN_RATE_SHARE = 0.002
@@ -38,6 +38,12 @@ class SearchSpace(NamedTuple):
     is_sharded: bool
     """Shards converge more slowly than a trial, so they take epochs for any gain, unless its
     noise could hide a loss of `MAX_RISKED_SHARE`."""
+    reductions: Sequence[float] = ()
+    """The values of `Candidate.reduction` below 1, descending."""
+    is_complete: bool = True
+    """Whether the trials have nearly all rows of the input."""
+    job_epoch_count: int | None = None
+    """The epochs that the job sets, which can exceed `epoch_counts`."""
 
     @property
     def is_empty(self) -> bool:
@@ -61,7 +67,7 @@ def search_head_settings(
     distinct_crosses = dict.fromkeys(filter(None, chain.from_iterable(ranked_crosses)))
     crosses = tuple(distinct_crosses)[:MAX_CROSS_COUNT]
     return [
-        search.add_epochs(search.replace_crosses(candidate, crosses))
+        search.reduce_rates(search.add_epochs(search.replace_crosses(candidate, crosses)))
         for search, candidate in zip(searches, candidates, strict=True)
     ]
 
@@ -83,6 +89,10 @@ def compile_kernels() -> None:
     trials = Trials(ModelConfig(), TrainingConfig(), InputSummary(2, 0, BLOCK_COUNT, 0.5), rows)
     with ThreadPoolExecutor(1) as executor:
         search_settings(trials, SearchSpace([1], [1], [0, 1], 0, [1], False), executor)
+
+
+def _is_clear_loss(gain: Gain) -> bool:
+    return gain.total < -MIN_STANDARD_ERROR_COUNT * gain.standard_error
 
 
 class _Search:
@@ -153,6 +163,52 @@ class _Search:
         options = [current._replace(epoch_count=count) for count in self._space.epoch_counts]
         return self._select_best(current, options, lambda _: 0, MAX_RISKED_SHARE)
 
+    def reduce_rates(self, current: Candidate) -> Candidate:
+        """If `current` is worse than a constant, return it with a lower `reduction`.
+
+        Its parameters then fit more label noise than signal, so the gain need not be clear.
+        See journal/bugs/noise-fields-give-worse-than-constant.md.
+        """
+        trials, space = self._trials, self._space
+        start = current._replace(epoch_count=space.job_epoch_count or current.epoch_count)
+        if not space.reductions or not self._is_worse_than_constant(start):
+            return current
+        options = [start._replace(reduction=reduction) for reduction in (1.0, *space.reductions)]
+        self._run_trials(options)
+        gains = {
+            option.reduction: trials.compare_with_constant(logits, self._get_first_block(start))
+            for option in options
+            if (logits := self._logits[option]) is not None
+        }
+        if space.is_complete:
+            return current._replace(reduction=max(gains, key=lambda key: gains[key].total))
+        # More rows may reveal a signal, which would need the highest of these rates.
+        reductions = (key for key, gain in gains.items() if not _is_clear_loss(gain))
+        return current._replace(reduction=next(reductions, min(gains)))
+
+    def _is_worse_than_constant(self, candidate: Candidate) -> bool:
+        """Blocks give no credit for a drift or for sessions, so the progressive loss must agree.
+
+        That applies to one epoch only, since it does not show what later epochs memorize.
+        """
+        trials = self._trials
+        self._run_trials([candidate])
+        first_block = self._get_first_block(candidate)
+        logits = self._logits[candidate]
+        if logits is None or trials.measure_improvement(logits, first_block):
+            return False
+        if trials.measure_centered_gain(logits, first_block).total >= 0:
+            return False
+        return candidate.epoch_count > 1 or trials.measure_progressive_gain(candidate) < 0
+
+    def _get_first_block(self, candidate: Candidate) -> int:
+        return self._trials.first_scored_block if candidate.epoch_count == 1 else BLOCK_COUNT - 1
+
+    def _run_trials(self, candidates: Iterable[Candidate]) -> None:
+        missing = [candidate for candidate in candidates if candidate not in self._logits]
+        results = self._executor.map(self._trials.compute_logits, missing)
+        self._logits.update(zip(missing, results, strict=True))
+
     def _scale_rates(
         self, origin: Candidate, scales: Iterable[tuple[float, float]]
     ) -> list[Candidate]:
@@ -174,14 +230,11 @@ class _Search:
     ) -> Candidate:
         """Return the option whose clear gain exceeds its price, a share, by most, or `current`."""
         trials = self._trials
-        missing = [option for option in (current, *options) if option not in self._logits]
-        results = self._executor.map(trials.compute_logits, missing)
-        self._logits.update(zip(missing, results, strict=True))
+        self._run_trials((current, *options))
         old = self._logits[current]
         if old is None:
             return current
-        has_one_epoch = all(option.epoch_count == 1 for option in options)
-        first_block = trials.first_scored_block if has_one_epoch else BLOCK_COUNT - 1
+        first_block = max(map(self._get_first_block, options), default=trials.first_scored_block)
         improvement = trials.measure_improvement(old, first_block)
         surpluses = {current: 0.0}
         for option in options:

@@ -13,20 +13,23 @@ from msgspec.structs import replace
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.core.statistics import sum_statistics
 from scatterfit.data.batches import select_rows
 from scatterfit.data.inspection.added_crosses import append_crosses
 from scatterfit.errors import ModelError
-from scatterfit.kernels.arithmetic import compute_loss, compute_probability
+from scatterfit.kernels.arithmetic import compute_log, compute_loss, compute_probability
 from scatterfit.kernels.arrays import Floats, view_read_only
 from scatterfit.kernels.decorators import kernel
+from scatterfit.models.evaluation.intercept import solve_offset
 from scatterfit.models.families.fm.initialization import compute_bias
 from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.models.row_weights import compute_relative_weights
-from scatterfit.models.tuning.learners import LEARNER_TYPES
+from scatterfit.models.tuning.learners import LEARNER_TYPES, RoundLearner, TableLearner
 
 BLOCK_COUNT = 10
 FIRST_SCORED_BLOCK = 4
 """The loss of earlier blocks shows how fast a learner starts, and not where it ends."""
+MIN_LEARNING_RATE = 0.0001
 
 Cross = tuple[int, ...]
 """Indices of scalar fields."""
@@ -38,6 +41,8 @@ class Candidate(NamedTuple):
     factor_scale: float = 1.0
     """Both multiply the default learning rate, which depends on the number of crosses."""
     epoch_count: int = 1
+    reduction: float = 1.0
+    """Multiplies both scales, for rows on which they give a model worse than a constant."""
 
 
 class Gain(NamedTuple):
@@ -76,11 +81,11 @@ class Trials:
         """Return the settings of a trial. A learning rate that the job sets is not scaled."""
         _, defaults = resolve_model(self._model, self._training, self._summarize(candidate))
         scales = {
-            "linear_learning_rate": candidate.linear_scale,
-            "factor_learning_rate": candidate.factor_scale,
+            "linear_learning_rate": candidate.linear_scale * candidate.reduction,
+            "factor_learning_rate": candidate.factor_scale * candidate.reduction,
         }
         rates = {
-            key: round(scale * getattr(defaults, key), 4)
+            key: max(round(scale * getattr(defaults, key), 4), MIN_LEARNING_RATE)
             for key, scale in scales.items()
             if getattr(self._training, key) is None
         }
@@ -91,17 +96,8 @@ class Trials:
 
         The last block is never trained on. After several epochs, only its logits are meaningful.
         """
-        summary = self._summarize(candidate)
-        training = self.resolve_training(candidate)
-        model, _ = resolve_model(
-            replace(self._model, parameter_count=None), self._training, summary
-        )
-        counts = (self._model.parameter_count, model.parameter_count)
-        model = replace(model, parameter_count=min(filter(None, counts)))
         blocks = self._blocks[:-1] * candidate.epoch_count
-        learner = LEARNER_TYPES[model.type](
-            model, replace(training, round_count=len(blocks)), summary
-        )
+        learner = self._create_learner(candidate, len(blocks))
         logits = []
         try:
             for index, block in enumerate(blocks):
@@ -115,6 +111,21 @@ class Trials:
             return None
         return np.concatenate(logits)
 
+    def measure_progressive_gain(self, candidate: Candidate) -> float:
+        """Return the gain over a constant in the scored blocks of the first epoch.
+
+        Each row is scored just before its own step, so the learner gets credit for following a
+        drift and for values that occur in one block only.
+        """
+        learner = self._create_learner(candidate._replace(epoch_count=1), BLOCK_COUNT - 1)
+        blocks = (append_crosses(block, candidate.crosses) for block in self._blocks[:-1])
+        history = list(map(learner.train_block, blocks))
+        totals = sum_statistics(history[self.first_scored_block :])
+        rate = self._summary.positive_rate
+        negative_sum = totals.weight_sum - totals.positive_weight_sum
+        log_likelihood = totals.positive_weight_sum * compute_log(rate)
+        return -(log_likelihood + negative_sum * compute_log(1 - rate)) - totals.loss_sum
+
     def measure_gain(self, old: Floats, new: Floats, first_block: int) -> Gain:
         """Compare two results of `compute_logits` on the blocks from `first_block`."""
         start = self.offsets[first_block]
@@ -123,8 +134,35 @@ class Trials:
 
     def measure_improvement(self, logits: Floats, first_block: int) -> float:
         """Return the gain of `logits` over a constant, or 0 if they are worse."""
+        return max(self.compare_with_constant(logits, first_block).total, 0.0)
+
+    def measure_centered_gain(self, logits: Floats, first_block: int) -> Gain:
+        """Return the gain over a constant if each block has the mean prediction of that constant.
+
+        Otherwise the last rows of the previous block decide that mean, unlike in a run.
+        """
+        logits = logits.copy()
+        for start, end in pairwise(self.offsets[first_block:]):
+            if (weights := self.weights[start:end]).any():
+                offset = solve_offset(logits[start:end], weights, self._summary.positive_rate)
+                logits[start:end] += np.float32(offset)
+        return self.compare_with_constant(logits, first_block)
+
+    def compare_with_constant(self, logits: Floats, first_block: int) -> Gain:
         constant = np.full_like(logits, compute_bias(self._summary.positive_rate))
-        return max(self.measure_gain(constant, logits, first_block).total, 0.0)
+        return self.measure_gain(constant, logits, first_block)
+
+    def _create_learner(
+        self, candidate: Candidate, round_count: int
+    ) -> TableLearner | RoundLearner:
+        summary = self._summarize(candidate)
+        training = replace(self.resolve_training(candidate), round_count=round_count)
+        model, _ = resolve_model(
+            replace(self._model, parameter_count=None), self._training, summary
+        )
+        counts = (self._model.parameter_count, model.parameter_count)
+        model = replace(model, parameter_count=min(filter(None, counts)))
+        return LEARNER_TYPES[model.type](model, training, summary)
 
     def _summarize(self, candidate: Candidate) -> InputSummary:
         field_count = self._summary.field_count + len(candidate.crosses)

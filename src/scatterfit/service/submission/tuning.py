@@ -30,6 +30,8 @@ from scatterfit.service.submission.compilation import wait_for_compilation
 
 TUNED_TYPES = ("fm", "linear", "deepfm")
 MIN_ROW_COUNT = 20_000
+MIN_REDUCTION_ROW_COUNT = 1000
+"""Between these row counts, trials can only reduce the learning rates."""
 ROW_OVERHEAD = 4
 """The work of a row is its number of values plus this."""
 MIN_SAMPLE_WORK = 10_000_000
@@ -48,6 +50,7 @@ MIN_EXTRAPOLATED_CROSS_SHARE = 0.005
 """On a large input, a cross costs money, and the factors learn more than they do on the sample."""
 LINEAR_SCALES = (0.5, 1, 2, 4, 8, 16)
 FACTOR_SCALES = (0.25, 0.5, 1, 2, 4, 8)
+REDUCTIONS = (1 / 2, 1 / 4, 1 / 8, 1 / 16)
 MAX_NETWORK_SCALE = 2
 """The steps of `deepfm` are not implicit, so a higher rate can pass a trial and then diverge."""
 EPOCH_COUNTS = (1, 2, 4, 8)
@@ -103,7 +106,10 @@ def _tune_rows(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
         return inputs
     heads = {}
     for index, (training, summary, head_rows) in enumerate(_split_sample(job, train, rows)):
-        if head_rows.row_count < MIN_ROW_COUNT:
+        head_space = space if head_rows.row_count >= MIN_ROW_COUNT else _keep_reductions(space)
+        if head_space is None or head_rows.row_count < MIN_REDUCTION_ROW_COUNT:
+            continue
+        if not 0 < summary.positive_rate < 1:
             continue
         if train.order.interleaves_labels and not train.is_exact:
             # A sample of sorted labels has any rate. A wrong bias would favor high learning rates.
@@ -112,8 +118,23 @@ def _tune_rows(job: Job, inputs: Inputs, inspection: Inspection) -> Inputs:
             if sampled.positive_rate in (0, 1):
                 continue
             summary = replace(summary, positive_rate=sampled.positive_rate)
-        heads[index] = Trials(job.model, training, summary, head_rows), space
-    return _apply_search(search_head_settings, heads, job, inputs, rows, space.epoch_counts[0])
+        heads[index] = Trials(job.model, training, summary, head_rows), head_space
+    result = _apply_search(search_head_settings, heads, job, inputs, rows, space.epoch_counts[0])
+    is_informative = any(trials.rows.row_count >= MIN_ROW_COUNT for trials, _ in heads.values())
+    is_changed = result.tuned and result.tuned.get_training_values()
+    return result if is_informative or is_changed else inputs
+
+
+def _keep_reductions(space: SearchSpace) -> SearchSpace | None:
+    """Return the part of `space` that fewer than `MIN_ROW_COUNT` rows can decide, if any."""
+    if not space.reductions:
+        return None
+    return space._replace(
+        linear_scales=(1,),
+        factor_scales=(1,),
+        crossed_indices=(),
+        epoch_counts=space.epoch_counts[:1],
+    )
 
 
 def _split_sample(job: Job, train: Dataset, rows: RowBatch) -> Iterator[_HeadSample]:
@@ -185,21 +206,28 @@ def _apply_search(
     first_index = min(heads)
     default = Candidate(results[first_index].crosses, epoch_count=default_epoch_count)
     candidates = [results.get(index, default) for index in range(len(job.data.label_names))]
-    default_head, *tuned_heads = (
-        _resolve_head(heads[first_index][0], candidate) for candidate in (default, *candidates)
-    )
-    largest_values = {
-        key: max(getattr(head, key) for head in tuned_heads)
-        for key in TunedHead.__struct_fields__
-        if any(getattr(head, key) != getattr(default_head, key) for head in tuned_heads)
-    }
     fields = get_features(train.config).scalar_fields
-    tuned = TunedSettings(
-        row_count=rows.row_count,
-        crosses=tuple(tuple(fields[index].name for index in cross) for cross in default.crosses),
-        heads=tuple(tuned_heads) if len(tuned_heads) > 1 else (),
-        **largest_values,
-    )
+    crosses = tuple(tuple(fields[index].name for index in cross) for cross in default.crosses)
+
+    def create_settings(candidates: Sequence[Candidate]) -> TunedSettings:
+        default_head, *tuned_heads = (
+            _resolve_head(heads[first_index][0], candidate) for candidate in (default, *candidates)
+        )
+        largest_values = {
+            key: max(getattr(head, key) for head in tuned_heads)
+            for key in TunedHead.__struct_fields__
+            if any(getattr(head, key) != getattr(default_head, key) for head in tuned_heads)
+        }
+        return TunedSettings(
+            row_count=rows.row_count,
+            crosses=crosses,
+            heads=tuple(tuned_heads) if len(tuned_heads) > 1 else (),
+            **largest_values,
+        )
+
+    tuned = create_settings(candidates)
+    if (unreduced := [candidate._replace(reduction=1.0) for candidate in candidates]) != candidates:
+        tuned = replace(tuned, unreduced=create_settings(unreduced))
     holdout = inputs.holdout and replace(
         add_crosses(inputs.holdout, tuned.crosses, rows), skew=inputs.holdout.skew
     )
@@ -221,7 +249,7 @@ def _choose_sample_size(summary: InputSummary) -> int:
 def _define_space(job: Job, train: Dataset, row_count: int) -> SearchSpace | None:
     """Return what a sample of `row_count` rows can decide, or None if that is nothing."""
     fraction = row_count / train.summary.row_count / (1 - (job.data.holdout_fraction or 0))
-    is_informative = row_count >= MIN_ROW_COUNT and fraction >= MIN_SAMPLE_FRACTION
+    is_informative = row_count >= MIN_REDUCTION_ROW_COUNT and fraction >= MIN_SAMPLE_FRACTION
     if job.model.type not in TUNED_TYPES or not is_informative:
         return None
     training = job.training
@@ -243,8 +271,27 @@ def _define_space(job: Job, train: Dataset, row_count: int) -> SearchSpace | Non
         min_cross_share=MIN_CROSS_SHARE if is_representative else MIN_EXTRAPOLATED_CROSS_SHARE,
         epoch_counts=epoch_counts,
         is_sharded=(training.shard_count or 1) > 1,
+        reductions=_list_reductions(job, train.summary, row_count, is_representative),
+        is_complete=is_complete,
+        job_epoch_count=training.epoch_count,
     )
+    if row_count < MIN_ROW_COUNT:
+        return _keep_reductions(space)
     return None if space.is_empty else _limit_rates(job, space)
+
+
+def _list_reductions(
+    job: Job, summary: InputSummary, row_count: int, is_representative: bool
+) -> Sequence[float]:
+    """Counts have none, since each of their rows is a combination that no earlier row has."""
+    work = row_count * (summary.mean_value_count + ROW_OVERHEAD)
+    is_affordable = (job.training.epoch_count or 1) * work <= MAX_COUNT_WORK
+    if job.training.linear_learning_rate or job.data.weight_kind == "count" or not is_affordable:
+        return ()
+    if is_representative:
+        return REDUCTIONS
+    # Another sample can halve the linear rate, but one of very wide rows is too short for that.
+    return REDUCTIONS[:1] if row_count < MIN_ROW_COUNT and 2 * work >= MIN_SAMPLE_WORK else ()
 
 
 def _limit_rates(job: Job, space: SearchSpace) -> SearchSpace:

@@ -75,7 +75,6 @@ def test_dcn_on_100_fields_is_not_worse_than_a_constant(tmp_path):
     assert measure_holdout_gain(tmp_path, DCN_MODEL, 100, row_count=10_000) > -0.005
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parameters fit label noise")
 def test_fm_on_1000_fields_is_not_worse_than_a_constant(tmp_path):
     assert measure_holdout_gain(tmp_path, {"type": "fm"}, 500, 500, row_count=5000) > -0.002
 
