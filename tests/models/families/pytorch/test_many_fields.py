@@ -7,7 +7,6 @@ import pytest
 import scatterfit
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.rows import InputSummary
-from scatterfit.errors import ModelError
 from scatterfit.models.interface.defaults import resolve_model
 from tests.platforms.test_toy_platform import ToyPlatform
 
@@ -18,17 +17,17 @@ LINEAR_MODEL = {"type": "torch", "builder": f"{__name__}:build_linear_module"}
 
 
 class LinearModule(torch.nn.Module):
-    def __init__(self):
+    def __init__(self, mode):
         super().__init__()
-        self.table = torch.nn.EmbeddingBag(2**17, 1, mode="sum", _weight=torch.zeros(2**17, 1))
+        self.table = torch.nn.EmbeddingBag(2**17, 1, mode=mode, _weight=torch.zeros(2**17, 1))
         self.bias = torch.nn.Parameter(torch.tensor(-2.0))
 
     def forward(self, numeric, hashes):
         return self.table(hashes % 2**17)[:, 0] + self.bias
 
 
-def build_linear_module(summary):
-    return LinearModule(), torch.nn.BCEWithLogitsLoss()
+def build_linear_module(summary, mode="sum"):
+    return LinearModule(mode), torch.nn.BCEWithLogitsLoss()
 
 
 def generate_rows(row_count, field_count, seed):
@@ -64,11 +63,22 @@ def test_default_dcn_does_not_diverge(tmp_path, categorical_count, numeric_count
     assert gain > -0.005
 
 
-@pytest.mark.xfail(
-    strict=True, raises=(AssertionError, ModelError), reason="a module's default rate is constant"
-)
-def test_module_that_sums_500_fields_does_not_diverge(tmp_path):
-    assert measure_holdout_gain(tmp_path, LINEAR_MODEL, 500) > -0.005
+@pytest.mark.parametrize("shard_count", [1, 4])
+def test_module_that_sums_500_fields_does_not_diverge(tmp_path, shard_count):
+    assert measure_holdout_gain(tmp_path, LINEAR_MODEL, 500, shard_count=shard_count) > -0.005
+
+
+def test_module_that_averages_its_fields_keeps_the_default_rate():
+    def compute_digest(rate):
+        rows = generate_rows(500, 120, 0)
+        data = {"train": rows, "categorical": list(rows.drop(columns="label"))}
+        model = LINEAR_MODEL | {"arguments": {"mode": "mean"}}
+        training = {"embedding_learning_rate": rate, "round_count": 1}
+        job = {"data": data, "model": model, "training": training}
+        return scatterfit.train_reference(job).model_digest
+
+    # A raised rate has no limit, and this one equals the default as a float32.
+    assert compute_digest(None) == compute_digest(0.05 + 1e-12)
 
 
 def test_dcn_on_100_fields_is_not_worse_than_a_constant(tmp_path):

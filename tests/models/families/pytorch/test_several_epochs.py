@@ -78,16 +78,12 @@ def test_module_that_is_worse_than_a_constant_on_its_holdout_fails(tmp_path):
     _, train, holdout = write_days(tmp_path)
     job = create_overfitted_job(tmp_path, train, holdout=holdout)
     job["model"]["arguments"] = {"is_linear": True}
+    job["training"]["embedding_learning_rate"] = 0.06  # The default rate would be limited.
     with pytest.raises(scatterfit.errors.ModelError, match=r"worse than a constant.*epoch_count"):
         scatterfit.train_reference(job)
 
 
-LINEAR_MODULE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a linear module needs its epochs"
-)
-
-
-@pytest.mark.parametrize("is_linear", [False, pytest.param(True, marks=LINEAR_MODULE)])
+@pytest.mark.parametrize("is_linear", [False, True])
 def test_module_is_not_worse_than_a_constant(tmp_path, is_linear):
     _, train, holdout = write_days(tmp_path)
     job = create_overfitted_job(tmp_path, train, holdout=holdout)

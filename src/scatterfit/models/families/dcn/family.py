@@ -9,15 +9,19 @@ from msgspec.structs import replace
 from scatterfit.config.job import convert_table
 from scatterfit.config.model import ModelConfig, PinnedModule, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.families.pytorch.family import DEFAULT_EMBEDDING_LEARNING_RATE, NetworkFamily
-from scatterfit.models.families.pytorch.type_settings import LayerSizes, NetworkSettings
+from scatterfit.models.families.pytorch.family import NetworkFamily
+from scatterfit.models.families.pytorch.type_settings import (
+    DEFAULT_EMBEDDING_LEARNING_RATE,
+    MAX_CONSTANT_RATE_FIELD_COUNT,
+    LayerSizes,
+    NetworkSettings,
+)
 from scatterfit.models.families.pytorch.user_code import ModuleSource
 from scatterfit.models.interface.defaults import resolve_parameter_count
 
 MIN_DEFAULT_PARAMETER_COUNT = 100_000
 MAX_DEFAULT_PARAMETER_COUNT = 50_000_000
 DEFAULT_PARAMETERS_PER_FEATURE = 2
-MAX_CONSTANT_RATE_FIELD_COUNT = 40
 EMBEDDING_LEARNING_RATE_SUM = 2.0
 """The logit sums the embeddings of all fields, so one step changes it in proportion to their count.
 

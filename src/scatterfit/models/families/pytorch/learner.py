@@ -29,6 +29,7 @@ from scatterfit.models.families.pytorch.network import Network
 from scatterfit.models.families.pytorch.offset_response import OffsetProbe
 from scatterfit.models.families.pytorch.optimizers import DenseOptimizer
 from scatterfit.models.families.pytorch.probe import check_independent_rows, generate_probe_rows
+from scatterfit.models.families.pytorch.step_limit import compute_max_rate
 from scatterfit.models.families.pytorch.tasks import TASKS
 from scatterfit.models.families.pytorch.tensor_groups import TensorGroups, read_tensors
 from scatterfit.models.families.pytorch.type_settings import NetworkSettings
@@ -57,6 +58,8 @@ class TorchSpec:
     """Adam's second moments, then one per entry of `tensor_groups.list_dense_groups()`."""
     probed_intercept_name: str | None = None
     """The intercept of a user's module, whose effect is measured on all evaluated rows."""
+    max_logit_step: float | None = None
+    """The result of `choose_max_logit_step`."""
 
 
 class TorchLearner:
@@ -170,8 +173,9 @@ class TorchLearner:
             with apply_settings(network.settings), translate_errors("training the module"):
                 if batch.row_count == 1 < settings.batch_size:  # The task has only this row.
                     network.freeze_batch_statistics()
-                loss = network.compute_loss(network.compute_outputs(batch), batch, weights)
-                self._take_step(loss, batch.row_count, optimizer, learning_rate)
+                outputs = network.compute_outputs(batch)
+                loss = network.compute_loss(outputs, batch, weights)
+                self._take_step(loss, outputs, optimizer, learning_rate)
             loss_sum += batch.row_count * loss.item()
             totals = sum_statistics((totals, count_rows(batch.labels, weights)))
             if network.config.task == "multiclass":
@@ -182,15 +186,24 @@ class TorchLearner:
         return replace(totals, scaled_loss_sum=round(loss_sum * LOSS_SCALE), label_bits=label_bits)
 
     def _take_step(
-        self, loss: torch.Tensor, row_count: int, optimizer: DenseOptimizer, learning_rate: float
+        self,
+        loss: torch.Tensor,
+        outputs: torch.Tensor,
+        optimizer: DenseOptimizer,
+        learning_rate: float,
     ) -> None:
-        """Descend `loss`, which is the mean over `row_count` rows."""
+        """Descend `loss`, which is the mean over the rows of `outputs`."""
         embedding_learning_rate = self._spec.settings.embedding_learning_rate
         copy = self._copy
         inputs = [*copy.embeddings, *copy.parameters]
-        gradients = torch.autograd.grad(loss, inputs, allow_unused=True)
+        if max_step := self._spec.max_logit_step:
+            *gradients, errors = torch.autograd.grad(loss, [*inputs, outputs], allow_unused=True)
+            max_rate = compute_max_rate(max_step, gradients[: len(copy.embeddings)], errors)
+            embedding_learning_rate = min(embedding_learning_rate, max_rate)
+        else:
+            gradients = list(torch.autograd.grad(loss, inputs, allow_unused=True))
         copy.restore_storages()
         for table, gradient in zip(copy.table_optimizers, gradients, strict=False):
             if gradient is not None:
-                table.apply_gradient(gradient, row_count, embedding_learning_rate)
-        optimizer.apply_gradients(list(gradients[len(copy.embeddings) :]), learning_rate)
+                table.apply_gradient(gradient, len(outputs), embedding_learning_rate)
+        optimizer.apply_gradients(gradients[len(copy.embeddings) :], learning_rate)

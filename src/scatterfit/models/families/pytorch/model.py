@@ -23,13 +23,16 @@ from scatterfit.models.families.pytorch.probe import (
     find_deep_tables,
     find_intercept_name,
 )
+from scatterfit.models.families.pytorch.step_limit import choose_max_logit_step
 from scatterfit.models.families.pytorch.tasks import TASKS
 from scatterfit.models.families.pytorch.tensor_groups import (
     get_tensor,
     prepare_module,
     read_tensors,
 )
-from scatterfit.models.families.pytorch.type_settings import NetworkSettings
+from scatterfit.models.families.pytorch.type_settings import (
+    NetworkSettings,
+)
 from scatterfit.models.families.pytorch.user_code import ModuleSource, translate_errors
 from scatterfit.models.families.pytorch.user_model import ModuleHeader, UserModel
 from scatterfit.models.interface.composite import CompositeModel
@@ -124,6 +127,7 @@ def _create_composite_model(
         tables,
         vectors,
         intercept_name if source.is_user_code and summary.has_version_7_evaluation else None,
+        choose_max_logit_step(model, training, summary) if source.is_user_code else None,
     )
     return CompositeModel(
         exchanges=[*tables, *vectors],
