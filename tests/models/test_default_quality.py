@@ -169,3 +169,15 @@ def test_warm_start_does_not_inherit_reduced_rates():
     )
     rate, default_rate = (r.settings["training"]["linear_learning_rate"] for r in results)
     assert base.tuned.linear_learning_rate < rate == default_rate
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warm start has no trials")
+def test_warm_start_on_noise_fields_is_not_worse_than_a_constant():
+    rows, logits, labels = generate_weak_signal(6000, 100, 0.3)
+    days = (rows.assign(label=labels)[start : start + 3000] for start in (0, 3000))
+    base, job = ({"data": {"train": day, "categorical": list(rows)}} for day in days)
+    platform = ToyPlatform()
+    job["warm_start_run"] = scatterfit.train(base, platform=platform).run_id
+    scatterfit.train_reference(job, "model", platform=platform)
+    predictions = scatterfit.load_model("model").predict(rows[6000:])
+    assert known_truth.measure_gain_share(predictions, logits[6000:]) > -0.25

@@ -141,6 +141,16 @@ def test_holdout_fraction_of_a_label_that_starts_late_is_calibrated(training):
     assert row_count == pytest.approx(0.1 * 0.4 * len(rows), rel=0.1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only input order marks the rows")
+def test_holdout_fraction_of_a_late_label_in_shuffled_rows_is_calibrated():
+    rows, logits, labels = generate_strong_signal(40_000, [200, 50, 5], -3)
+    times = pd.date_range("2027-01-01", periods=len(rows), freq="30s")
+    train = rows.assign(label=labels & (rows.index >= 0.6 * len(logits)), time=times)
+    data = {"train": train, "categorical": list(rows), "time": "time", "shuffle": True}
+    job = {"data": data | {"holdout_fraction": 0.1}, "training": {"tune": False}}
+    assert scatterfit.train_reference(job).metrics.calibration == pytest.approx(1, abs=0.25)
+
+
 def test_holdout_fraction_omits_earlier_rows_only_for_the_label_that_starts_late():
     rows, logits, labels = generate_strong_signal(40_000, [200, 50, 5], -3)
     train = rows.assign(clicked=labels, converted=labels & (rows.index >= 0.6 * len(logits)))

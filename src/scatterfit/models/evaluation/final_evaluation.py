@@ -77,8 +77,8 @@ class Evaluator:
         holdout_row_count = 0
         profiles: list[InputProfile] = []
 
-        has_marks = self.plan and self.plan.has_version_7_evaluation
-        has_marks = has_marks and get_intercept_learner(replica)
+        plan = self.plan
+        has_marks = plan and plan.has_version_7_evaluation and get_intercept_learner(replica)
         marker = HoldoutMarker(len(self.data.label_names) if has_marks else 0)
 
         def select_holdout(
@@ -107,7 +107,7 @@ class Evaluator:
             for indices, parts in groupby(iterate_holdout(), itemgetter(0))
         }
         evaluation = ShardEvaluation(
-            sums.pop((), None) or evaluate_batches(()),
+            sums.pop(()) if () in sums else evaluate_batches(()),
             holdout_row_count,
             train_sample.encode_sample(),
             holdout_sample.encode_sample(),

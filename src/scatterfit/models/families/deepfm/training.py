@@ -133,7 +133,7 @@ def _fill_errors(
         workspace.errors[row] = weight * (probability - (label if label else plan.negative_target))
         curvature = compute_curvatures(probability, label, settings)[0]
         if label and plan.has_bounded_rise:
-            curvature = max(curvature, (1 - probability) * (1 - probability))
+            curvature = max(curvature, np.float32((1 - probability) * (1 - probability)))
         workspace.curvatures[row] = weight * curvature
         total_weight = weight / (1.0 if label else settings.negative_rate)
         loss_sum += int(total_weight * compute_loss(prediction, label) * LOSS_SCALE + 0.5)

@@ -29,7 +29,7 @@ from scatterfit.models.families.pytorch.network import Network
 from scatterfit.models.families.pytorch.offset_response import OffsetProbe
 from scatterfit.models.families.pytorch.optimizers import DenseOptimizer
 from scatterfit.models.families.pytorch.probe import check_independent_rows, generate_probe_rows
-from scatterfit.models.families.pytorch.step_limit import compute_max_rate
+from scatterfit.models.families.pytorch.step_limit import StepLimit, StepLimiter, compute_max_rates
 from scatterfit.models.families.pytorch.tasks import TASKS
 from scatterfit.models.families.pytorch.tensor_groups import TensorGroups, read_tensors
 from scatterfit.models.families.pytorch.type_settings import NetworkSettings
@@ -58,8 +58,7 @@ class TorchSpec:
     """Adam's second moments, then one per entry of `tensor_groups.list_dense_groups()`."""
     probed_intercept_name: str | None = None
     """The intercept of a user's module, whose effect is measured on all evaluated rows."""
-    max_logit_step: float | None = None
-    """The result of `choose_max_logit_step`."""
+    step_limiter: StepLimiter | None = None
 
 
 class TorchLearner:
@@ -84,7 +83,7 @@ class TorchLearner:
         self._load_version()
         optimizer = DenseOptimizer(self._copy.parameters, self._vectors[0])
         with self._seed_task(len(history) + 1, shard_index), torch.enable_grad(), use_one_thread():
-            statistics = self._train_rows(batches, optimizer, len(history))
+            statistics = self._train_rows(batches, optimizer, history)
         sections = [
             exchange.encode_changes(table, *trained.read_touched_rows(), shard_index)
             for exchange, table, trained in zip(
@@ -156,8 +155,11 @@ class TorchLearner:
         self._copy.load_version(self._tables, self._vectors[1:])
 
     def _train_rows(
-        self, batches: Iterable[RowBatch], optimizer: DenseOptimizer, finished_round_count: int
+        self, batches: Iterable[RowBatch], optimizer: DenseOptimizer, history: Sequence[Statistics]
     ) -> Statistics:
+        finished_round_count = len(history)
+        limiter = self._spec.step_limiter
+        limits = limiter.list_limits(self._tables, history) if limiter else []
         training = self._spec.training
         settings = self._spec.settings
         decay = 1 - finished_round_count / training.round_count
@@ -175,7 +177,7 @@ class TorchLearner:
                     network.freeze_batch_statistics()
                 outputs = network.compute_outputs(batch)
                 loss = network.compute_loss(outputs, batch, weights)
-                self._take_step(loss, outputs, optimizer, learning_rate)
+                self._take_step(loss, outputs, optimizer, learning_rate, limits)
             loss_sum += batch.row_count * loss.item()
             totals = sum_statistics((totals, count_rows(batch.labels, weights)))
             if network.config.task == "multiclass":
@@ -191,19 +193,19 @@ class TorchLearner:
         outputs: torch.Tensor,
         optimizer: DenseOptimizer,
         learning_rate: float,
+        limits: Sequence[StepLimit],
     ) -> None:
         """Descend `loss`, which is the mean over the rows of `outputs`."""
         embedding_learning_rate = self._spec.settings.embedding_learning_rate
         copy = self._copy
         inputs = [*copy.embeddings, *copy.parameters]
-        if max_step := self._spec.max_logit_step:
-            *gradients, errors = torch.autograd.grad(loss, [*inputs, outputs], allow_unused=True)
-            max_rate = compute_max_rate(max_step, gradients[: len(copy.embeddings)], errors)
-            embedding_learning_rate = min(embedding_learning_rate, max_rate)
-        else:
-            gradients = list(torch.autograd.grad(loss, inputs, allow_unused=True))
+        inputs += [outputs] if limits else []
+        gradients = list(torch.autograd.grad(loss, inputs, allow_unused=True))
         copy.restore_storages()
-        for table, gradient in zip(copy.table_optimizers, gradients, strict=False):
-            if gradient is not None:
-                table.apply_gradient(gradient, len(outputs), embedding_learning_rate)
-        optimizer.apply_gradients(gradients[len(copy.embeddings) :], learning_rate)
+        errors = gradients.pop() if limits else None
+        max_rates = compute_max_rates(limits, gradients, errors)
+        for index, table in enumerate(copy.table_optimizers):
+            if (gradient := gradients[index]) is not None:
+                rate = min(embedding_learning_rate, max_rates.get(index, embedding_learning_rate))
+                table.apply_gradient(gradient, len(outputs), rate)
+        optimizer.apply_gradients(list(gradients[len(copy.embeddings) :]), learning_rate)

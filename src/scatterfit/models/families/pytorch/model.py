@@ -23,7 +23,7 @@ from scatterfit.models.families.pytorch.probe import (
     find_deep_tables,
     find_intercept_name,
 )
-from scatterfit.models.families.pytorch.step_limit import choose_max_logit_step
+from scatterfit.models.families.pytorch.step_limit import StepLimiter, allows_limits
 from scatterfit.models.families.pytorch.tasks import TASKS
 from scatterfit.models.families.pytorch.tensor_groups import (
     get_tensor,
@@ -116,6 +116,10 @@ def _create_composite_model(
         *(DenseExchange(name, values, OuterStep(), grid) for name, values in constant_groups),
     ]
     intercept_name = source.intercept_name or find_intercept_name(build_network, model, summary)
+    limiter = None
+    if source.is_user_code and allows_limits(model, training, summary):
+        indices = [i for i, name in enumerate(tensor_groups.tables) if name not in deep_tables]
+        limiter = StepLimiter(training, summary, indices, has_log_loss=intercept_name is not None)
     spec = TorchSpec(
         training,
         NetworkSettings.read(training),
@@ -127,7 +131,7 @@ def _create_composite_model(
         tables,
         vectors,
         intercept_name if source.is_user_code and summary.has_version_7_evaluation else None,
-        choose_max_logit_step(model, training, summary) if source.is_user_code else None,
+        limiter,
     )
     return CompositeModel(
         exchanges=[*tables, *vectors],
