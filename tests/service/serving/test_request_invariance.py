@@ -17,8 +17,9 @@ import pytest
 from msgspec.structs import replace
 
 import scatterfit
-from scatterfit.data.features.columns import is_flat_column
+from scatterfit.data.features.columns import list_parent_paths
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving.serving_input import iterate_input_batches
 from scatterfit.service.serving.inference_protocol import decode_request, describe_signature
 from tests.service.serving.logs import export_model, generate_rows
 
@@ -419,15 +420,30 @@ def test_value_without_an_object_is_no_parent_of_a_flat_column(file_format, use)
 NO_PARENTS = pytest.mark.xfail(strict=True, reason="feature version 5 records no parents")
 
 
-@pytest.mark.parametrize(
-    "use", ["feature", "cross", "expression", pytest.param("unread", marks=NO_PARENTS)]
-)
-def test_scalar_is_no_parent_in_feature_version_5(use):
-    rows = generate_rows(600)
-    rows = rows.assign(page=rows.site[100:], **{"page.position": rows.ad % 3})
-    config = train_position_model(rows, "csv", **PAGE_USES[use]).description.data
+def list_version_5_parents(model):
+    config = model.description.data
     config = replace(config, features=replace(config.features, version=5))
-    assert is_flat_column(config, "page.position")
+    return list_parent_paths(config, "page.position")
+
+
+@pytest.mark.parametrize(
+    ("use", "null_count"),
+    [
+        *((use, 50) for use in ("feature", "cross", "expression")),
+        ("unread", 0),
+        pytest.param("unread", 50, marks=NO_PARENTS),
+    ],
+)
+def test_scalar_is_no_parent_in_feature_version_5(use, null_count):
+    rows = generate_rows(600)
+    rows = rows.assign(page=rows.site[100:], **{"page.position": rows.ad[null_count:] % 3})
+    assert not list_version_5_parents(train_position_model(rows, "csv", **PAGE_USES[use]))
+
+
+def test_object_with_nulls_is_a_parent_in_feature_version_5():
+    rows = generate_rows(600)
+    rows = rows.assign(page=[{"position": ad % 3} if ad % 4 else None for ad in rows.ad])
+    assert list_version_5_parents(train_position_model(rows, "parquet")) == {"position"}
 
 
 @pytest.mark.parametrize("file_format", ["jsonl", "parquet"])
@@ -466,12 +482,26 @@ def test_flat_column_with_the_prefix_of_an_expression_input_is_no_member():
         np.testing.assert_array_equal(model.predict(rows), model.predict(train))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an object is its stored text")
 def test_object_as_a_string_does_not_depend_on_json_whitespace():
-    records = [{"label": index % 2, "items": [{"id": index % 2}]} for index in range(300)]
+    names = ["a b", 'a" b\\', "é/€ 😀", "<a>\n\x01", "\\u00e9 ", ""]
+    items = [{"id": index, name: [name, {"b": 1.5}, None]} for index, name in enumerate(names)]
+    records = [{"label": index % 7 == 0, "items": [items[index % 6]]} for index in range(300)]
     data = {"numeric": [], "categorical": ["x"], "derived": {"x": "concat(items[1], 'a')"}}
     model = export_model("model", data | {"train": write_records("rows.jsonl", records)})
-    np.testing.assert_array_equal(model.predict(records), model.predict("rows.jsonl"))
+    expected = model.predict(records)
+    assert len(set(expected)) == len(names)
+    np.testing.assert_array_equal(model.predict("rows.jsonl"), expected)
+    for separators, is_ascii in (((",", ":"), False), ((" ,\t", " : "), True)):
+        lines = [json.dumps(row, separators=separators, ensure_ascii=is_ascii) for row in records]
+        text = "\n".join(lines).replace("/", "\\/").replace("<", "\\u003C")
+        Path("rows.jsonl").write_text(text, "utf-8")
+        np.testing.assert_array_equal(model.predict("rows.jsonl"), expected)
+    config = model.description.data
+    config = replace(config, features=replace(config.features, version=5))
+    stored, compact = (
+        next(iterate_input_batches(rows, config)) for rows in ("rows.jsonl", records)
+    )
+    assert (stored.hashes != compact.hashes).all()  # An earlier export keeps the stored text.
 
 
 def nest_value(rng, keys, value):
