@@ -59,13 +59,32 @@ tables of such a module. A model that reviewed it found that a linear table besi
 The [check of the holdout](late-label-is-worse-than-constant.md) had excused every module that was better than before its training,
 which an overfitted one usually is. It now excuses only one that does not beat a constant on its training rows either.
 
-**Status:** open for a table that feeds no hidden layer, which lost the whole gain of its epochs when damped (0.985 for 0.961). It,
-and `dcn` on a weak signal, can still end above a constant. The run fails if its holdout clearly shows that.
+**A table that feeds no hidden layer** lost the whole gain of its epochs when damped (0.985 for 0.961). It now gets the
+[limit on the logit's step](module-diverges-on-hundreds-of-fields.md), which is 2 divided by the root of the epoch count, and by the trained
+values per row if those are below 1. If the progressive loss of the first epoch's second half is within 1% of a constant's, the divisor is the
+epoch count itself. Normalized entropy with 8 epochs (measured once each, and all of these decided the rule):
 
-**Labels without a signal** stay open too. On 3,000 rows with 300 ids, default `fm` is 0.9% above a constant, and up to 1.1% (measured,
-8 seeds). Tuning such small inputs, with linear rates down to a sixteenth, left 0.7% and up to 1.1%, because so few rows seldom show a
-clear gain. Taking any gain left 0.9% and up to 3.8%. Neither was adopted.
+| Module | Rows | One epoch | Before | Root of the epochs | The epochs | **Chosen** |
+| --- | --- | --- | --- | --- | --- | --- |
+| Linear | 5,000 generated | 0.999 | 1.058 | 0.999 | 0.987 | 1.001 |
+| | 20 fields, weak signal | 1.003 | 1.057 | 1.028 | 0.997 | 1.009 |
+| | 4 fields of rare values | 0.941 | 0.872 | 0.872 | 0.872 | 0.872 |
+| | 40,000 of Frappe | 0.787 | 0.601 | 0.601 | 0.715 | 0.601 |
+| Linear layer on embeddings | 5,000 generated | 0.993 | 1.089 | 1.015 | 0.989 | 0.995 |
+| | 20 fields, weak signal | 1.005 | 1.313 | 1.107 | 1.021 | 1.039 |
+| Factorization machine | 5,000 generated | 1.024 | 1.639 | 1.019 | 0.991 | 1.021 |
+| | 20 fields, weak signal | 1.007 | 1.568 | 1.062 | 1.005 | 1.019 |
+| | 20 fields, strong signal | 0.903 | 1.312 | 0.897 | 0.915 | 0.932 |
+| | 40,000 of Frappe | 0.506 | 0.509 | 0.510 | 0.648 | 0.494 |
+
+Without the trained values, a factorization machine lost on frequent values (0.789 for 0.754). On a damped table, the limit cost a
+multilayer perceptron 0.924 for 0.880, and on `dcn` it gave 1.050 for 0.926, so neither has it.
+
+**Status:** open by a few percent, for such a table and for `dcn` on a weak signal. No unseen rows judge the later epochs. The run fails if its
+holdout is clearly worse than a constant.
+
+**Labels without a signal** gave a default `fm` 0.9% above a constant on 3,000 rows. Tuning now [reduces its rates](noise-fields-give-worse-than-constant.md).
+Two earlier attempts had failed: requiring a clear gain left 0.7%, and taking any gain, also of higher rates, up to 3.8%.
 
 **Test:** `tests/models/families/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`, and
-`tests/models/families/pytorch/test_several_epochs.py`. Its linear module and
-`tests/models/test_default_quality.py::test_model_of_random_labels_is_not_worse_than_a_constant` are expected to fail.
+`tests/models/families/pytorch/test_several_epochs.py`, where one case of `test_linear_module_does_not_memorize_rare_values` is expected to fail.

@@ -27,11 +27,27 @@ The runs that then succeeded had a calibration of 0.09 to 0.6, as those of one s
 all rows. If the first half of the rows or more has no positive one, it is now fitted to the others, for every model type. That gave
 0.93 to 1.13 (measured on 200,000 rows, four seeds).
 
-The holdout of `data.holdout_fraction` still has its share of the unlabeled rows, so its calibration is far above 1, and the gate refuses
-the model. Release 785eb06d promoted it with predictions that were 60% too low. `data.train_range` excludes those rows.
+**The holdout** of `data.holdout_fraction` then still had its share of the unlabeled rows, so its calibration was 2.5, and the gate refused
+the model. Each shard now sums the held-out rows before its first positive training row separately, and a head whose label starts late leaves those
+sums out. The totals of the rounds could not decide this in advance, because strided rounds mix the first two thirds of the input.
 
-**Status:** open for a start at 70% or later on many small shards. Such a run still fails as diverged: 12 of 12 on 32 shards, and 3 of 12
-on 8. The few remaining rounds overshoot a step of the rate by a factor of 13 or more.
+**A start at 70% or later** still diverged on many small shards. The merge approximates a Newton step, which raises a logit by the ratio of the
+observed to the predicted rate, 13 or more, instead of its logarithm. Two changes bound it. The target is a quarter of the rate that the
+*remaining* rows must have. And on shards, once whole rounds have lacked 20 expected positive rows, a positive row's curvature is at least its squared
+error, so a merge raises a logit by about 1 at most. Second labels on 200,000 rows (measured, and the shares are of the possible gain):
 
-**Test:** `test_deepfm_learns_a_label_that_starts_late` in `tests/models/test_merge_stability.py`. `test_second_label_that_starts_in_the_last_tenth_does_not_diverge`
-and `test_holdout_fraction_of_a_label_that_starts_late_is_calibrated` are expected to fail.
+| Rule | Runs that failed or were worse than a constant |
+| --- | --- |
+| As before | 4 of 15 on shards |
+| The target alone, at 25% or 100% of that rate | 1 of 15, and 2 of 15 |
+| The curvature alone, times 0.4 or 1, in the first round with positive rows | 2 of 15, and 3 of 15 |
+| Both, with 0.4 in that round | 0 of 15, but 5 of 32 on other seeds |
+| Both, with 0.4 in all later rounds | 3 of 20 on those seeds |
+| **Both, with 1 in all later rounds** | 0 of 20, with shares from 0.14 to 0.90 |
+
+**Cost:** Such a head learns more slowly, by up to 0.13 of the possible gain against the factor 0.4. Other runs keep their bits.
+
+**Status:** open for `data.holdout_fraction` in a mixed order, where only the times show the late start. `data.train_range` excludes those rows.
+
+**Test:** `test_deepfm_learns_a_label_that_starts_late` and the tests after it in `tests/models/test_merge_stability.py`. That of shuffled rows is
+expected to fail.

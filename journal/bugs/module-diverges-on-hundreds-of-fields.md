@@ -18,6 +18,21 @@ module pools its embeddings, and no builder may run at submission. Gains over a 
 
 A working module would lose over half of its gain without an error, whereas the divergence names the key that decides.
 
-**Status:** open. Not tried: measuring the logit's response to one step on the workers.
+**Fix:** Each minibatch measures that pooling. The sum of the lengths of its embeddings' gradients, over the sum of its logits' gradients, is
+the logit's response to a first AdaGrad step. Above 40 fields, the rate of that minibatch is lowered until the response is 2. For a sum of scalars,
+that is the rate of `dcn`. A job that raises the rate above 0.05, another task and a run of kernel version 6 have no limit. Normalized entropy before and
+after (measured once each):
 
-**Test:** `test_module_that_sums_500_fields_does_not_diverge` in `tests/models/families/pytorch/test_many_fields.py` is expected to fail.
+| Fields and rows | Linear | Factorization machine | Multilayer perceptron | Mean |
+| --- | --- | --- | --- | --- |
+| 60 Zipf fields, 50,000 | 0.870, 0.874 | 0.905, 0.876 | 0.867, 0.868 | 0.977, 0.977 |
+| 120 Zipf fields, 50,000 | 0.978, 0.954 | 1.139, 0.952 | 0.923, 0.923 | 0.997, 0.997 |
+| 200 uniform fields, 30,000 | Diverges, 0.990 | Diverges, 0.991 | 0.945, 0.946 | 1.000, 1.000 |
+| 500 uniform fields, 10,000, on 8 shards | Diverges, 0.999 | Diverges, 1.001 | 1.000, 1.000 | 1.000, 1.000 |
+
+The run with 1.139 had succeeded.
+
+**Cost:** New digests for such modules, and one pass over each minibatch's gradients. A chain of an earlier release gets the limit too, which was not measured.
+
+**Test:** `test_module_that_sums_500_fields_does_not_diverge` and `test_module_that_averages_its_fields_keeps_the_default_rate` in
+`tests/models/families/pytorch/test_many_fields.py`.
