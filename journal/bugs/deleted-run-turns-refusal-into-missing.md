@@ -3,7 +3,7 @@
 **Found by:** a model that read the code of retention.
 
 **Symptom:** After `registry.keep_count` or an operator had deleted a refused run, `schedules` showed `missing` for its date, and the
-watchdog could log that as a new outcome.
+watchdog could log that as a new outcome. The text table showed no outcome for any date whose run was deleted.
 
 **Cause:** Only the run stored an outcome that has no registry entry.
 

@@ -13,6 +13,7 @@ import msgspec
 import pytest
 
 import scatterfit
+from scatterfit.cli.nightly import _describe_outcome
 from scatterfit.config.nightly import get_instant
 from scatterfit.config.times import MICROSECONDS_PER_DAY, format_time
 from scatterfit.core.intercept import InterceptFit
@@ -313,6 +314,7 @@ def test_date_with_a_deleted_run_stays_refused(cleanup, monkeypatch, capsys):
     (status,) = scatterfit.list_schedules(platform=history.platform)
     assert (status.dates[4].state, status.dates[4].outcome) == ("unavailable", "refused")
     assert capsys.readouterr().out.count(f'"date":"{get_date(2)}"') == 1
+    assert [_describe_outcome(date) for date in status.dates[4:6]] == ["refused", "promoted"]
 
 
 def test_rollback_undoes_each_entry_of_a_model_that_was_served_twice():

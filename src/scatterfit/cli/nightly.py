@@ -169,6 +169,8 @@ def _print_schedules(statuses: list[ScheduleStatus], is_json: bool) -> None:
 def _describe_outcome(day: DateStatus) -> str | None:
     if day.promotion is not None:
         return day.promotion.format_outcome() + ", and rolled back" * (day.outcome == "rolled_back")
+    if day.state == "unavailable":
+        return day.outcome
     remedy = None
     if day.state in ("missed", "failed", "damaged"):
         remedy = f"to repeat it: scatterfit train JOB --date {format_date(day.date)}"
