@@ -154,6 +154,8 @@ class Columns(NamedTuple):
     """Whether a row is malformed if its time is invalid."""
     allows_time_gaps: bool = False
     """Whether the JSON key of the time may disappear, because the job's filter is not applied."""
+    file_starts: tuple[tuple[int, str], ...] = ()
+    """If one batch has several files, the index of the first record and the name of each."""
 
     @property
     def features(self) -> FeatureSpec:

@@ -6,7 +6,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from dataclasses import replace
 from functools import lru_cache, partial
-from itertools import chain
+from itertools import chain, compress
+from operator import not_
 from typing import TYPE_CHECKING
 
 from scatterfit.config.model import ResolvedTraining
@@ -22,8 +23,14 @@ from scatterfit.data.labels.cursors import OpenCursor, open_label_cursor
 from scatterfit.data.labels.labelling_source import find_labelling_source
 from scatterfit.data.order.alignment import list_file_ends, locate_task
 from scatterfit.data.order.plan import ReadPlan, Window, split_window
-from scatterfit.data.sources.content import WHOLE_FILE_SIZE, open_content, read_head, stream_content
-from scatterfit.data.sources.reading import FileReader, ReadAhead
+from scatterfit.data.sources.content import (
+    WHOLE_FILE_SIZE,
+    Content,
+    open_content,
+    read_head,
+    stream_content,
+)
+from scatterfit.data.sources.reading import FileReader, ReadAhead, map_ahead
 from scatterfit.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -36,6 +43,9 @@ MAX_CURSOR_SIZE = 32 << 20
 """About what a cursor holds of a large unit."""
 CACHED_HEAD_COUNT = 64
 MIN_WHOLE_FILE_FRACTION = 0.95
+MAX_SMALL_FILE_SIZE = 64 << 10
+GROUPED_FILE_COUNT = 128
+"""From this many small files, that many are opened together, so that they can share a parser."""
 
 Cursors = dict[tuple[int, int], Future[Cursor]]
 """Cursors by file index and offset. They save decoding the start of a unit, or awaiting a GET."""
@@ -75,17 +85,43 @@ class RangeReader:
             content = open_content(self._read_cached_head(file))
         else:
             content = open_content(read_head(file, self._source))
+        return self._open_content(file_range, content, self._request)
+
+    def _open_content(self, file_range: FileRange, content: Content, request: RowRequest) -> Cursor:
+        file_index, start, end = file_range
+        file = self._files[file_index]
         open_cursor: OpenCursor = partial(open_split_cursor, file, content, start=start, end=end)
         open_cursor = self._observe_records(file_index, open_cursor)
         if labelling_source := find_labelling_source(self._source):
             open_cursor = partial(
                 labelling_source.open_cursor, file, start, open_cursor=open_cursor
             )
-        return open_label_cursor(file, self._request, open_cursor)
+        return open_label_cursor(file, request, open_cursor)
 
     def read_range(self, file_range: FileRange) -> list[RowBatch]:
         """Return the rows of one range that fits in memory."""
         return list(self.open_cursor(file_range).read_rows(file_range.start, file_range.end))
+
+    def iterate_files(self, ranges: Sequence[FileRange]) -> Iterator[Iterator[RowBatch]]:
+        """Like `iterate_ranges`, for a caller that combines the observations of all `ranges`."""
+        are_small = mark_small_files(self._files, ranges)
+        small = self.iterate_small_files(list(compress(ranges, are_small)))
+        others = self.iterate_ranges(list(compress(ranges, map(not_, are_small))), {})
+        return (next(small if is_small else others) for is_small in are_small)
+
+    def iterate_small_files(self, ranges: Sequence[FileRange]) -> Iterator[Iterator[RowBatch]]:
+        """Like `iterate_files`, for the ranges that `mark_small_files` selects.
+
+        Only the downloads are concurrent: decoding threads would contend for the GIL.
+        """
+        files = (self._files[part.file_index] for part in ranges)
+        heads = map_ahead(partial(read_head, source=self._source), files)
+        for index in range(0, len(ranges), GROUPED_FILE_COUNT):
+            parts = ranges[index : index + GROUPED_FILE_COUNT]
+            request = self._request._replace(file_groups={})
+            cursors = [self._open_content(p, open_content(next(heads)), request) for p in parts]
+            for part, cursor in zip(parts, cursors, strict=True):
+                yield self._bind_cursor(cursor, part)(part.start, part.end)
 
     def iterate_ranges(
         self,
@@ -290,7 +326,7 @@ class RowReader:
             if self._resident_rows is None:
                 # Only the downloads are concurrent: decoding threads would contend for the GIL.
                 ranges = list_whole_ranges(dataset.files)
-                readers = self._ranges.iterate_ranges([part for part in ranges if part.size], {})
+                readers = self._ranges.iterate_files([part for part in ranges if part.size])
                 contents = [list(next(readers)) if part.size else [] for part in ranges]
                 rows = collect_batches(list(chain.from_iterable(contents)), self._columns)
                 if self._is_counted and rows.row_count != dataset.summary.row_count:
@@ -309,6 +345,12 @@ class RowReader:
 def list_whole_ranges(files: Sequence[InputFile]) -> list[FileRange]:
     """Return the range of each file, also of an empty one."""
     return [FileRange(index, 0, file.size) for index, file in enumerate(files)]
+
+
+def mark_small_files(files: Sequence[InputFile], ranges: Sequence[FileRange]) -> list[bool]:
+    """Return which of `ranges` are a whole small file, if at least `GROUPED_FILE_COUNT` are."""
+    marks = [0 < part.size == files[part.file_index].size <= MAX_SMALL_FILE_SIZE for part in ranges]
+    return marks if sum(marks) >= GROUPED_FILE_COUNT else [False] * len(ranges)
 
 
 def _remove_rows(batch: RowBatch) -> RowBatch:

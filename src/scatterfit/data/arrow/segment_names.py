@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from scatterfit.config.data import Format
 from scatterfit.core.rows import RowBatch, SegmentSpelling
 from scatterfit.data.arrow.columns import STRING_TYPES, hash_categories
+from scatterfit.data.arrow.file_slices import iterate_file_slices
 from scatterfit.data.arrow.row_hashing import Arrays, Hashes, HashingContext
 from scatterfit.data.features import notations
 from scatterfit.data.features.lists import SHARED_HASH_KEY
@@ -30,7 +31,11 @@ _WHOLE_NUMBER = re.compile(r"(-?\d+)(\.0)?")
 
 
 def spell_segments(
-    batch: RowBatch, arrays: Arrays, context: HashingContext, file_format: Format
+    batch: RowBatch,
+    arrays: Arrays,
+    context: HashingContext,
+    file_format: Format,
+    record_indices: NDArray[np.int64],
 ) -> RowBatch:
     """Return `batch` with a segment hash for each spelling, and `segment_names` if requested.
 
@@ -46,7 +51,9 @@ def spell_segments(
         if column.is_spelled:
             hashes[:, index] = column.hash_spellings()
         if context.columns.has_segment_names:
-            names.update(column.iterate_names(hashes[:, index], canonical_hashes))
+            for rows, file_context in iterate_file_slices(context, record_indices):
+                part = _SegmentValues(arrays[name][rows], index, file_context, file_format)
+                names.update(part.iterate_names(hashes[rows, index], canonical_hashes[rows]))
     return replace(batch, segment_hashes=hashes, segment_names=names or None)
 
 

@@ -4,10 +4,12 @@ from collections.abc import Iterator, Mapping
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from scatterfit.config.data import Format
 from scatterfit.core.rows import ValueSample
 from scatterfit.data.arrow.columns import STRING_TYPES, get_plain_values, get_strings
+from scatterfit.data.arrow.file_slices import iterate_file_slices
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext
 from scatterfit.data.features.column_kernels import MAX_CLASSIFIED_COUNT, classify_strings
@@ -27,8 +29,20 @@ def sample_values(
     sources: Mapping[str, ColumnPath | str],
     context: HashingContext,
     file_format: Format,
+    record_indices: NDArray[np.int64],
 ) -> Iterator[ValueSample]:
-    """Yield a sample of each hashed column. `sources` are those of the `ColumnSelector`."""
+    """Yield a sample of each hashed column and file. `sources` are the `ColumnSelector`'s."""
+    for rows, file_context in iterate_file_slices(context, record_indices):
+        file_arrays = {name: array[rows] for name, array in arrays.items()}
+        yield from _sample_file(file_arrays, sources, file_context, file_format)
+
+
+def _sample_file(
+    arrays: Arrays,
+    sources: Mapping[str, ColumnPath | str],
+    context: HashingContext,
+    file_format: Format,
+) -> Iterator[ValueSample]:
     config = context.config
     features = context.features
     numeric_names = [field.name for field in features.fields if field.kind == "numeric"]

@@ -6,7 +6,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator
 from importlib import import_module
 from operator import attrgetter
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 from msgspec.structs import replace
@@ -96,6 +96,9 @@ class RowRequest(NamedTuple):
     """Whether only the first rows of a unit will be read. It affects only the downloads."""
     unit_time: str | None = None
     """`data.time`, if it selects and orders this file's row groups. `open_cursor` sets it."""
+    file_groups: dict[object, Any] | None = None
+    """State in which a format may collect small files, to decode them together. All cursors that
+    share it are opened before any is read, and each is read once, as a whole."""
 
 
 class Cursor(Protocol):

@@ -284,9 +284,11 @@ class TableConverter:
             rank_column = partial(rank_times, times=batch.times)
             ranks = self._convert_column(rank_column, arrays, str(self._config.time))
             batch = replace(batch, time_ranks=ranks)
-        batch = spell_segments(batch, arrays, self._context, self._format)
+        batch = spell_segments(batch, arrays, self._context, self._format, indices)
         if self._context.features.is_provisional:
-            samples = sample_values(arrays, self.selector.sources, self._context, self._format)
+            samples = sample_values(
+                arrays, self.selector.sources, self._context, self._format, indices
+            )
             batch = replace(batch, value_samples=tuple(samples))
         is_valid = np.ones(row_count, np.bool_)
         for failure in hasher.failures:

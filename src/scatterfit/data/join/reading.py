@@ -38,7 +38,7 @@ def iterate_keys(
     stream: KeyInput, ranges: Sequence[FileRange], source: FileSource, stream_index: int = 0
 ) -> Iterator[RowBatch]:
     """Start the downloads, and return batches with `row_keys`, `times` and `positions`."""
-    readers = create_key_reader(stream, source).iterate_ranges(ranges, {})
+    readers = create_key_reader(stream, source).iterate_files(ranges)
     origins = (KeyOrigin(stream_index, index, stream.files[index]) for index, _, _ in ranges)
     return (
         dataclasses.replace(batch, observations=(origin,))

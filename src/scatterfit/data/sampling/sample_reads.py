@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-from itertools import accumulate
+from itertools import accumulate, compress
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +17,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, count_dropped_rows, select_rows
 from scatterfit.data.dataset import scale_file_sizes, scale_range_size
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.reader import RangeReader
+from scatterfit.data.reader import RangeReader, mark_small_files
 from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.sampling.sample_units import Unit, spread_parts
 from scatterfit.data.sources.reading import map_ahead
@@ -140,24 +140,35 @@ def read_parts(
             is_excluded = batch.excluded_row_count and not batch.row_count
             yield replace(batch, value_samples=()) if is_excluded else batch
 
+    def create_sample(
+        batches: Iterator[RowBatch], part: FileRange, stride: int = 1, is_probe: bool = False
+    ) -> RowSample:
+        rows = collect_batches(list(limit_batches(batches, stride)), request.columns)
+        offset = scale_range_size(FileRange(part.file_index, 0, part.start), file_scales)
+        position = (offsets[part.file_index] + offset) / offsets[-1]
+        return RowSample(part.file_index, position, stride, rows, part.size, is_probe)
+
     def read_unit(read: UnitRead) -> list[RowSample]:
         whole = read.parts[0][0]._replace(end=read.parts[-1][0].end)
         cursor = readers[read.is_head and not read.is_expensive].open_cursor(whole)
         samples = []
-        for (file_index, start, end), is_probe in read.parts:
-            deque(cursor.read_rows(start, start), 0)  # Text skips rows in parallel.
+        for part, is_probe in read.parts:
+            deque(cursor.read_rows(part.start, part.start), 0)  # Text skips rows in parallel.
             with slots.hold_slot():
-                batches = list(limit_batches(cursor.read_rows(start, end), read.row_stride))
-            offset = scale_range_size(FileRange(file_index, 0, start), file_scales)
-            position = (offsets[file_index] + offset) / offsets[-1]
-            rows = collect_batches(batches, request.columns)
-            size = end - start
-            samples.append(RowSample(file_index, position, read.row_stride, rows, size, is_probe))
+                batches = cursor.read_rows(part.start, part.end)
+                samples.append(create_sample(batches, part, read.row_stride, is_probe))
         return samples
 
     results: dict[int, list[RowSample]] = {}
+    if not are_parts_short:
+        ranges = [read.parts[0][0] for read in reads]
+        small = dict(compress(enumerate(ranges), mark_small_files(files, ranges)))
+        contents = readers[False].iterate_small_files(list(small.values()))
+        for (index, part), batches in zip(small.items(), contents, strict=True):
+            results[index] = [create_sample(batches, part, reads[index].row_stride)]
+    others = {index: read for index, read in enumerate(reads) if index not in results}
     for is_expensive in (False, True):
-        chosen = {i: read for i, read in enumerate(reads) if read.is_expensive == is_expensive}
+        chosen = {i: read for i, read in others.items() if read.is_expensive == is_expensive}
         samples = map_ahead(read_unit, chosen.values(), concurrency)
         results.update(zip(chosen, samples, strict=True))
     return [results[index] for index in range(len(reads))]

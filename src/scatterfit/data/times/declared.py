@@ -5,7 +5,7 @@ Only imported for a job with that key. See journal/declared-time.md.
 
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
-from itertools import islice
+from itertools import chain, compress, islice
 from statistics import median_high
 from typing import NamedTuple
 
@@ -27,6 +27,7 @@ from scatterfit.data.formats.parquet.footer import (
 )
 from scatterfit.data.formats.parquet.time_statistics import list_group_bounds
 from scatterfit.data.formats.time_bounds import TimeBounds, convert_bounds, get_bounded_name
+from scatterfit.data.reader import GROUPED_FILE_COUNT, list_whole_ranges, mark_small_files
 from scatterfit.data.sources.reading import FileReader, map_ahead
 from scatterfit.data.sources.snapshots import ColumnBounds, LiveFile
 from scatterfit.data.times.values import CONCURRENCY, HEAD_SIZE, TimeReader, compute_partition_times
@@ -179,7 +180,15 @@ def _measure_rows(
 
     def measure_file(kind: TimeKind, file: InputFile) -> TimedFile:
         max_size = (config.max_search_mb << 20) // len(read_files)
-        times = _read_head(reader, file, kind, file.size if is_exact else HEAD_SIZE, max_size)
+        size = file.size if is_exact else HEAD_SIZE
+        return summarize_times(kind, file, _read_head(reader, file, kind, size, max_size))
+
+    def measure_small_files(kind: TimeKind, group: list[InputFile]) -> list[TimedFile]:
+        return list(
+            map(partial(summarize_times, kind), group, reader.read_small_files(group, kind))
+        )
+
+    def summarize_times(kind: TimeKind, file: InputFile, times: Times) -> TimedFile:
         valid_times = times[~np.isnan(times)]
         is_complete = is_exact and 0 < len(valid_times) == len(times)
         file = replace(file, time_kind=kind, time_range=None, may_lack_times=not is_complete)
@@ -190,12 +199,17 @@ def _measure_rows(
         return TimedFile(file, float(np.median(valid_times)))
 
     kind = known_kinds[0] if known_kinds else _find_kind(reader, read_files, is_exact, config)
-    results = map_ahead(partial(measure_file, kind), read_files, CONCURRENCY)
+    small = list(compress(files, mark_small_files(files, list_whole_ranges(files)))) * is_exact
+    groups = [small[i : i + GROUPED_FILE_COUNT] for i in range(0, len(small), GROUPED_FILE_COUNT)]
+    parts = map_ahead(partial(measure_small_files, kind), groups, 2)
+    measured = dict(zip(small, chain.from_iterable(parts), strict=True))
+    others = [file for file in read_files if file not in measured]
+    results = map_ahead(partial(measure_file, kind), others, CONCURRENCY)
     unread = {
         file: TimedFile(replace(file, time_kind=kind, time_range=None, may_lack_times=True))
         for file in files
     }
-    return unread | dict(zip(read_files, results, strict=True))
+    return unread | measured | dict(zip(others, results, strict=True))
 
 
 def _find_kind(

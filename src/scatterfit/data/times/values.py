@@ -1,6 +1,7 @@
 """Computes `data.time` from partitions or rows, before inspection has chosen any type."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -10,13 +11,14 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, create_column_fields
 from scatterfit.config.sql.program import list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
+from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.row_times import Times, convert_times
 from scatterfit.data.date_notations import parse_partition_time
 from scatterfit.data.expressions.typed_calls import call_with_types
 from scatterfit.data.features.columns import ExpressionError, get_columns, get_features
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.time_bounds import TimeBounds
-from scatterfit.data.reader import RangeReader
+from scatterfit.data.reader import RangeReader, list_whole_ranges
 from scatterfit.data.schema import (
     copy_format_rules,
     find_partition_values,
@@ -25,6 +27,7 @@ from scatterfit.data.schema import (
     list_time_sources,
     name_criteo_columns,
 )
+from scatterfit.data.sources.caching import CachingSource
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.errors import InvalidInputError
@@ -52,13 +55,34 @@ class TimeReader:
         part = FileRange(0, 0, min(size, file.size))
 
         def read_part(config: DataConfig) -> Times:
-            columns = get_columns(config)._replace(has_times=True, allows_time_gaps=True)
-            request = RowRequest(config, columns, reads_heads=size < file.size)
+            request = _create_request(config)._replace(reads_heads=size < file.size)
             cursor = RangeReader([file], request, self._source).open_cursor(part)
-            arrays = (batch.times for batch in cursor.read_rows(0, part.end))
-            return np.concatenate([np.empty(0), *(times for times in arrays if times is not None)])
+            return _collect_times(cursor.read_rows(0, part.end))
 
         return call_with_types(read_part, self._config)
+
+    def read_small_files(self, files: Sequence[InputFile], kind: TimeKind) -> list[Times]:
+        """Like `read_times` for each whole file. The files share the types that fit them all."""
+        files = [replace(f, time_kind=kind, time_range=None, excluded_intervals=()) for f in files]
+        source = CachingSource(self._source, sum(file.size for file in files))
+
+        def read_files(config: DataConfig) -> list[Times]:
+            request = _create_request(replace(config, max_skipped_row_count=0))
+            contents = RangeReader(files, request, source).iterate_small_files(ranges)
+            return list(map(_collect_times, contents))
+
+        ranges = list_whole_ranges(files)
+        with suppress(InvalidInputError):
+            return call_with_types(read_files, self._config)
+        return [self.read_times(file, kind, file.size) for file in files]
+
+
+def _create_request(config: DataConfig) -> RowRequest:
+    return RowRequest(config, get_columns(config)._replace(has_times=True, allows_time_gaps=True))
+
+
+def _collect_times(batches: Iterable[RowBatch]) -> Times:
+    return np.concatenate([np.empty(0), *(b.times for b in batches if b.times is not None)])
 
 
 def has_column(file: InputFile, name: str, config: DataConfig, source: FileSource) -> bool:

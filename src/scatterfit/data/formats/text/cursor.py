@@ -5,15 +5,17 @@ import re
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import chain
 from weakref import WeakKeyDictionary
 
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.arrow.usage import needs_arrow
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.formats.delimited.parser import Parser, count_line_feeds, create_tokenizer
 from scatterfit.data.formats.delimited.quoting import check_inherited_quoting
 from scatterfit.data.formats.delimited.text_kernels import MIN_ZERO_FILL_SIZE
-from scatterfit.data.formats.interface import Layout, RowRequest
+from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.formats.positions import shift_positions
 from scatterfit.data.formats.text.detection import read_schema
 from scatterfit.data.formats.text.factory import create_parser
@@ -44,10 +46,12 @@ _schemas = WeakKeyDictionary[FileReader, tuple[RowRequest, Schema]]()
 class TextCursor:
     """A `Cursor` whose positions are offsets in the uncompressed text."""
 
-    def __init__(self, content: Content, request: RowRequest, start: int, end: int) -> None:
+    def __init__(
+        self, content: Content, schema: Schema, request: RowRequest, start: int, end: int
+    ) -> None:
         self._content = content
         self._request = request
-        self._schema = _read_cached_schema(content, request)
+        self._schema = schema
         self._parser = create_parser(content.name, self._schema, request.config, request.columns)
         self._is_line_based = self._schema.quoting == "none" and not self._schema.is_sequential
         self._text = memoryview(b"")
@@ -225,4 +229,14 @@ def _read_cached_schema(content: Content, request: RowRequest) -> Schema:
     return schema
 
 
-open_cursor = TextCursor
+def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> Cursor:
+    """See `formats.interface.open_cursor`."""
+    file_groups = request.file_groups
+    request = request if file_groups is None else request._replace(file_groups=None)
+    schema = _read_cached_schema(content, request)
+    open_alone = partial(TextCursor, content, schema, request, start, end)
+    if file_groups is None or not needs_arrow(schema.format, request.config, request.columns):
+        return open_alone()
+    from scatterfit.data.formats.text.file_groups import open_grouped_cursor  # Imports pyarrow.
+
+    return open_grouped_cursor(content, schema, request, file_groups, open_alone)
