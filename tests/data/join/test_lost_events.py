@@ -238,23 +238,30 @@ def test_a_campaign_that_continues_alone_is_accepted():
 
 @pytest.mark.parametrize("start_time", [0, DAY])
 @pytest.mark.parametrize("late_step", [10**9, 500, 50, 33])
-def test_the_only_selected_day_is_compared_with_the_other_days(start_time, late_step):
+@pytest.mark.parametrize("row_rate", [0, 2000 / 3600e6])
+def test_the_only_selected_day_is_compared_with_the_other_days(start_time, late_step, row_rate):
     streams = generate_steady_streams(mean_delay=120)
     streams = streams._replace(is_selected=streams.row_times // DAY == 1)
     streams = select_events(streams, streams.event_times >= start_time)
     join_streams(streams)
     is_kept = (streams.event_times // DAY != 1) | (streams.event_ids % late_step == 1)
     with pytest.raises(InvalidInputError, match=r"is missing the events from 2026-03-0[12]"):
-        join_streams(select_events(streams, is_kept))
+        join_streams(select_events(streams, is_kept), adjacent_row_rate=row_rate)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="other days' rows are not read")
-def test_the_only_selected_day_may_have_little_traffic():
+UNKNOWN_TRAFFIC = pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="the other days' rows are unknown"
+)
+
+
+@pytest.mark.parametrize("hourly_row_count", [2000, pytest.param(0, marks=UNKNOWN_TRAFFIC)])
+def test_the_only_selected_day_may_have_little_traffic(hourly_row_count):
     streams = generate_steady_streams(mean_delay=120)
     is_sampled = np.arange(len(streams.row_times)) % 33 == 1
     is_second_day = streams.row_times // DAY == 1
     streams = streams._replace(is_selected=is_second_day & is_sampled)
-    join_streams(select_events(streams, (is_sampled | ~is_second_day)[streams.event_ids]))
+    streams = select_events(streams, (is_sampled | ~is_second_day)[streams.event_ids])
+    join_streams(streams, adjacent_row_rate=hourly_row_count / 3600e6)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="too few matches remain")

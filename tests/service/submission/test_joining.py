@@ -5,11 +5,12 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
+import numpy as np
 import pandas as pd
 import pytest
 
 import scatterfit
-from scatterfit.data.join import joined_source, local
+from scatterfit.data.join import joined_source
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.service.submission.freezing import freeze_inputs
@@ -70,13 +71,30 @@ def test_answer_is_decoded_once_for_many_small_files(tmp_path, monkeypatch):
     assert result.labels["clicked"].positive_count == expected.labels["clicked"].positive_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small input is read whole")
-def test_submission_does_not_read_each_of_many_small_files(tmp_path, monkeypatch):
-    for index in range(400):
-        IMPRESSIONS[index::400].to_csv(tmp_path / f"part-{index}.csv", index=False)
-    monkeypatch.setattr(local, "run_join", run_join := Mock(wraps=local.run_join))
-    scatterfit.plan({"data": create_data(str(tmp_path), EVENTS), "training": {"tune": False}})
-    assert not run_join.called
+@pytest.mark.parametrize("is_partitioned", [False, True])
+@pytest.mark.parametrize("fault", [None, "lost events", "lost rows and events"])
+def test_only_selected_day_with_few_events_needs_few_rows(tmp_path, is_partitioned, fault):
+    random = np.random.default_rng(0)
+    times = START + pd.to_timedelta(random.integers(3 * 86_400, size=150_000), "s")
+    rows = pd.DataFrame({"id": range(len(times)), "ts": times, "ad": 1, "site": 1, "price": 1})
+    is_other_day = (times < START + DAY) | (times >= START + 2 * DAY)
+    has_row, has_event = is_other_day | (random.random((2, len(rows))) < 0.03)
+    has_event = (has_event if fault else has_row) & (random.random(len(rows)) < 0.05)
+    clicks = rows[has_event][["id", "ts"]]
+    rows = rows if fault == "lost events" else rows[has_row]
+    for name, part in rows.groupby(rows.ts.dt.day * is_partitioned):
+        part.to_parquet(tmp_path / f"part-{name}.parquet")
+    day = [f"{START + count * DAY:%Y-%m-%d}" for count in (1, 2)]
+    data = create_data(str(tmp_path), {"clicked": clicks}, train_range=day)
+    job = {"data": data, "training": {"tune": False}, "emulator": INSTANT_EMULATOR}
+    if fault:
+        with pytest.raises(
+            InvalidInputError, match=r"is missing the events|matches almost nothing"
+        ):
+            scatterfit.plan(job)
+    else:
+        result = (scatterfit.train if is_partitioned else scatterfit.train_reference)(job)
+        assert result.labels["clicked"].positive_count == (has_event & ~is_other_day).sum()
 
 
 @pytest.mark.parametrize("suffix", ["frame", "csv", "jsonl"])

@@ -48,7 +48,8 @@ def count_results(
             check_key_classes(config, name, row_classes, event_classes, parts, own_count)
             filled_indices = {i for part in details[index] for i in part.file_indices}
             empty_hours = list_empty_hours(join.events[name].files, filled_indices)
-            check_lost_events(config, name, parts, labels[name].cutoff, empty_hours)
+            cutoff = labels[name].cutoff
+            check_lost_events(config, name, parts, cutoff, empty_hours, join.adjacent_row_rate)
         else:
             check_missing_hours(config, name, join, row_hours, hours, labels[name].cutoff)
     checks.check_closed_rows(config, labels, min(s.first_training_time for s in sources))

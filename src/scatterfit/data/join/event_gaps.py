@@ -3,6 +3,7 @@
 All series have one value for each of consecutive bins of a few minutes.
 """
 
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -77,9 +78,17 @@ def find_gap(
 
 
 def find_stream_gap(
-    predicted: Series, relevant: Series, matches: Series, events: Series, hour_size: int
+    predicted: Series,
+    relevant: Series,
+    matches: Series,
+    events: Series,
+    hour_size: int,
+    filled_bin_count: float = math.inf,
 ) -> Gap | None:
-    """Like `find_gap`, but compares `events`, which show a gap if a job selects few rows."""
+    """Like `find_gap`, but compares `events`, which show a gap if a job selects few rows.
+
+    The usual traffic would have as many rows as the job selects in `filled_bin_count` bins.
+    """
     capped = events.clip(max=MAX_BIN_EVENT_COUNT)
     typical = events.clip(max=max(MAX_BIN_EVENT_COUNT, np.quantile(events, 0.9)))
     uniform = np.full(len(events), typical.mean())
@@ -107,7 +116,11 @@ def find_stream_gap(
             expected_count = min(expected_count, _estimate_by_time(typical, bins, hour_size))
             expected_count -= _count_displaced_events(events, bins)
             count = events[bins].sum()
-            if expected_count - MIN_DEFICIT_FACTOR * count >= MIN_PREDICTED_COUNT:
+            if expected_count - MIN_DEFICIT_FACTOR * count < MIN_PREDICTED_COUNT:
+                continue
+            # With low traffic, the rows have fallen as much as their matches.
+            traffic_share = filled_bin_count / (bins.stop - bins.start)
+            if matches[bins].sum() <= MAX_REMAINING_MATCH_SHARE * expected_count * traffic_share:
                 return Gap(bins, round(count), expected_count)
     return None
 

@@ -1,6 +1,7 @@
 """Refuses a stream that lacks the events of an interval, whose rows would count as negatives."""
 
 from collections.abc import Sequence
+from functools import partial
 from pathlib import PurePosixPath
 
 import numpy as np
@@ -8,8 +9,14 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import format_time
-from scatterfit.core.input_files import InputFile
-from scatterfit.data.join.event_gaps import Gap, Series, find_gap, find_stream_gap
+from scatterfit.core.input_files import InputFile, TimeInterval
+from scatterfit.data.join.event_gaps import (
+    MAX_PREDICTED_SHARE,
+    Gap,
+    Series,
+    find_gap,
+    find_stream_gap,
+)
 from scatterfit.data.join.messages import LabelSummary
 from scatterfit.data.join.owner_kernels import HOUR
 from scatterfit.data.join.time_counts import BinCounts, sum_bin_counts
@@ -23,6 +30,13 @@ CONTEXT_HOUR_COUNT = 8 * 24
 MIN_COMPLETE_SHARE = 2 / 3
 MIN_EXPOSED_SHARE = 0.1
 """Limits the rate of a delay that only the oldest rows have reached before the stream's end."""
+
+
+class LostEventsError(InvalidInputError):
+    """An interval lacks its usual events."""
+
+    interval: TimeInterval | None = None
+    """Set if it has almost all selected rows, so that only other rows show the usual traffic."""
 
 
 def list_empty_hours(files: Sequence[InputFile], filled_indices: set[int]) -> list[int]:
@@ -54,9 +68,10 @@ def check_lost_events(
     summaries: Sequence[LabelSummary],
     cutoff: int,
     empty_hours: list[int],
+    adjacent_row_rate: float,
 ) -> None:
     """Raise `InvalidInputError` if an interval before `cutoff` has almost none of its events, or
-    if its rows have lost their ids."""
+    if its rows have lost their ids. See `LabelJoin` for `adjacent_row_rate`."""
     parts = [summary.times for summary in summaries if summary.times]
     fields = ((p.rows, p.keyless_rows, p.events, p.matches, p.delays) for p in parts)
     rows, keyless_rows, events, matches, delays = map(sum_bin_counts, zip(*fields, strict=True))
@@ -110,7 +125,9 @@ def check_lost_events(
     padding = (start - first, last - end)
     padded = [np.pad(series, padding) for series in (predicted, relevant, match_counts)]
     event_counts = _expand_counts(events, first, last) / events_per_row
-    for find, description in ((find_gap, "match a row"), (find_stream_gap, "have a key")):
+    filled_count = rows.counts.sum() / bin_size / adjacent_row_rate if adjacent_row_rate else np.inf
+    find_event_gap = partial(find_stream_gap, filled_bin_count=filled_count)
+    for find, description in ((find_gap, "match a row"), (find_event_gap, "have a key")):
         if gap := find(padded[0], padded[1], padded[2], event_counts, hour_size):
             table = config.events[name]
             advice = ""
@@ -119,7 +136,7 @@ def check_lost_events(
                     ". If the stream ends there, set data.label_cutoff to that time instead of "
                     f"{format_time(cutoff)}"
                 )
-            raise InvalidInputError(
+            error = LostEventsError(
                 f"data.events.{name}.input is missing the events {describe_interval(gap, first)}: "
                 f"{gap.event_count:,} {description} where at least {gap.expected_count:,.0f} are "
                 "usual, so rows would wrongly get the label 0. Restore their files, check their "
@@ -127,6 +144,12 @@ def check_lost_events(
                 "data.filter. If no event is lost, add an empty file for each hour, whose path "
                 f"states that hour and ends with a name such as empty.csv{advice}"
             )
+            if padded[0][gap.bins].sum() >= MAX_PREDICTED_SHARE * predicted.sum():
+                error.interval = (
+                    (first + gap.bins.start) * bin_size,
+                    (first + gap.bins.stop) * bin_size,
+                )
+            raise error
 
 
 def _find_quantile(counts: BinCounts, share: float) -> int:

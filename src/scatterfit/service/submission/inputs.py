@@ -14,7 +14,7 @@ from scatterfit.config.features import ROW_ID_KEY, FeatureSpec
 from scatterfit.config.job import Job, list_input_patterns, list_patterns
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
-from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.input_files import FileSource, InputFile, TailSource
 from scatterfit.core.label_counts import check_label_counts
 from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowBatch
@@ -105,7 +105,8 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
                 call_with_cache, select_files, _SelectedFiles, chain(*groups), (config, groups)
             )
     listed_rows = unite_ranges(train.values(), chain(*files)) if config.row_id else []
-    return Selection(*files, table_schemas, listed_rows, events)
+    all_rows = list(train.values()) if events and config.train_range else []
+    return Selection(*files, table_schemas, listed_rows, events, all_rows=all_rows)
 
 
 async def inspect_inputs(
@@ -131,7 +132,7 @@ async def inspect_inputs(
 def _inspect_selection(
     job: Job,
     selection: Selection,
-    source: FileSource,
+    source: TailSource,
     base: DataConfig | None,
     join_types: FeatureSpec | None = None,
 ) -> Inputs:

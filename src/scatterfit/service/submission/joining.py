@@ -6,7 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.input_files import FileSource, InputFile, TailSource
 from scatterfit.data.join.spec import LabelJoin
 from scatterfit.service.submission.selection import Selection
 
@@ -27,11 +27,13 @@ class Labelling(NamedTuple):
 
 
 def prepare_labels(
-    config: DataConfig, selection: Selection, source: FileSource, may_tune: bool
+    config: DataConfig, selection: Selection, source: TailSource, may_tune: bool
 ) -> Labelling:
     """The time of this call is bounded, whatever the size of the inputs."""
+    from scatterfit.data.join.adjacent_rows import estimate_adjacent_rate
     from scatterfit.data.join.creation import create_join
     from scatterfit.data.join.local import run_join
+    from scatterfit.data.join.lost_events import LostEventsError
     from scatterfit.data.join.sampled_labels import SampledLabelSource
 
     row_files = list(selection.listed_rows)
@@ -49,7 +51,15 @@ def prepare_labels(
     size = sum(stream.size * stream.layout.read_fraction for stream in join.list_inputs())
     record_count = sum(stream.row_count for stream in join.list_inputs())
     if size <= MAX_LOCAL_SIZE and record_count <= MAX_LOCAL_RECORD_COUNT:
-        joined = run_join(join, config, selection.train, source)
+        try:
+            joined = run_join(join, config, selection.train, source)
+        except LostEventsError as error:
+            files, interval = selection.all_rows, error.interval
+            rate = interval and estimate_adjacent_rate(files, join.rows.config, interval, source)
+            if not rate:
+                raise
+            join = replace(join, adjacent_row_rate=rate)
+            joined = run_join(join, config, selection.train, source)
         cutoffs = joined.counts.get_cutoffs()
         return Labelling(joined, join, cutoffs, has_joined_holdout=has_joined_holdout)
     sampled = SampledLabelSource(source, join, config, may_tune)

@@ -20,6 +20,8 @@ class Selection(NamedTuple):
     trained_end_time: int = 0
     late_times: Mapping[int, Intervals] = {}
     """For these three, see `LabelJoin`."""
+    all_rows: Sequence[InputFile] = ()
+    """With `data.events` and `data.train_range`: all listed files of `data.train`."""
 
 
 def unite_ranges(listing: Iterable[InputFile], selected: Iterable[InputFile]) -> list[InputFile]:

@@ -1,0 +1,39 @@
+"""Estimates the traffic beside an interval. See journal/bugs/quiet-day-is-refused-as-lost.md."""
+
+import math
+from collections.abc import Sequence
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.times import format_time
+from scatterfit.core.input_files import InputFile, TailSource, TimeInterval
+from scatterfit.data.features.columns import get_columns
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.sampling.sampler import Sampler
+from scatterfit.data.times.selection import select_by_time
+from scatterfit.errors import InvalidInputError
+
+
+def estimate_adjacent_rate(
+    files: Sequence[InputFile], config: DataConfig, interval: TimeInterval, source: TailSource
+) -> float:
+    """Return the lower number of rows per microsecond in the equally long intervals before and
+    after `interval`, or 0 if `files` have rows in neither.
+
+    `config` is that of the join's rows, whose ranges are ignored.
+    """
+    start, end = interval
+    length = end - start
+    counts = []
+    for bounds in ((start - length, start), (end, end + length)):
+        lower, upper = map(format_time, bounds)
+        side = replace(
+            config, train="-", holdout=(), holdout_range=None, train_range=(lower, upper)
+        )
+        with suppress(InvalidInputError):  # The files have no such row, or are not readable.
+            selected, _ = select_by_time(side, [list(files)], {}, source)
+            samples = Sampler(selected, source).read_samples(RowRequest(side, get_columns(side)))
+            counts.append(math.fsum(sample.scale * sample.rows.row_count for sample in samples))
+    return min(filter(None, counts), default=0) / length
