@@ -1,6 +1,6 @@
 """Describes the inputs of the join at submission, from a small sample of each."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -11,6 +11,7 @@ from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig, EventsConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.dataset import scale_file_sizes
 from scatterfit.data.expressions.typed_calls import call_with_types
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.formats.interface import Layout
@@ -19,6 +20,7 @@ from scatterfit.data.join.record_kernels import PADDING_SIZE
 from scatterfit.data.join.source import RecordWriter, convert_times
 from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.sampling.features import sample_types
+from scatterfit.data.sampling.file_scales import estimate_file_scales
 from scatterfit.data.schema import (
     accepts_any_format,
     copy_format_rules,
@@ -138,20 +140,31 @@ def _create_input(
         )
         if not stream.size:
             return stream
-        offsets = (np.arange(SAMPLE_COUNT) + 0.5) * stream.size / SAMPLE_COUNT
-        drawn = np.cumsum([file.size for file in files]).searchsorted(offsets)
-        indices, weights = np.unique(drawn, return_counts=True)
+        scales = estimate_file_scales(files, partial(_describe_files, stream, source))
+        ends = np.cumsum(scale_file_sizes(files, scales))
+        drawn = ends.searchsorted((np.arange(SAMPLE_COUNT) + 0.5) * ends[-1] / SAMPLE_COUNT)
+        indices, draw_counts = np.unique(drawn, return_counts=True)
         samples = list(map_ahead(partial(_sample_file, stream, source), indices.tolist(), 4))
-        densities = np.average([sample[1:] for sample in samples], axis=0, weights=weights)
+        sizes = draw_counts * ends[-1] / SAMPLE_COUNT / (np.take(scales, indices) if scales else 1)
+        row_count, exchange_size, excluded_count = sizes @ [sample[1:] for sample in samples]
+        typical = samples[int(sizes.argmax()) if scales else len(samples) // 2]
         return replace(
             stream,
-            layout=replace(samples[len(samples) // 2].layout, unit_offsets=()),
-            row_count=round(float(densities[0]) * stream.size),
-            exchange_size=round(float(densities[1]) * stream.size),
-            excluded_row_count=round(float(densities[2]) * stream.size),
+            layout=replace(typical.layout, unit_offsets=()),
+            row_count=round(float(row_count)),
+            exchange_size=round(float(exchange_size)),
+            excluded_row_count=round(float(excluded_count)),
+            file_scales=scales,
         )
 
     return call_with_types(estimate_sizes, config)
+
+
+def _describe_files(
+    stream: KeyInput, source: FileSource, file_indices: Iterable[int]
+) -> dict[int, Layout]:
+    reader = create_key_reader(stream, source)
+    return {i: reader.open_cursor(FileRange(i, 0, 0)).describe_layout() for i in set(file_indices)}
 
 
 def _sample_file(stream: KeyInput, source: FileSource, file_index: int) -> _Sample:

@@ -37,6 +37,8 @@ class KeyInput(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """The estimated rows that a filter or a range drops. The sample may have missed kept ones."""
     has_time_ranks: bool = False
     """See `Columns`. The repair of an earlier release's join must round the times as that did."""
+    file_scales: tuple[int, ...] = ()
+    """See `Dataset.file_scales`. Without them, one source could hold most records."""
 
     @cached_property
     def size(self) -> int:
@@ -44,10 +46,10 @@ class KeyInput(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return sum(file.size for file in self.files)
 
     def list_ranges(self, source_index: int, source_count: int) -> list[FileRange]:
-        """Return a source's equal share of the stored bytes."""
+        """Return a source's equal share of the scaled bytes."""
         ranges = [FileRange(index, 0, file.size) for index, file in enumerate(self.files)]
         bounds = (Fraction(source_index + step, source_count) for step in (0, 1))
-        return Stream(ranges, {}).list_ranges(*bounds)
+        return Stream(ranges, {}, self.file_scales).list_ranges(*bounds)
 
 
 class LabelJoin(msgspec.Struct, frozen=True):
