@@ -14,5 +14,7 @@ was tried first, but short text ids then missed their text.
 with spaces do not match their text. Both have expected failures beside the test. No hash of single values can fix the
 first: both paddings must equal the text `ABCDEFG`, and so each other. Trimming short values would merge more 4-byte integers in the
 same way. Only the whole column tells text from integers, and a source must hash its keys before any other has read its own.
+A refusal of two values with one key in a batch was considered and not built: it depends on the batch, misses all other pairs, and
+refuses `12` beside `12.0`, which are documented as one key. A derived `hex(id)` in both streams keeps all bytes.
 
 **Test:** `tests/data/join/test_row_keys.py::test_binary_integers_have_distinct_keys`

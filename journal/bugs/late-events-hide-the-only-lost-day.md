@@ -19,7 +19,7 @@ an earlier one stay hard. A fuzzer of whole jobs had 4 of 169 losses accepted. I
 the stream, so that the rest equals a complete stream with a low rate. Ignoring a prediction from under 20 matches refused only
 one of them, and was not kept.
 
-**Cost:** A complete day with under a tenth of the traffic of both neighbors and of the other weeks is refused, because the job
-does not read the neighbors' rows. Empty files for its hours declare it complete.
+**Cost:** A complete day with under a tenth of the traffic of both neighbors and of the other weeks is refused, unless the job
+[can read the neighbors' rows](quiet-day-is-refused-as-lost.md). Empty files for its hours declare it complete.
 
 **Test:** `test_the_only_selected_day_is_compared_with_the_other_days` in `tests/data/join/test_lost_events.py`.
