@@ -125,7 +125,7 @@ def _parse_group(group: list[_GroupedCursor]) -> list[RowBatch] | None:
     positions = rows.positions + schema.header_size - offsets[:-1].repeat(np.diff(row_indices))
     shared = replace(rows, positions=positions if request.columns.has_positions else None)
     unshared = replace(shared, value_samples=(), observations=(), segment_names=None)
-    batches = []
+    batches: list[RowBatch] = []
     for bounds, record_count in zip(
         pairwise(row_indices.tolist()), np.diff(record_indices).tolist(), strict=True
     ):
