@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from benchmarks.full_size_jobs import describe_fortnight_join
 from scatterfit.config.job import ResolvedWorkers
 from scatterfit.data.join.spec import LabelJoin
-from scatterfit.planner.join import plan_join_stage
+from scatterfit.planner.join import FILE_SECONDS, plan_join_stage
 from scatterfit.protocol.topology import Step
 from tests.planner.datasets import describe_logs, plan_logs
 
@@ -18,6 +18,13 @@ def test_workers_get_equally_many_tasks_that_fit_their_memory(row_count, memory_
     stage = plan_join_stage(describe_fortnight_join(row_count), workers)
     assert stage.shard_count % workers.count == 0
     assert stage.output_sizes[Step.KEYS] < 2**20 * memory_mb / 6
+
+
+def test_many_small_files_get_shards_that_end_within_a_lifetime():
+    rows = describe_fortnight_join().rows
+    rows = replace(rows, files=rows.files[:1] * 200_000, exchange_size=1000, excluded_row_count=0)
+    workers = ResolvedWorkers(count=1, memory_mb=1769, lifetime_seconds=900)
+    assert 200_000 / plan_join_stage(LabelJoin(rows), workers).shard_count * FILE_SECONDS < 100
 
 
 def test_rows_that_the_sample_excludes_get_shards_but_no_padding():

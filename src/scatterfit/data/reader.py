@@ -30,7 +30,8 @@ from scatterfit.data.sources.content import (
     read_head,
     stream_content,
 )
-from scatterfit.data.sources.reading import FileReader, ReadAhead, map_ahead
+from scatterfit.data.sources.reading import FileReader, ReadAhead
+from scatterfit.data.sources.small_files import iterate_small_heads
 from scatterfit.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -114,8 +115,7 @@ class RangeReader:
 
         Only the downloads are concurrent: decoding threads would contend for the GIL.
         """
-        files = (self._files[part.file_index] for part in ranges)
-        heads = map_ahead(partial(read_head, source=self._source), files)
+        heads = iterate_small_heads([self._files[p.file_index] for p in ranges], self._source)
         for index in range(0, len(ranges), GROUPED_FILE_COUNT):
             parts = ranges[index : index + GROUPED_FILE_COUNT]
             request = self._request._replace(file_groups={})

@@ -25,6 +25,8 @@ TASK_BYTES_PER_MEMORY_MB = 193_000
 """A worker of 1,769 MB gets tasks of up to 245 MiB, which leaves `JOIN_MEMORY_MARGIN`."""
 MIN_TASK_SIZE = 4 << 20
 """Further workers get no shard, because their requests would cost more than they save."""
+MAX_TASK_FILE_COUNT = 5000
+"""Opening a file takes `FILE_SECONDS`, however small it is."""
 SLOT_MARGIN = 1.05
 """A slot that is too small doubles the requests, which costs as much as 30% more bytes."""
 REPLY_SIZE_PER_EVENT = 8
@@ -53,6 +55,8 @@ def plan_join_stage(join: LabelJoin, workers: ResolvedWorkers) -> StageSpec:
     max_task_size = min(MAX_TASK_SIZE, TASK_BYTES_PER_MEMORY_MB * memory_mb)
     count = workers.count * math.ceil(join.choose_shard_count(max_task_size) / workers.count)
     count = min(count, 1 + int(join.max_exchange_size // MIN_TASK_SIZE))
+    file_count = sum(len(stream.files) for stream in join.list_inputs())
+    count = max(count, math.ceil(file_count / MAX_TASK_FILE_COUNT))
     reply_size = REPLY_SIZE_PER_ROW * join.rows.row_count
     reply_size += REPLY_SIZE_PER_EVENT * sum(stream.row_count for stream in join.events.values())
     sizes = {TaskStep.KEYS: SLOT_MARGIN * join.exchange_size, TaskStep.REPLIES: reply_size}

@@ -11,8 +11,8 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from heapq import nlargest
-from itertools import accumulate, chain
-from operator import attrgetter
+from itertools import accumulate, chain, compress
+from operator import attrgetter, not_
 
 from msgspec.structs import replace
 
@@ -21,7 +21,7 @@ from scatterfit.data.dataset import describe_files, name_row_selection, scale_fi
 from scatterfit.data.features.columns import get_columns, remove_fields
 from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
 from scatterfit.data.order.plan import split_range
-from scatterfit.data.reader import list_whole_ranges
+from scatterfit.data.reader import list_whole_ranges, mark_small_files
 from scatterfit.data.sampling.file_scales import estimate_file_scales
 from scatterfit.data.sampling.homogeneity import are_samples_alike
 from scatterfit.data.sampling.sample_reads import (
@@ -49,7 +49,8 @@ from scatterfit.data.sampling.sample_units import (
 from scatterfit.data.sampling.strata import choose_probed_files, number_partitions, refine_strata
 from scatterfit.data.sources.caching import CachingSource
 from scatterfit.data.sources.content import PlainContent, open_content, read_head
-from scatterfit.data.sources.reading import CONCURRENCY, map_ahead
+from scatterfit.data.sources.reading import CONCURRENCY, FileReader, map_ahead
+from scatterfit.data.sources.small_files import iterate_small_heads
 from scatterfit.errors import InvalidInputError
 
 SMALL_INPUT_SIZE = 64 << 20
@@ -233,8 +234,9 @@ class Sampler:
     def _check_uncompressed_size(self) -> None:
         limit = SizeLimit(1.5 * SMALL_INPUT_SIZE)
 
-        def measure_file(file: InputFile) -> None:
-            content = open_content(read_head(file, self.source))
+        def measure_file(head: FileReader) -> None:
+            file = head.file
+            content = open_content(head)
             if isinstance(content, PlainContent):
                 limit.add_size(file.size)
                 return
@@ -242,7 +244,11 @@ class Sampler:
             for block in content.iterate_blocks():
                 limit.add_size(len(block.data))
 
-        deque(map_ahead(measure_file, self.files), 0)
+        are_small = mark_small_files(self.files, list_whole_ranges(self.files))
+        small_heads = iterate_small_heads(list(compress(self.files, are_small)), self.source)
+        deque(map(measure_file, small_heads), 0)
+        others = compress(self.files, map(not_, are_small))
+        deque(map_ahead(lambda file: measure_file(read_head(file, self.source)), others), 0)
 
     def _read_all_rows(self, request: RowRequest) -> list[RowSample]:
         reads = [

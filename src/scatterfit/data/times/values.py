@@ -27,7 +27,6 @@ from scatterfit.data.schema import (
     list_time_sources,
     name_criteo_columns,
 )
-from scatterfit.data.sources.caching import CachingSource
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.errors import InvalidInputError
@@ -62,19 +61,26 @@ class TimeReader:
         return call_with_types(read_part, self._config)
 
     def read_small_files(self, files: Sequence[InputFile], kind: TimeKind) -> list[Times]:
-        """Like `read_times` for each whole file. The files share the types that fit them all."""
+        """Like `read_times` for each whole file. A file that the others' types do not fit is read
+        again with its own."""
         files = [replace(f, time_kind=kind, time_range=None, excluded_intervals=()) for f in files]
-        source = CachingSource(self._source, sum(file.size for file in files))
 
-        def read_files(config: DataConfig) -> list[Times]:
-            request = _create_request(replace(config, max_skipped_row_count=0))
-            contents = RangeReader(files, request, source).iterate_small_files(ranges)
-            return list(map(_collect_times, contents))
+        def read_files(config: DataConfig) -> dict[InputFile, Times]:
+            reader = RangeReader(files, _create_request(config), self._source)
+            contents = map(list, reader.iterate_small_files(list_whole_ranges(files)))
+            return {
+                file: _collect_times(batches)
+                for file, batches in zip(files, contents, strict=True)
+                if not any(batch.skipped_row_count for batch in batches)
+            }
 
-        ranges = list_whole_ranges(files)
+        times = {}
         with suppress(InvalidInputError):
-            return call_with_types(read_files, self._config)
-        return [self.read_times(file, kind, file.size) for file in files]
+            times = call_with_types(read_files, self._config)
+        others = [file for file in files if file not in times]
+        results = map_ahead(lambda f: self.read_times(f, kind, f.size), others, CONCURRENCY)
+        times.update(zip(others, results, strict=True))
+        return [times[file] for file in files]
 
 
 def _create_request(config: DataConfig) -> RowRequest:

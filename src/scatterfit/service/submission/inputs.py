@@ -3,9 +3,11 @@
 import asyncio
 import os
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from functools import cache, partial
 from itertools import chain, islice
 from typing import TYPE_CHECKING
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -42,9 +44,21 @@ if TYPE_CHECKING:
 
 HOLDOUT_EFFORT = 0.25
 """Without segments, the samples of the holdout give only its size and notes."""
+SMALL_OBJECT_CACHE_SIZE = 256 << 20
 
 
 _SelectedFiles = tuple[list[InputFile], list[InputFile]]
+
+
+@dataclass
+class _SmallObjects:
+    contents: dict[tuple[str, str | None], bytes] = field(default_factory=dict)
+    """By name and ETag."""
+    size: int = 0
+
+
+_small_objects = WeakKeyDictionary[StoreClient, _SmallObjects]()
+"""What a client has downloaded until the end of its next inspection."""
 
 
 class ClientStorage(LocalStorage):
@@ -68,6 +82,21 @@ class ClientStorage(LocalStorage):
             return await read_input_range(self._client, file, start, file.size)
 
         return self._bridge.run(map_concurrently(read_tail, files, LISTING_CONCURRENCY))
+
+    def read_small_files(self, files: Sequence[InputFile]) -> list[Buffer]:
+        """See `BatchSource`. The times, the join and the sample share one download of an object."""
+        cache = _SmallObjects()
+        if self._client is not None:
+            cache = _small_objects.setdefault(self._client, cache)
+        contents = {file: cache.contents.get((file.name, file.etag)) for file in files}
+        missing = [file for file, data in contents.items() if data is None]
+        size = max(file.size for file in files)
+        for file, data in zip(missing, self.read_tails(missing, size), strict=True):
+            contents[file] = data
+            if file.bucket and file.etag and cache.size + file.size <= SMALL_OBJECT_CACHE_SIZE:
+                cache.contents[file.name, file.etag] = bytes(data)
+                cache.size += file.size
+        return [contents[file] or b"" for file in files]
 
 
 def has_store_input(job: Job) -> bool:
@@ -126,7 +155,11 @@ async def inspect_inputs(
         inspect = partial(_inspect_selection, job, selection, source, base)
         files = chain(*selection[:2], selection.listed_rows, *selection.events.values())
         arguments = (job.data, job.model, job.training, get_row_options(job.model), selection, base)
-        return await asyncio.to_thread(call_with_cache, inspect, Inputs, files, arguments)
+        try:
+            return await asyncio.to_thread(call_with_cache, inspect, Inputs, files, arguments)
+        finally:
+            if client is not None:
+                _small_objects.pop(client, None)
 
 
 def _inspect_selection(
