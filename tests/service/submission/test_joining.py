@@ -13,7 +13,9 @@ import scatterfit
 from scatterfit.data.join import joined_source
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.service.connection import Connection
 from scatterfit.service.submission.freezing import freeze_inputs
+from scatterfit.storage.interface import Location
 from tests.jobs import INSTANT_EMULATOR
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.submission.time_helpers import inspect_job
@@ -69,6 +71,25 @@ def test_answer_is_decoded_once_for_many_small_files(tmp_path, monkeypatch):
     assert 0 < decoder.decode.call_count < 30
     expected = train_streams(ROWS, {}, row_id=None, **RANGES)
     assert result.labels["clicked"].positive_count == expected.labels["clicked"].positive_count
+
+
+def test_each_of_many_small_objects_is_downloaded_once_and_again_if_it_changes(monkeypatch):
+    monkeypatch.setenv("SCATTERFIT_CACHE", "")
+    connection = Connection(ToyPlatform())
+    job = {"data": create_data("s3://toy/rows", {"clicked": "s3://toy/clicks"})}
+    job = scatterfit.load_job(job | {"training": {"tune": False}})
+    monkeypatch.setattr(connection.client, "get", get := Mock(wraps=connection.client.get))
+
+    async def count_rows(rows):
+        for index in range(400):
+            for name, frame in (("rows", rows), ("clicks", EVENTS["clicked"])):
+                data = frame[index::400].to_csv(index=False).encode()
+                await connection.client.put(Location("toy", f"{name}/{index}.csv"), data)
+        return (await freeze_inputs(job, connection))[1].train.summary.row_count
+
+    count = asyncio.run(count_rows(IMPRESSIONS))
+    assert 800 <= get.call_count < 900  # A few files are also opened alone.
+    assert asyncio.run(count_rows(IMPRESSIONS[IMPRESSIONS.ad > 1])) < count
 
 
 @pytest.mark.parametrize("is_partitioned", [False, True])
