@@ -10,4 +10,9 @@ remained, and the join accepted them. With about 40 remaining events, it refused
 **Status:** open. The rest equals a complete stream with a low rate, or one whose peak is a bot's.
 [One attempt](late-events-hide-the-only-lost-day.md) refused only one of four such losses.
 
+A later run of the same fuzzer accepted 2 of 72 losses (simulated). One had lost 87 matches, of a job that kept 4. In the other, all rows were
+on one day, which had kept 2% of its events, evenly spread. That is exactly a complete stream with a fiftieth of the rate, so no rule can refuse it.
+In the test's stream, the rows beside the peak would have 5 events in its hours. A complete stream whose peak is a bot's has none in 1 of
+150 cases, so refusing it would refuse more than 1 of 500 such streams.
+
 **Test:** `test_lost_interval_with_almost_all_events_is_refused` in `tests/data/join/test_lost_events.py` is expected to fail.

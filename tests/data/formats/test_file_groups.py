@@ -6,6 +6,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import numpy as np
+import pandas as pd
 import pytest
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from scatterfit.config.job import load_job
 from scatterfit.core.input_files import InputFile
 from scatterfit.data import reader
 from scatterfit.data.batches import collect_batches
+from scatterfit.data.expressions import evaluation
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.text.table_parser import TableParser
@@ -159,3 +161,13 @@ def test_streams_in_many_small_files_need_few_parsers_and_give_the_same_model(mo
     monkeypatch.setattr(TableParser, "_parse_batch", lambda *arguments: parse_batch(*arguments))
     assert train_model(640) == expected
     assert parse_batch.call_count < 320
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each has its own decoder")
+def test_small_parquet_files_share_their_queries(tmp_path, monkeypatch):
+    monkeypatch.setattr(reader, "GROUPED_FILE_COUNT", 8)
+    for index in range(32):
+        pd.DataFrame(create_rows(1 + 5 * index, 5)).to_parquet(tmp_path / f"{index}.parquet")
+    monkeypatch.setattr(evaluation, "run_query", run_query := Mock(wraps=evaluation.run_query))
+    inspect_job(tmp_path, **DATA | {"row_id": None, "time": None})
+    assert run_query.call_count < 32

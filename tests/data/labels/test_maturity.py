@@ -172,6 +172,24 @@ def test_unusable_delay_is_refused(keys, message):
         scatterfit.train_reference(create_job(generate_rows(1000), **keys))
 
 
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+@pytest.mark.parametrize("day_count", [6, 7, 10])
+def test_default_cutoff_includes_rows_after_the_ranges(tmp_path, input_size, suffix, day_count):
+    rows = generate_rows(day_count=day_count)
+    wrong_clocks = rows[::100].assign(time=START + pd.Timedelta(days=900))
+    job = create_job(
+        write_days(pd.concat([rows, wrong_clocks]), tmp_path / "logs", suffix),
+        train_range=["2026-03-02", "2026-03-07"],
+        holdout_range=["2026-03-07", "2026-03-08"],
+        label_delay_seconds=2.5 * DAY,
+    )
+    result = scatterfit.train_reference(job)
+    times = rows.time[rows.time < "2026-03-07"]
+    expected = (times > get_percentile(rows.time) - pd.Timedelta(days=2.5)).sum()
+    assert result.labels["label"].immature_row_count == pytest.approx(expected, rel=0.01)
+    assert (result.metrics.log_loss is None) == (day_count < 10)
+
+
 def test_window_that_ends_at_the_cutoff_is_closed():
     config = DataConfig(train=(), label_delay_seconds=DAY, label_cutoff="1970-01-02")
     assert get_open_start(config) == 1

@@ -4,15 +4,12 @@ import math
 from collections.abc import Sequence
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from scatterfit.config.data import DataConfig
-from scatterfit.config.times import format_time
 from scatterfit.core.input_files import InputFile, TailSource, TimeInterval
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.sampling.sampler import Sampler
-from scatterfit.data.times.selection import select_by_time
+from scatterfit.data.times.selection import select_interval
 from scatterfit.errors import InvalidInputError
 
 
@@ -28,12 +25,8 @@ def estimate_adjacent_rate(
     length = end - start
     counts = []
     for bounds in ((start - length, start), (end, end + length)):
-        lower, upper = map(format_time, bounds)
-        side = replace(
-            config, train="-", holdout=(), holdout_range=None, train_range=(lower, upper)
-        )
         with suppress(InvalidInputError):  # The files have no such row, or are not readable.
-            selected, _ = select_by_time(side, [list(files)], {}, source)
-            samples = Sampler(selected, source).read_samples(RowRequest(side, get_columns(side)))
+            sampler = Sampler(select_interval(files, config, bounds, source), source)
+            samples = sampler.read_samples(RowRequest(config, get_columns(config)))
             counts.append(math.fsum(sample.scale * sample.rows.row_count for sample in samples))
     return min(filter(None, counts), default=0) / length

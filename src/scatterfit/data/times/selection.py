@@ -45,6 +45,18 @@ def select_by_time(
     return train, holdout
 
 
+def select_interval(
+    files: Sequence[InputFile], config: DataConfig, interval: TimeInterval, source: TailSource
+) -> Files:
+    """Select from listed `files` by `interval` instead of the ranges of `config`.
+
+    Raises `InvalidInputError` if no row is in it.
+    """
+    lower, upper = map(format_time, interval)
+    config = replace(config, train="-", holdout=(), holdout_range=None, train_range=(lower, upper))
+    return select_by_time(config, [list(files)], {}, source)[0]
+
+
 def _assign_default_times(
     config: DataConfig, groups: list[Files], live_files: Mapping[str, LiveFile]
 ) -> list[Files]:
