@@ -13,6 +13,8 @@
 3. Each of the three downloaded every file again, with a thread for each request.
 4. The shards of the workers' join followed only the bytes, so one task could have all files.
 
+The repeated submissions and the missing reason were [fixed separately](killed-submission-has-no-reason.md).
+
 **Fix:**
 
 1. Each answer is decoded once.

@@ -12,6 +12,7 @@ from scatterfit.config.features import FeatureSpec, create_column_fields
 from scatterfit.config.sql.program import list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.arrow.flattened_members import FlattenedRowsError
 from scatterfit.data.arrow.row_times import Times, convert_times
 from scatterfit.data.date_notations import parse_partition_time
 from scatterfit.data.expressions.typed_calls import call_with_types
@@ -58,7 +59,10 @@ class TimeReader:
             cursor = RangeReader([file], request, self._source).open_cursor(part)
             return _collect_times(cursor.read_rows(0, part.end))
 
-        return call_with_types(read_part, self._config)
+        try:
+            return call_with_types(read_part, self._config)
+        except FlattenedRowsError:  # Only a reader with the time ranges can refuse those rows.
+            return call_with_types(read_part, replace(self._config, filter=None))
 
     def read_small_files(self, files: Sequence[InputFile], kind: TimeKind) -> list[Times]:
         """Like `read_times` for each whole file. A file that the others' types do not fit is read
@@ -113,7 +117,10 @@ def has_time_column(files: Sequence[InputFile], config: DataConfig, source: File
     def test_file(file: InputFile) -> bool:
         if not (file.size and has_column(file, str(config.time), config, source)):
             return False
-        return len(reader.read_times(file, "instant", HEAD_SIZE)) > 0
+        try:
+            return len(reader.read_times(file, "instant", HEAD_SIZE)) > 0
+        except FlattenedRowsError:  # The job's filter may drop those rows.
+            return True
 
     return any(map_ahead(test_file, files, CONCURRENCY))
 

@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from scatterfit.config.job import Job, load_job
 from scatterfit.config.model_types import list_unused_keys
 from scatterfit.errors import InvalidJobError, ScatterfitError
+from scatterfit.nightly.schedule_mirror import read_latest_schedule
 from scatterfit.nightly.schedules import (
     Submission,
     SubmissionError,
     SubmissionKeys,
-    read_schedule,
 )
 from scatterfit.protocol.garbage import list_directory
 from scatterfit.protocol.records import (
@@ -51,16 +51,17 @@ async def submit_scheduled_job(connection: Connection, name: str, date: datetime
             client, lambda: read_run(billed_client, connection.buckets, run_id), run_id
         )
         await activate_run(connection.platform.create_launcher(), run)
-    except ScatterfitError as error:
-        series = error.series if isinstance(error, MissingPartitionsError) else ()
-        await client.put(keys.error, encode_record(SubmissionError(str(error), series)))
+    except Exception as error:
+        message = str(error) if isinstance(error, ScatterfitError) else repr(error)
+        partitions = error.partitions if isinstance(error, MissingPartitionsError) else ()
+        await client.put(keys.error, encode_record(SubmissionError(message, partitions)))
         raise
     await client.create(keys.started_marker, b"")
     return run_id
 
 
 async def _read_scheduled_job(connection: Connection, name: str) -> Job:
-    schedule = await read_schedule(connection.client, connection.buckets[0], name)
+    schedule = await read_latest_schedule(connection.client, connection.buckets, name)
     if schedule is None:
         raise InvalidJobError(f"job {name} has no schedule")
     job = schedule.job
