@@ -92,9 +92,9 @@ class ClientStorage(LocalStorage):
         missing = [file for file, data in contents.items() if data is None]
         size = max(file.size for file in files)
         for file, data in zip(missing, self.read_tails(missing, size), strict=True):
-            contents[file] = data
+            contents[file] = content = bytes(data)
             if file.bucket and file.etag and cache.size + file.size <= SMALL_OBJECT_CACHE_SIZE:
-                cache.contents[file.name, file.etag] = bytes(data)
+                cache.contents[file.name, file.etag] = content
                 cache.size += file.size
         return [contents[file] or b"" for file in files]
 
