@@ -31,7 +31,7 @@ All figures are measured once, on three cores of an overloaded machine.
 | `plan` on 4,194 local gzip files | 27 CPU seconds | 11 with fix 2 |
 | Only their times, with a filter and a derived time | 93 | 5 with fix 2 |
 | `plan` on 8,403 objects | 54 with fix 2 | 25 with fix 3 too |
-| A scheduled submission of 125,920 objects | Killed at 900 s | 328 s, 279 CPU seconds and 860 MB |
+| A scheduled submission of 125,920 objects | Killed at 900 s | 328 s, 279 CPU seconds and 860 MB. Its run succeeded |
 | `plan` of a job without a join on 64,800 objects | Not measured | 160 CPU seconds |
 
 **Tried:** Above 10,000 files, the client left the join to the workers. A submission of 126,000 files was still killed, and the
