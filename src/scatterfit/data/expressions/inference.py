@@ -26,9 +26,7 @@ from scatterfit.data.expressions.comparisons import (
     is_invalid_for_times,
     list_column_comparisons,
 )
-from scatterfit.data.expressions.conversion import (
-    resolve_column_type,
-)
+from scatterfit.data.expressions.conversion import convert_column, resolve_column_type
 from scatterfit.data.expressions.detection import (
     NULL_TYPE,
     TEXT_ORIGINS,
@@ -39,8 +37,13 @@ from scatterfit.data.expressions.detection import (
     detect_type,
     flatten_strings,
 )
+from scatterfit.data.expressions.empty_columns import (
+    bind_type,
+    list_float_columns,
+    rank_empty_types,
+)
 from scatterfit.data.expressions.evaluation import EvaluatedRows, Evaluator
-from scatterfit.data.expressions.queries import unify_types
+from scatterfit.data.expressions.queries import run_query, unify_types
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.schema import list_job_steps
 from scatterfit.errors import InvalidInputError
@@ -119,14 +122,21 @@ def infer_types(
                 column_types[name], samples, structures.get(name, "")
             )
     features = replace(features, column_types=column_types, expression_types={})
+    empty_names = {n for n, kind in column_types.items() if kind.rstrip("[]") == NULL_TYPE}
+    empty_names -= config.column_types.keys()
     for count, step in enumerate(steps, 1):
         options = {
             name: _rank_string_type(candidates[name], name, step, failures)
             for name in step.direct_input_names
         }
+        if empty_names.intersection(options):
+            derived_types = _bind_derived_types(steps[: count - 1], features)
+            is_exact = _has_large_integers(step, column_types, failures)
+            float_names = set() if is_exact else list_float_columns(steps, config)[step.key]
+            options |= rank_empty_types(step, options, empty_names, derived_types, float_names)
         if base and _has_one_reading(step, base):
             options = {k: [replace(t, implied_name="") for t in v] for k, v in options.items()}
-        inherited = _inherit_types(step, options, config, base)
+        inherited = _inherit_types(step, options, empty_names, config, base)
         trials = [
             replace(features, expression_types=features.expression_types | {step.key: types})
             for types in [*filter(None, [inherited]), *_list_choices(step, options, base)]
@@ -146,6 +156,28 @@ def infer_types(
     structures = {name: text for name, text in structures.items() if text and name in struct_names}
     features = replace(features, object_structures=structures)
     return _widen_types(steps, features, failures, config.column_types) if base else features
+
+
+def _bind_derived_types(steps: list[Step], features: FeatureSpec) -> dict[str, str | None]:
+    """Return the type of each derived column of `steps`."""
+    derived_types: dict[str, str | None] = {}
+    for step in (step for step in steps if step.name):
+        types = features.expression_types[step.key]
+        columns = zip(step.expression.column_names, step.derived_names, strict=True)
+        names = [derived_types[other] if other else types[name].name for name, other in columns]
+        derived_types[str(step.name)] = bind_type(step.expression.sql, names)
+    return derived_types
+
+
+def _has_large_integers(
+    step: Step, column_types: Mapping[str, str], failures: list[ExpressionError]
+) -> bool:
+    """Return whether `step` depends on a sampled integer that a DOUBLE may round."""
+    names = [name for name in step.input_names if column_types[name].endswith("INT")]
+    arrays = (failure.sample[name][0] for failure in failures for name in names)
+    arguments = (convert_column(array, InputType("HUGEINT")) for array in arrays)
+    sql = f"abs(c0) > {2**53}"
+    return any(run_query(sql, [values], len(values.array)).array.true_count for values in arguments)
 
 
 def _adopt_json_lists(
@@ -231,7 +263,8 @@ def _rank_string_type(
     if any(map(is_invalid_for_times if is_time else is_invalid_for_numbers, comparisons)):
         return [candidate for candidate in candidates if candidate.name != "VARCHAR"]
     # As in DuckDB, the partition `2.10` is a string. But a cast to an integer operand would round.
-    is_partition = any(failure.sample[name][1] == "partition" for failure in failures)
+    samples = (failure.sample[name] for failure in failures)
+    is_partition = any(origin == "partition" and a.type != pa.null() for a, origin in samples)
     if is_partition and detected.name == "DOUBLE" and all(other.strings for other in comparisons):
         return sorted(candidates, key=lambda candidate: candidate.name != "VARCHAR")
     return candidates
@@ -245,7 +278,11 @@ def _has_one_reading(step: Step, base: DataConfig) -> bool:
 
 
 def _inherit_types(
-    step: Step, options: Mapping[str, list[InputType]], config: DataConfig, base: DataConfig | None
+    step: Step,
+    options: Mapping[str, list[InputType]],
+    empty_names: Collection[str],
+    config: DataConfig,
+    base: DataConfig | None,
 ) -> dict[str, InputType]:
     """Return the types with which `base` has computed `step` for a feature, or else none."""
     if base is None or step not in list_job_steps(base, has_label=False):
@@ -257,7 +294,7 @@ def _inherit_types(
     types = {}
     for name, candidates in options.items():
         sampled = features.column_types[name] + features.object_structures.get(name, "")
-        is_open = name in config.column_types or NULL_TYPE in sampled
+        is_open = name in config.column_types or (NULL_TYPE in sampled and name not in empty_names)
         # The width of a number changes no value, and rows outside the sample may need it.
         type_names = candidates[0].name, base_types[name].name
         if len({_WIDTH.sub("", type_name) for type_name in type_names}) == 1:
