@@ -102,10 +102,9 @@ class Evaluator:
         def evaluate_batches(batches: Iterable[RowBatch]) -> bytes:
             return bytes(replica.evaluate_shard(assign_segments(batches, features.segments)))
 
-        sums = {
-            indices: evaluate_batches(map(itemgetter(1), parts))
-            for indices, parts in groupby(iterate_holdout(), itemgetter(0))
-        }
+        holdout = iterate_holdout()
+        groups = groupby(holdout, itemgetter(0)) if has_marks else [((), holdout)]
+        sums = {indices: evaluate_batches(map(itemgetter(1), parts)) for indices, parts in groups}
         evaluation = ShardEvaluation(
             sums.pop(()) if () in sums else evaluate_batches(()),
             holdout_row_count,
