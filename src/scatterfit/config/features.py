@@ -47,7 +47,8 @@ class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether a number cannot replace a string, because strings such as `01234` occur."""
     implied_name: str = ""
     """If nothing declares the type, what the text may mean besides its strings: DOUBLE, BOOLEAN,
-    or VARCHAR for strings without the space that follows a delimiter."""
+    or VARCHAR for strings without the space that follows a delimiter. For JSON objects, it applies
+    to their members."""
 
     @property
     def is_version_2(self) -> bool:

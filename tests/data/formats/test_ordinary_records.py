@@ -82,11 +82,6 @@ def test_list_of_entries_is_a_map_in_json_lines_too(names, keys):
         assert model.predict(write_json_lines([record])) == expected[index]
 
 
-LIST_INPUT = pytest.mark.xfail(
-    strict=True, raises=InvalidInputError, reason="types are inferred before the filter applies"
-)
-
-
 @pytest.mark.parametrize(
     ("name", "value"),
     [
@@ -96,17 +91,21 @@ LIST_INPUT = pytest.mark.xfail(
         ("position", {"x": 3}),
         ("position", [3, 5]),
         ("slot", {"x": 3}),
-        pytest.param("slot", [3, 5], marks=LIST_INPUT),
+        ("slot", [3, 5]),
+        ("length", [3, 5]),
     ],
 )
 def test_events_that_the_filter_drops_may_have_any_value(name, value):
     def create_records(value):
         for index in range(300):
-            event, position = ("view", index % 4) if index % 5 else ("click", value)
+            event, position = ("view", 10 ** (index % 4)) if index % 5 else ("click", value)
             members = {"position": position}
             yield {"event": event, "label": index % 4 // 3, "data": members} | members
 
-    keys = {"derived": {"slot": "data.position % 3"}, "filter": "event = 'view'"}
+    keys = {
+        "derived": {"slot": "data.position % 7", "length": "len(position)"},
+        "filter": "event = 'view'",
+    }
     requests = list(create_records(None))
     expected = train_model(write_json_lines(requests), [name], **keys).predict(requests)
     model = train_model(write_json_lines(create_records(value)), [name], **keys)
@@ -115,3 +114,12 @@ def test_events_that_the_filter_drops_may_have_any_value(name, value):
     if name != "slot" and value != [3, 5]:
         with pytest.raises(InvalidInputError, match="has a JSON object"):
             train_model("rows.jsonl", [name], filter="event <> 'purchase'")
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="only arrays are sampled there")
+def test_file_of_dropped_events_may_have_lists_under_the_input_of_an_expression():
+    write_json_lines([{"event": "click", "label": 0, "position": [3, 5]}] * 50, "0.jsonl")
+    write_json_lines(
+        [{"event": "view", "label": i % 2, "position": i} for i in range(300)], "1.jsonl"
+    )
+    train_model("?.jsonl", ["x"], derived={"x": "position % 2"}, filter="event = 'view'")

@@ -5,7 +5,6 @@ family, or is refused if a value would change. The engine's cast then narrows it
 """
 
 import json
-import re
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -17,6 +16,7 @@ from duckdb.sqltypes import DuckDBPyType
 from numpy.typing import NDArray
 
 from scatterfit.config.features import InputType
+from scatterfit.config.sql.analysis import mentions_name
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError, convert_numbers
 from scatterfit.data.arrow.lists import flatten_lists, is_list_type
 from scatterfit.data.arrow.maps import flatten_map, get_map_value_type, is_map_type, look_up_key
@@ -74,9 +74,6 @@ class Placeholder(NamedTuple):
 
     text: str | None
     sql: str
-
-    def replaces_member(self, name: str) -> bool:
-        return not re.search(rf"(?<!\w){re.escape(name)}(?!\w)", self.sql, re.IGNORECASE)
 
 
 def resolve_column_type(column_type: str) -> InputType:
@@ -225,7 +222,7 @@ class _Converter:
             return self._convert_child(array, target)
         except (ColumnTypeError, pa.ArrowInvalid):
             placeholder = self._placeholder
-            if not (placeholder and target.id == "varchar" and placeholder.replaces_member(name)):
+            if not placeholder or target.id != "varchar" or mentions_name(placeholder.sql, name):
                 raise
             return pa.repeat(pa.scalar(placeholder.text, pa.large_string()), len(array))
 

@@ -1,7 +1,9 @@
 """Finds the SQL type of a column: the one that its source declares, or else that of its text."""
 
 import json
+from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any, Literal
 
 import duckdb
@@ -9,6 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from scatterfit.config.features import InputType
+from scatterfit.config.sql.analysis import mentions_name
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map
@@ -95,6 +98,50 @@ def detect_structure(arrays: Sequence[pa.Array]) -> str:
     except duckdb.Error:
         return ""
     return structure if structure.startswith("{") else ""
+
+
+def list_structures(structure: str, strings: Sequence[pa.Array], sql: str) -> list[str]:
+    """Return the variants to try of the `structure` of the JSON objects `strings`.
+
+    In the first, each member that `sql` names has the type that its values would have as a
+    column. The second keeps the other members as JSON, because a struct cannot hold all objects.
+    The other two have DuckDB's types, such as strings for times.
+    """
+
+    def detect_members(kind: Any, values: list[Any]) -> Any:
+        if isinstance(kind, dict):
+            objects = [value for value in values if isinstance(value, dict)]
+            return kind | {
+                key: detect_members(kind[key], [item.get(key) for item in objects])
+                for key in kind
+                if mentions_name(sql, key)
+            }
+        if isinstance(kind, list):
+            items = [item for value in values if isinstance(value, list) for item in value]
+            return [detect_members(element, items) for element in kind]
+        is_nested = any(isinstance(value, dict | list) for value in values)
+        if is_nested or kind not in ("JSON", "UBIGINT", "VARCHAR"):
+            return kind
+        texts = pa.array([str(value) for value in values if value is not None], pa.string())
+        return _detect_text_type(texts, kind == "VARCHAR").replace(NULL_TYPE, "VARCHAR")
+
+    def skip_members(kind: Any) -> Any:
+        if not isinstance(kind, dict):
+            return list(map(skip_members, kind)) if isinstance(kind, list) else kind
+        counts = Counter(map(str.casefold, kind))
+        return {
+            key: skip_members(kind[key]) if is_named else "JSON"
+            for key in kind
+            if (is_named := mentions_name(sql, key)) or (key and counts[key.casefold()] == 1)
+        }
+
+    sampled = detected = json.loads(structure)
+    decoder = json.JSONDecoder(parse_int=str, parse_float=str, parse_constant=str)
+    with suppress(ValueError, RecursionError):  # DuckDB accepts more than standard JSON.
+        texts = pa.chunked_array(strings, pa.large_string()).drop_null().unique().to_pylist()
+        detected = detect_members(sampled, list(map(decoder.decode, texts)))
+    variants = (detected, skip_members(detected), sampled, skip_members(sampled))
+    return list(dict.fromkeys(map(json.dumps, variants)))
 
 
 def has_new_members(sampled: str, detected: str, counts_absent: bool) -> bool:

@@ -34,6 +34,7 @@ from scatterfit.data.expressions.detection import (
     detect_type,
     has_new_members,
 )
+from scatterfit.data.expressions.member_readings import check_member_readings
 from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.expressions.readings import check_readings
 from scatterfit.data.features.columns import ExpressionError
@@ -157,6 +158,8 @@ class Evaluator:
                     )
                 if self.checks_readings and (texts := state.select_ambiguous_texts(step, types)):
                     check_readings(step, texts, types, self.file_name)
+                if self.checks_readings:
+                    check_member_readings(step, arguments, types, self.file_name)
                 if step.name is not None:
                     state.derived[step.name] = run_query(sql, arguments, state.row_count)
                     continue

@@ -38,6 +38,7 @@ from scatterfit.data.expressions.detection import (
     detect_structure,
     detect_type,
     flatten_strings,
+    list_structures,
 )
 from scatterfit.data.expressions.evaluation import EvaluatedRows, Evaluator
 from scatterfit.data.expressions.queries import unify_types
@@ -105,6 +106,7 @@ def infer_types(
     steps = list_job_steps(config, has_label=True)
     column_types: dict[str, str] = {}
     candidates = {}
+    sql = " ".join(step.expression.sql for step in steps)
     structures = _detect_structures(failures)
     for name in list_input_names(steps):
         samples = [failure.sample[name] for failure in failures]
@@ -116,7 +118,7 @@ def infer_types(
             ]
         else:
             candidates[name] = _list_candidates(
-                column_types[name], samples, structures.get(name, "")
+                column_types[name], samples, structures.get(name, ""), sql
             )
     features = replace(features, column_types=column_types, expression_types={})
     for count, step in enumerate(steps, 1):
@@ -368,7 +370,7 @@ def _evaluate_sample(
 
 
 def _list_candidates(
-    type_name: str, samples: list[tuple[pa.Array, Origin]], structure: str
+    type_name: str, samples: list[tuple[pa.Array, Origin]], structure: str, sql: str
 ) -> list[InputType]:
     """Return the types to try for a column whose samples have the type `type_name`."""
     origins = {origin for array, origin in samples if not pa.types.is_null(array.type)}
@@ -380,7 +382,8 @@ def _list_candidates(
         names += [name + suffix for name in _ALTERNATIVE_TYPES]
         names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
         names += ["DOUBLE"] * (type_name == "VARCHAR")
-        names += [name + suffix for name in convert_structure(structure)] if structure else []
+        for variant in list_structures(structure, strings, sql) if structure else ():
+            names += [name + suffix for name in convert_structure(variant)]
     # Reading these strings as numbers changes them.
     pattern = r"^(\+\d+|0\d+|\d+\.\d*|-?\d{19,})$"
     is_verbatim = any(pc.match_substring_regex(texts, pattern).true_count for texts in strings)
@@ -388,7 +391,12 @@ def _list_candidates(
     is_undeclared = origins != {"declared"} and type_name in ("VARCHAR", *_NUMBER_TYPES)
     implied_name = detect_implied_type(strings) if is_undeclared else ""
     return [
-        InputType(name, is_text, is_verbatim and name.startswith("VARCHAR"), implied_name)
+        InputType(
+            name,
+            is_text,
+            is_verbatim and name.startswith("VARCHAR"),
+            "DOUBLE" if structure and name.startswith("STRUCT") else implied_name,
+        )
         for name in dict.fromkeys(names)
     ]
 

@@ -213,10 +213,25 @@ class TableConverter:
 
     def list_selected_rows(self, batch: pa.RecordBatch) -> Indices:
         """Return the indices of the rows that the filter and the time ranges keep."""
-        selections = self._select_rows(batch, self.selector.select_columns(batch), [])
-        return np.concatenate(
-            [rows[:-1] for _, rows in starmap(self._apply_time_ranges, selections)]
+        arrays = self.selector.select_columns(batch)
+        if self._evaluator is None:
+            return self._apply_time_ranges(arrays, np.arange(len(batch) + 1))[1][:-1]
+        steps = list_steps(self._config, filter(None, [self._config.time]), has_filter=True)
+        input_names = list_input_names(steps)
+        evaluator = replace(
+            self._evaluator,
+            steps=[step for step in self._evaluator.steps if step in steps],
+            optional_names=[name for name in self._evaluator.optional_names if name in input_names],
+            added_names=list_added_names(batch, arrays),
         )
+        try:
+            parts = list(evaluator.evaluate_rows(arrays, range(len(batch))))
+        except ExpressionError as error:  # Inference needs a sample of each input of the job.
+            nulls = pa.nulls(max((len(array) for array, _ in error.sample.values()), default=1))
+            sample = {name: (nulls, origin) for name, origin in evaluator.origins.items()}
+            raise ExpressionError(str(error), sample | dict(error.sample)) from None
+        kept = [self._apply_time_ranges(part.arrays, part.row_indices)[1][:-1] for part in parts]
+        return np.concatenate(kept)
 
     def _may_keep_rows(self, batch: pa.RecordBatch, indices: Indices, name: str) -> bool:
         """Return whether the job may select one of the rows `indices` with another `name`."""

@@ -109,10 +109,12 @@ class JsonDecoder:
         self._number_names = number_names
         self._compacts_objects = compacts_objects
         self._map_paths = map_paths or {}
-        self._scalar_names = set(scalar_names).difference(input_types)
+        self._scalar_names = scalar_names
         self._list_selected_rows = list_selected_rows
         self._object_names: set[str] = set()
         """The columns of the current batch that have an object which no expression reads."""
+        self._mixed_names: set[str] = set()
+        """Those that have both arrays and other values."""
         self._lists_keys = lists_keys
         self._rename_detector = rename_detector
         self._parser = parser
@@ -186,7 +188,9 @@ class JsonDecoder:
         """A column with unexpected objects or arrays is null in the rows that the job excludes."""
         columns = self._decode_columns(text, members, offsets)
         list_names = {name for name in columns if pa.types.is_large_list(columns[name].type)}
-        names = self._object_names | (list_names & self._scalar_names)
+        # Until its type is known, an input with only arrays is sampled as it is.
+        list_names -= self._list_names | (self._input_names - self._mixed_names)
+        names = self._object_names | list_names.intersection(self._scalar_names)
         if names and self._list_selected_rows:
             absences = self._absences
             is_selected = np.isin(np.arange(len(offsets)), self._list_selected_rows(columns))
@@ -207,6 +211,7 @@ class JsonDecoder:
     ) -> dict[str, pa.Array]:
         self._unquoted_names = set(self._defaults)
         self._object_names = set()
+        self._mixed_names = set()
         spans = self._remove_flattened_parents(text, members, offsets)
         columns, lacking = self._decode_members(text, spans, self._tree, self._list_names)
         for name, is_lacking in lacking.items():
@@ -352,6 +357,8 @@ class JsonDecoder:
             self._object_names.add(name)
         if has_arrays:
             offsets, elements, is_array = json_kernels.split_arrays(text, values)
+            if ((values != 0) & ~is_array & ~_find_nulls(text, values)).any():
+                self._mixed_names.add(name)
             return _create_lists(offsets, self._decode_values(text, elements, name), is_array)
         if has_unquoted:
             self._unquoted_names.add(name)

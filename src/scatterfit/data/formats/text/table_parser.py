@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.sql.program import list_input_names
+from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch
 from scatterfit.data.arrow.flattened_members import list_object_names
@@ -234,9 +234,12 @@ def _create_stages(
         converter = get_converter(frozenset(column_names).difference(arrays))
         return converter.list_selected_rows(pa.record_batch(arrays))
 
+    selection_steps = list_steps(config, filter(None, [config.time]), has_filter=True)
+    is_filtered = has_label and config.filter and not features.is_type_survey
     scalar_names = {
         name for field in features.scalar_fields for name in field.members or [field.name]
     }
+    scalar_names = scalar_names.union(input_names).difference(list_input_names(selection_steps))
     decoder = JsonDecoder(
         name,
         column_names,
@@ -258,7 +261,7 @@ def _create_stages(
         list_flat_members=partial(list_flat_members, config),
         compacts_objects=features.version >= 6,
         map_paths={key: list_map_paths(config, key) for key in column_names if "." in key},
-        scalar_names=scalar_names if has_label and config.filter else (),
+        scalar_names=scalar_names if is_filtered else (),
         list_selected_rows=list_selected_rows if has_label else None,
     )
     return _Stages(partial(_decode_json, decoder), column_names, get_converter)
