@@ -84,6 +84,44 @@ def test_response_is_classified(server, operation, status, code, expected_type):
     assert type(capture_error(server, operation, status, code)) is expected_type
 
 
+def test_status_501_of_boto3_is_permanent(server):
+    body = "<Error><Code>NotImplemented</Code></Error>"
+    assert type(capture_response_error(server, "get", 501, body, "boto3")) is errors.StoreError
+
+
+@pytest.mark.parametrize(
+    ("responses", "expected_type"),
+    [
+        ({"create": (403, "AccessDenied")}, errors.StoreError),
+        ({"PUT": (503, "SlowDown"), "DELETE": (403, "AccessDenied")}, errors.StoreUnavailableError),
+        ({"POST": (400, "MalformedXML")}, errors.StoreUnavailableError),
+        ({"POST": (400, "InvalidPart")}, errors.StoreUnavailableError),
+    ],
+)
+def test_failed_multipart_upload_is_classified(server, responses, expected_type):
+    class UploadHandler(ScriptedHandler):
+        def do_POST(self):
+            step = "create" if "?uploads" in self.path else self.command
+            server.status, code = responses.get(step, (200, None))
+            server.body = f"<Error><Code>{code}</Code></Error>"
+            if code is None:
+                server.body = "<Result><UploadId>id</UploadId></Result>"
+            self.do_GET()
+
+        def end_headers(self):
+            self.send_header("ETag", '"etag"')
+            super().end_headers()
+
+        do_PUT = do_DELETE = do_POST
+
+    server.RequestHandlerClass = UploadHandler
+    config = StoreConfig(buckets=("bucket",), endpoint=f"http://127.0.0.1:{server.server_port}")
+    store = S3Store(config, Credentials(access_key_id="id", secret_access_key="secret"))
+    with pytest.raises(errors.StoreError) as caught:
+        asyncio.run(store.put_revocably(LOCATION, b"x", partial(asyncio.sleep, 0)))
+    assert type(caught.value) is expected_type
+
+
 @pytest.mark.parametrize("library", STORE_FACTORIES)
 @pytest.mark.parametrize("operation", OPERATIONS)
 def test_request_on_a_half_closed_connection_is_retryable(server, operation, library):

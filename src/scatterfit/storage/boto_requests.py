@@ -192,6 +192,6 @@ def _classify_response(response: dict[str, Any]) -> type[errors.StoreError]:
         return errors.BucketNotFoundError
     if status in _ERROR_TYPES:
         return _ERROR_TYPES[status]
-    is_transient = status >= 500 or status in (409, 429, *TRANSIENT_STATUSES)
+    is_transient = (status >= 500 and status != 501) or status in (409, 429, *TRANSIENT_STATUSES)
     is_transient |= code in TRANSIENT_CODES or "IsRequestTruncated" in response
     return errors.StoreUnavailableError if is_transient else errors.StoreError

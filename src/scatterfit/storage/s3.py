@@ -57,6 +57,9 @@ MAX_SUBDIRECTORY_COUNT = 400
 LISTING_CONCURRENCY = 16
 _PERMANENT_FAILURE = re.compile(r"redirect without LOCATION|\(code: AccessDenied\)|code: 501 ")
 """A bucket in another region, a key that DeleteObjects refused, and an unsupported header."""
+_FAILED_UPLOAD = re.compile(r"Error performing DELETE |<Code>(MalformedXML|InvalidPart)</Code>")
+"""A new upload can succeed. The error of a refused abort hides that of the failed request, and
+the codes follow from a completion that was altered in transit."""
 _TRUNCATED_HEADERS = re.compile(r"code: 400 Bad Request: 400 Bad Request$", re.MULTILINE)
 """MinIO's HTTP server sends this body, without an S3 code, for a request that ends too early."""
 _ECHOED_CREDENTIALS = re.compile(
@@ -274,14 +277,24 @@ class S3Store:
             await check_permission()  # obstore creates the upload before it reads a chunk.
             yield memoryview(data).cast("B")
 
-        with _translate_conflict(), _translate_errors(location), report_upload_progress(len(data)):
-            await obstore.put_async(
-                self._get_client(location.bucket),
-                _validate_key(location.key),
-                iterate_chunks(),
-                use_multipart=True,
-                chunk_size=len(data),
-            )
+        try:
+            with (
+                _translate_conflict(),
+                _translate_errors(location),
+                report_upload_progress(len(data)),
+            ):
+                await obstore.put_async(
+                    self._get_client(location.bucket),
+                    _validate_key(location.key),
+                    iterate_chunks(),
+                    use_multipart=True,
+                    chunk_size=len(data),
+                )
+        except errors.StoreError as error:
+            if type(error) is not errors.StoreError or not _FAILED_UPLOAD.search(str(error)):
+                raise
+            await check_permission()
+            raise errors.StoreUnavailableError(str(error)) from None
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
         try:
