@@ -7,7 +7,11 @@ second run lacked rows of the first.
 
 **Cause:** It demanded either equal counts, or the same bytes and the same filter text.
 
-**Fix:** A run that has listed later, with the same paths and filter apart from their dates, needs at least as many rows in each hour.
-It has read the newer state of the same logs. With several heads, each must also cover the other run's times.
+**Status:** open. Training the date again resolves it.
 
-**Test:** `test_later_night_is_promoted_if_a_rewrite_has_only_added_rows` in `tests/nightly/test_overlapping_runs.py`.
+**Tried and undone:** A run that had listed later, with the same paths and filter apart from their dates, needed only as many rows in
+each hour. But without `data.time`, or with dates as times, all rows of a day count in one hour. So the gate promoted the second of two
+hourly runs with none of the first one's rows, which is worse than a refusal. Counts cannot show that one set of rows contains another.
+
+**Test:** One case of `test_later_night_is_promoted_if_a_rewrite_has_only_added_rows` in `tests/nightly/test_overlapping_runs.py` is
+expected to fail. `test_later_hour_with_more_rows_of_the_same_day_is_refused` guards against the undone rule.

@@ -6,6 +6,7 @@ import pandas as pd
 import pytest
 
 import scatterfit
+from scatterfit.nightly.manual_entries import roll_back_registry
 from scatterfit.nightly.overlapping_runs import list_overlap_failures
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.retention import delete_expired_runs
@@ -16,6 +17,7 @@ from tests.nightly.idle_nights import (
     commit_rows,
     draw_times,
     finish_run,
+    get_date,
     run_night,
     write_rows,
 )
@@ -24,6 +26,8 @@ from tests.nightly.test_promotion import compare_stored_metrics
 from tests.nightly.test_stream_chains import BOTH_LABELS, train_night, write_streams
 from tests.nightly.test_stream_chains import create_job as create_stream_job
 from tests.platforms.test_toy_platform import ToyPlatform
+
+ONLY_COUNTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="counts prove nothing")
 
 
 def train_unpromoted(platform, day, labels, **keys):
@@ -88,7 +92,7 @@ def test_run_is_refused_if_a_correction_has_replaced_its_base(warm_start):
 @pytest.mark.parametrize(
     ("filters", "removed_count", "is_promoted"),
     [
-        (["ts < '{date}'"] * 2, 0, True),
+        pytest.param(["ts < '{date}'"] * 2, 0, True, marks=ONLY_COUNTS),
         (["ts < '{date}'"] * 2, 1, False),
         (["user % 7 < 5", "user % 7 > 0"], 0, False),
     ],
@@ -109,6 +113,37 @@ def test_later_night_is_promoted_if_a_rewrite_has_only_added_rows(
     asyncio.run(commit_rows(second))
     failures = asyncio.run(promote_run(second, compare_stored_metrics, 0.0)).failures
     assert ["rows that this run lacks" in text for text in failures] == [True] * (not is_promoted)
+
+
+def test_later_hour_with_more_rows_of_the_same_day_is_refused():
+    platform = IdlePlatform()
+    write_rows("logs/dt=2025-01-04/part", draw_times(3, 300))
+    run_night(platform, 4, train="logs/dt={date-1}")
+    times = sorted(draw_times(4, 700))
+    write_rows("logs/dt=2025-01-05/part", times)
+    keys = {"train": "logs/dt={date-1}"}
+    hour = f"{pd.Timestamp(times[300], unit='us'):%Y-%m-%d %H}:00:00"
+    first, second = (
+        submit_night(platform, 5, **keys, filter=f"ts >= '{start}' AND ts < '{end}'")
+        for start, end in (("2025-01-05 00:00:00", hour), (hour, "2025-01-06 00:00:00"))
+    )
+    asyncio.run(finish_run(first))
+    with pytest.raises(AssertionError, match="rows that this run lacks"):
+        asyncio.run(finish_run(second))
+
+
+def test_run_that_started_during_an_undone_rollback_needs_the_rows_of_all_restored_models():
+    platform = IdlePlatform()
+    for day in range(7):
+        write_rows(f"logs/dt={get_date(day)}/part", draw_times(day))
+    for day in (4, 5, 6):
+        run_night(platform, day, train="logs/dt={date-1}")
+    arguments = Connection(platform).client, platform.buckets, "job"
+    asyncio.run(roll_back_registry(*arguments, 1))
+    run = submit_night(platform, 7, train="logs/dt={date-2..date-1}")
+    asyncio.run(roll_back_registry(*arguments, 3))
+    with pytest.raises(AssertionError, match=r"model 2 .* rows that this run lacks"):
+        asyncio.run(finish_run(run))
 
 
 def test_retention_keeps_the_base_of_the_second_of_two_concurrent_nights():

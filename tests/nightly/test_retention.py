@@ -7,9 +7,11 @@ from itertools import count
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from scatterfit.errors import InvalidJobError, StoreError
 from scatterfit.nightly import retention
+from scatterfit.nightly.registry import Registry
 from scatterfit.nightly.retention import delete_expired_runs
 from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.runs.lifecycle import cancel_run, resume_run
@@ -38,6 +40,14 @@ def create_deployment(night_count, store=None):
 
 def delete_runs(deployment, keep_count=2):
     return delete_expired_runs(deployment.client, deployment.buckets, "job", keep_count)
+
+
+async def start_cancelled_run(deployment, run_id, **tables):
+    tables["registry"] = {"keep_count": 2}
+    run = await start_idle_run(deployment.store, run_id, buckets=deployment.buckets, **tables)
+    await cancel_run(RecordingLauncher(), run)
+    await prune_run(RecordingLauncher(), run)
+    return run
 
 
 def list_stored_days(deployment):
@@ -82,6 +92,37 @@ def test_live_run_keeps_its_base_and_only_an_old_run_of_the_registry_expires(
     asyncio.run(run_and_cancel())
 
 
+def test_old_base_of_the_served_model_keeps_no_other_run(monkeypatch):
+    deployment = create_deployment(4)
+    base_id, run_id = "job-20230101-000000-0123abcd", "job-20240101-000000-0123abcd"
+    read_entry = Registry.read_entry
+
+    async def read_entry_with_base(registry, number):
+        return replace(await read_entry(registry, number), warm_start_run=base_id)
+
+    async def cancel_and_delete():
+        await start_cancelled_run(deployment, run_id)
+        monkeypatch.setattr(Registry, "read_entry", read_entry_with_base)
+        await delete_runs(deployment)
+
+    asyncio.run(cancel_and_delete())
+    assert list_stored_days(deployment) == [4, 5]
+
+
+def test_run_at_version_0_is_not_resumed_without_its_base():
+    deployment = create_deployment(4)
+
+    async def delete_and_resume():
+        base_id = (await deployment.list_entries())[0].run_id
+        run_id = "job-20240109-000000-0123abcd"
+        run = await start_cancelled_run(deployment, run_id, warm_start_run=base_id)
+        await delete_runs(deployment)
+        await resume_run(RecordingLauncher(), run)
+
+    with pytest.raises(InvalidJobError, match=r"deleted, for example by registry\.keep_count"):
+        asyncio.run(delete_and_resume())
+
+
 @pytest.mark.parametrize("step", ["_store_chain_record", "_delete_run"])
 def test_run_that_is_resumed_during_a_deletion_is_kept_or_refused(step, monkeypatch):
     deployment = create_deployment(2)
@@ -89,10 +130,7 @@ def test_run_that_is_resumed_during_a_deletion_is_kept_or_refused(step, monkeypa
     states = []
 
     async def cancel_and_delete():
-        run_id, tables = "job-20240101-000000-0123abcd", {"registry": {"keep_count": 2}}
-        run = await start_idle_run(deployment.store, run_id, buckets=deployment.buckets, **tables)
-        await cancel_run(RecordingLauncher(), run)
-        await prune_run(RecordingLauncher(), run)
+        run = await start_cancelled_run(deployment, "job-20240101-000000-0123abcd")
 
         async def resume_and_call(*arguments):
             monkeypatch.setattr(retention, step, function)

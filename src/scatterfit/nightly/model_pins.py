@@ -49,12 +49,14 @@ async def pin_model(client: StoreClient, bucket: str, registry: Registry, run_id
 async def pin_resumed_run(run: Run) -> None:
     """Keep `run` from a deletion that has listed the active runs before it is active again.
 
-    Raises `InvalidJobError` if the run has expired.
+    Raises `InvalidJobError` if the run has expired, or a base that it still needs.
     """
     job, buckets = run.spec.job, run.spec.buckets
     if job.registry and job.registry.keep_count:
         registry = Registry(run.client, buckets, job.name)
         await pin_model(run.client, buckets[0], registry, run.spec.run_id)
+        if job.warm_start_run and not run.is_finished() and not await run.find_latest_checkpoint():
+            await pin_base(run.client, buckets, job.warm_start_run, run.spec.run_id)
 
 
 async def pin_base(client: StoreClient, buckets: Sequence[str], base_id: str, run_id: str) -> None:

@@ -1,17 +1,15 @@
 """Keeps a run from dropping the rows of a model that was promoted while it trained."""
 
 import asyncio
-import re
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 
 import msgspec
 
-from scatterfit.config.data import DataConfig
 from scatterfit.config.job import has_same_date, list_patterns
 from scatterfit.config.nightly import format_date
-from scatterfit.core.row_counts import RowCount, RowCounts
+from scatterfit.core.row_counts import RowCounts
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
     Intervals,
@@ -31,13 +29,11 @@ from scatterfit.nightly.chain import (
 )
 from scatterfit.nightly.chain_counts import convert_hours
 from scatterfit.nightly.chain_storage import read_own_record, read_row_counts
-from scatterfit.nightly.registry import Registry
+from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_model, open_promoted_model
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.spec import RunSpec
-
-_DATE = re.compile(r"\d{4}-\d\d-\d\d([T ]\d\d)?")
 
 
 async def list_overlap_failures(run: Run, registry: Registry, last_number: int) -> list[str]:
@@ -53,7 +49,7 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
     with suppress(CorruptObjectError, InvalidJobError):  # The comparison reports a lost incumbent.
         async for entry in registry.iterate_lineage(last_number):
             run_id = registry.get_run_id(entry)
-            if entry.number <= (spec.last_model_number or 0) or run_id == spec.job.warm_start_run:
+            if run_id == spec.job.warm_start_run or await _was_in_lineage(registry, entry, spec):
                 break
             if run_id is None or ancestor_id not in (None, run_id):
                 continue  # A later entry has replaced this model.
@@ -73,6 +69,16 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
             if (ancestor_id := other.job.warm_start_run) is None:
                 break
     return []
+
+
+async def _was_in_lineage(
+    registry: Registry, entry: RegistryEntry | DamagedEntry, spec: RunSpec
+) -> bool:
+    """Return whether the submission of `spec` has seen `entry`. A rollback may have hidden it."""
+    last_number = spec.last_model_number or 0
+    return entry.number <= last_number and bool(
+        await registry.find_latest(last_number, lambda other: other.number == entry.number)
+    )
 
 
 async def _is_ancestor(other: RunSpec, run: Run) -> bool:
@@ -95,37 +101,16 @@ async def _has_all_rows(run: Run, other: Run) -> bool:
         return False  # The counts have no joined labels.
     counts = await read_row_counts(other)
     own_counts = await read_row_counts(run)
-    record, other_record = await read_own_record(run), await read_own_record(other)
+    if (
+        counts is not None
+        and own_counts is not None
+        and len(run.spec.job.data.label_names) == 1  # Only one head's rows are counted.
+        and all(own_counts.hours.get(hour) == count for hour, count in counts.hours.items())
+    ):
+        return True
+    records = await read_own_record(run), await read_own_record(other)
     row_times = await asyncio.to_thread(_list_row_times, other.spec, counts)
-    if counts is not None and own_counts is not None:
-        pairs = [(own_counts.hours.get(h, RowCount()), count) for h, count in counts.hours.items()]
-        has_counts = all(own == count for own, count in pairs) or (
-            _is_later_selection(run.spec, other.spec)
-            and all(own.row_count >= count.row_count for own, count in pairs)
-        )
-        # Only one head's rows are counted.
-        is_single = len(run.spec.job.data.label_names) == 1
-        if has_counts and (is_single or _has_all_times(record, other_record, row_times)):
-            return True
-    return await asyncio.to_thread(_has_all_files, record, other_record, row_times)
-
-
-def _is_later_selection(spec: RunSpec, other: RunSpec) -> bool:
-    """Return whether `spec` has listed the logs later, with the same keys apart from dates."""
-
-    def remove_dates(config: DataConfig) -> str:
-        paths = {config.path_templates.get(path, [path])[0] for path in list_patterns(config.train)}
-        return _DATE.sub("", repr([sorted(paths), describe_row_filter(config), config.time]))
-
-    is_equal = remove_dates(spec.job.data) == remove_dates(other.job.data)
-    return is_equal and _is_listed_later(spec, other)
-
-
-def _has_all_times(record: Chain, other: Chain, row_times: Intervals) -> bool:
-    return not any(
-        subtract_intervals(intersect_intervals(times, row_times), record.intervals.get(label, ()))
-        for label, times in other.intervals.items()
-    )
+    return await asyncio.to_thread(_has_all_files, *records, row_times)
 
 
 def _has_all_events(spec: RunSpec, other: RunSpec) -> bool:

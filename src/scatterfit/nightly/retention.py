@@ -75,6 +75,7 @@ async def delete_expired_runs(
     last_number = await registry.find_last_number()
     if not (kept_ids := await _list_kept_runs(registry, last_number, keep_count)):
         return
+    base_ids |= await _list_served_bases(registry, last_number)
 
     async def delete_if_expired(run_id: str) -> None:
         spec = await _read_spec(client, buckets, run_id)
@@ -152,12 +153,21 @@ async def _list_kept_runs(registry: Registry, last_number: int, keep_count: int)
         has_base = any(get_instant(e.run_date) < get_instant(entries[0].run_date) for e in entries)
         if len(kept_ids) >= keep_count and has_previous and has_base:
             break
-    # After two concurrent nights, the base of the second is not the model before it.
-    kept_ids.update(e.warm_start_run for e in entries if e.run_date == entries[0].run_date)
     last_entries = await map_concurrently(
         registry.read_entry, range(last_number, 0, -1)[:keep_count]
     )
     return set(filter(None, [*kept_ids, *map(registry.get_run_id, last_entries)]))
+
+
+async def _list_served_bases(registry: Registry, last_number: int) -> set[str | None]:
+    """Return the bases of the served date. A concurrent night's is not the model before it."""
+    entries: list[RegistryEntry] = []
+    async for entry in registry.iterate_lineage(last_number):
+        if isinstance(entry, RegistryEntry):
+            if entries and entry.run_date != entries[0].run_date:
+                break
+            entries.append(entry)
+    return {entry.warm_start_run for entry in entries}
 
 
 async def _list_stored_runs(client: StoreClient, buckets: Sequence[str], name: str) -> set[str]:

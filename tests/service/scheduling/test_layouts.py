@@ -92,6 +92,18 @@ def test_nightly_schedule_waits_exactly_for_a_missing_partition(layout, selectio
             scheduled.train_date(get_date(day + 1))
 
 
+def test_range_with_a_fixed_start_waits_exactly_from_its_first_date():
+    rng = random.Random(0)
+    scheduled = ScheduledJob(time="ts", **RANGES | {"train_range": ["2025-01-01", "{date-1}"]})
+    for day in range(4):
+        paths = write_partitions("dt=%Y-%m-%d/REGION/part", [24 * day], rng)
+        if day > 1:
+            assert_waits_only_without(scheduled, get_date(day + 1), paths[0])
+        if day:
+            assert not is_waiting(scheduled, get_date(day + 1))
+            scheduled.train_date(get_date(day + 1))
+
+
 @pytest.mark.parametrize("selection", ["path", "range"])
 @pytest.mark.parametrize("layout", HOUR_LAYOUTS, ids="".join)
 def test_hourly_schedule_waits_exactly_for_a_missing_partition(layout, selection):

@@ -143,8 +143,8 @@ async def _find_missing_partitions(
         counts = range(age + 1, age + 1 + RECENT_MODEL_COUNT - len(earlier))
         # The dates around them show which series had begun, and which directories persist.
         listed_counts = range(max(1, age - MAX_READ_ERROR_COUNT), counts.stop + RECENT_MODEL_COUNT)
-        jobs = [load_job(template, date - count * interval) for count in listed_counts]
-        history |= await _list_dated_partitions(client, jobs)
+        jobs = (_load_earlier_job(template, date - count * interval) for count in listed_counts)
+        history |= await _list_dated_partitions(client, list(filter(None, jobs)))
         missing, required = list_awaited(history, [count * interval for count in counts])
     if not baseline.has_punctual_run:
         missing = await _remove_future_hours(client, template, date, missing)
@@ -227,7 +227,8 @@ async def _read_baseline(connection: Connection, template: Job, job: Job) -> _Ba
         if (
             run.time < time
             and (job.hour is not None or not getattr(date, "hour", 0))
-            and stored.selection_digest == compute_selection_digest(load_job(template, date))
+            and (earlier_job := _load_earlier_job(template, date))
+            and stored.selection_digest == compute_selection_digest(earlier_job)
         ):
             comparable_runs.append(run)
             start_delays.append((stored.listing_time or math.inf) - config.get_due_time(date))
@@ -261,7 +262,8 @@ async def _list_earlier_dates(
     listing = dict(listing)
     runs = []
     for count in range(1, date_count + 1):
-        job = load_job(template, date - count * template.schedule.interval)
+        if not (job := _load_earlier_job(template, date - count * template.schedule.interval)):
+            break
         patterns = list_input_patterns(job.data)
         patterns = tuple(p for p in patterns if p in ranged_patterns or p not in fixed_patterns)
         try:
@@ -273,6 +275,14 @@ async def _list_earlier_dates(
             break
         runs.append(RunPartitions(get_date_time(job.run_date), parts))
     return runs[::-1]
+
+
+def _load_earlier_job(template: Job, date: RunDate) -> Job | None:
+    """Return None if a range with a fixed start is empty on `date`."""
+    try:
+        return load_job(template, date)
+    except InvalidJobError:
+        return None
 
 
 def _get_partitions(files: Iterable[tuple[InputFile, Partition | None]]) -> set[Partition]:
@@ -289,7 +299,9 @@ async def _remove_future_hours(
     if all(part.end_time <= 1e6 * config.get_due_time(date) for part in hours):
         return missing
     last_date = date - config.interval
-    data = load_job(template, last_date).data
+    if not (last_job := _load_earlier_job(template, last_date)):
+        return missing
+    data = last_job.data
     patterns = [*list_patterns(data.train), *list_patterns(data.holdout)]
     try:
         listing = await _list_partitions(client, [p for p in patterns if p in data.path_templates])
