@@ -6,10 +6,11 @@
 
 **Cause:** The percentile was that of the selected rows, so the newest of them were always open.
 
-**Fix:** It includes the listed rows that follow the ranges by up to the delay and a day. Later ones could close no further row, and rows with
-wrong clocks would move the cutoff past the end of the logs. If such rows are absent or unreadable, the cutoff is as before.
+**Status:** open. The run names its cutoff in a note, trains no immature row, and `data.label_cutoff` resolves it.
 
-**Cost:** A job with a range, a delay and no `label_cutoff` measures the times of its files twice, and can train on more rows than at 785eb06d.
-Rows that the paths or the filter exclude still do not count.
+**Tried and undone:** The percentile included the listed rows that follow the ranges by up to the delay and a day. If the logs ended with
+the ranges and 1% of the clocks were wrong by up to 7 days, those rows moved the cutoff 1.7 days past the end of the logs. Then 16,500 of
+29,831 immature rows were trained as negatives, which is worse than the bug. With times from daily paths, a delay of 36 hours was not fixed either.
 
-**Test:** `test_default_cutoff_includes_rows_after_the_ranges` in `tests/data/labels/test_maturity.py`.
+**Test:** `test_default_cutoff_includes_rows_after_the_ranges` in `tests/data/labels/test_maturity.py` is expected to fail with 10 days of
+logs. Its case with 6 days has wrong clocks.

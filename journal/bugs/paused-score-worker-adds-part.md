@@ -30,6 +30,12 @@ enter a complete output. Before that, its writer deletes it, or else the next ru
 That projects to about 4% of a scoring run's bill. The role needs `s3:AbortMultipartUpload`. A client that may not list or abort uploads
 proceeds with a note, and has only the first fix, as has a store without `RevocableWriter`. A cancelled run can leave incomplete uploads.
 
+A tester measured 13% to 20% more on one small run.
+
+**Still open:** After a restart, MinIO omits the earlier uploads from the listing of a bucket, and lists them only by their whole key, which
+has the id of the earlier run. So a completion that is delayed across a cancellation, that restart and the next run still arrives.
+`test_upload_that_the_listing_omits_adds_no_part` is expected to fail.
+
 **Test:** `tests/service/serving/test_late_score_parts.py` pauses a writer after each check of the owner, on the emulator and on MinIO, and
 lets it delete nothing. It replaces an expected failure that repeated a plain create, which no worker sends there any more.
 `test_exiting_worker_removes_its_late_part_from_the_next_output` and `test_verify_reports_a_part_of_another_run_at_the_url` in

@@ -76,8 +76,19 @@ def store_platform(request, tmp_path_factory):
 
 @pytest.mark.parametrize("read_index", range(3))
 def test_pause_after_any_check_of_the_owner_adds_no_part(store_platform, read_index):
+    assert list_files_after_pause(store_platform, f"paused-{read_index}", read_index) == ["_RUN"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a listed upload is aborted")
+def test_upload_that_the_listing_omits_adds_no_part(platform, monkeypatch):
+    """As after a restart of MinIO."""
+    monkeypatch.setattr(Uploader, "list_incomplete_uploads", lambda *_: asyncio.sleep(0, []))
+    assert list_files_after_pause(platform, "unlisted", 1) == ["_RUN"]
+
+
+def list_files_after_pause(store_platform, name, read_index):
     connection = Connection(store_platform)
-    scoring = describe_output(connection, f"paused-{read_index}")
+    scoring = describe_output(connection, name)
 
     async def replace_owner():
         await empty_output(connection.client, scoring)
@@ -90,7 +101,7 @@ def test_pause_after_any_check_of_the_owner_adds_no_part(store_platform, read_in
             assert "reserves it for run 'new'" in str(error)
         return await list_output(connection.client, scoring.prefix)
 
-    assert list(asyncio.run(write_and_list())) == ["_RUN"]
+    return list(asyncio.run(write_and_list()))
 
 
 def test_owner_repeats_an_upload_that_its_own_resume_aborts(store_platform):

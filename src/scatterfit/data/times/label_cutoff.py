@@ -1,20 +1,18 @@
 """Resolves `data.label_cutoff` at submission, and checks that some rows are closed."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.times import MICROSECONDS_PER_DAY, format_time, parse_time_range
-from scatterfit.core.input_files import InputFile, TailSource, TimeInterval
+from scatterfit.config.times import format_time
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.dataset import describe_files
 from scatterfit.data.labels.maturity import get_open_start
 from scatterfit.data.order.times import MAX_TIME, exclude_times, get_time_kind
 from scatterfit.data.times.percentile import TimeSample, find_percentile
-from scatterfit.data.times.selection import select_interval
 from scatterfit.errors import InvalidInputError, InvalidJobError
 
 
@@ -23,14 +21,12 @@ def resolve_cutoff(
     train: Sequence[InputFile],
     holdout: list[InputFile],
     options: RowOptions,
-    source: TailSource,
-    listed_files: Sequence[InputFile] = (),
+    source: FileSource,
 ) -> tuple[DataConfig, list[InputFile]]:
     """Return `config` with its cutoff, and the holdout files that may have closed rows.
 
     A holdout is used whole if it has no times, or if labels of events have their own
-    windows. `listed_files` are those of `data.train` before `data.train_range`. Raises
-    `InvalidInputError` if all training rows are open.
+    windows. Raises `InvalidInputError` if all training rows are open.
     """
     _check_keys(config, train)
     if get_time_kind(holdout):
@@ -39,12 +35,7 @@ def resolve_cutoff(
     if has_holdout_times := get_time_kind(holdout) == "instant":
         samples.append(TimeSample(holdout, config, options, source))
     if config.label_cutoff is None:
-        cutoff = find_percentile(samples)
-        if listed_files and config.train_range:
-            with suppress(InvalidInputError):  # The logs end with the ranges, or are unreadable.
-                later = select_interval(listed_files, config, _locate_later_rows(config), source)
-                cutoff = find_percentile([*samples, TimeSample(later, config, options, source)])
-        config = replace(config, label_cutoff=format_time(cutoff))
+        config = replace(config, label_cutoff=format_time(find_percentile(samples)))
         log_note(f"data.label_cutoff defaults to {config.label_cutoff}")
     config = replace(config, undelayed_labels=tuple(config.events))
     open_start = get_open_start(config)
@@ -60,13 +51,6 @@ def resolve_cutoff(
         return config, holdout
     closed_files = (exclude_times(file, [(open_start, MAX_TIME)]) for file in holdout)
     return config, list(filter(None, closed_files)) if (samples[1].times < open_start).any() else []
-
-
-def _locate_later_rows(config: DataConfig) -> TimeInterval:
-    """Return the times after the ranges that can close their rows. Most wrong clocks are later."""
-    ranges = map(parse_time_range, (config.train_range, config.holdout_range))
-    end = max(bounds[1] for bounds in ranges if bounds)
-    return end, end + round(1e6 * (config.label_delay_seconds or 0)) + MICROSECONDS_PER_DAY
 
 
 def _check_keys(config: DataConfig, files: Sequence[InputFile]) -> None:

@@ -21,7 +21,7 @@ class Selection(NamedTuple):
     late_times: Mapping[int, Intervals] = {}
     """For these three, see `LabelJoin`."""
     all_rows: Sequence[InputFile] = ()
-    """With `data.train_range`, and events or a label delay: all listed files of `data.train`."""
+    """With `data.events` and `data.train_range`: all listed files of `data.train`."""
 
 
 def unite_ranges(listing: Iterable[InputFile], selected: Iterable[InputFile]) -> list[InputFile]:
