@@ -83,6 +83,23 @@ apply from 5 shards. Shards of a million rows or more keep their [measured rule]
 The cost on 8M rows and 32 shards, with two seeds (measured): `cubic` went from 9.13 and 9.11 to 9.12 and 9.20, `mlp` from 7.10 and 7.13
 to 7.14 and 7.22, and `trees` from 11.17 and 11.04 to 11.22 and 11.29. That is 1, 6 and 2 points of the retained gain over `fm`.
 
+Four seeds show that this is no noise: 11 of 12 pairs lost. The cells are the retained gain over `fm` in percent, by seed, against the best of three
+settings of one shard (measured). Nothing recovered it, so the minima stay:
+
+| Rule | `cubic` | `mlp` | `trees` |
+| --- | --- | --- | --- |
+| Without the minima | 88, 89, 92, 89 | 89, 86, 86, 90 | 94, 95, 98, 95 |
+| **With them** | 88, 86, 89, 88 | 86, 79, 83, 87 | 93, 92, 95, 93 |
+| Only the linear minimum, which is unstable | | 90, 84, 85 | |
+| Only the factors' minimum, which is too | | 88, 80, 87 | |
+| The factors' minimum falls to half, as on large shards | | 85, 81, 86 | |
+| `ramped` | 87, 86, 95 | 86, 76, 85 | |
+| The factor rate times 0.75 | 89, 90, 92 | 83, 75, 84 | 93, 92, 94 |
+| The factor rate times 1.25 | 85, 82, 86 | 80, 77, 80 | |
+
+The mean cost is 2, 4 and 2 points. Not tried: applying the minima only after a round's mean prediction has overshot. A job with several
+heads records no such mean.
+
 More damping slows small jobs, which have only 6 rounds. The counting of list values had already cost 6,000 rows with lists of 20 ids
 0.011 of normalized entropy on 16 shards, and 0.005 on 4, against 785eb06d (measured). From 30,000 rows the differences were within
 0.003 in both directions. So from 5 shards, a small input also gets the pilot of 10,000 rows per shard, up to 40%. By itself, that was
