@@ -2,11 +2,15 @@
 
 A schedule is overwritten, so each write has a revision, and a removal is a write too. The copy with
 the higher revision counts. The watchdog synchronizes both copies, and then uses the first bucket's.
+
+The first bucket also has a write-once receipt of each revision, which a late write cannot undo. An
+earlier release writes no revision, and deletes the record. Unlike a loss of the bucket, that leaves
+the receipts.
 """
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 
 from msgspec.structs import replace
@@ -21,12 +25,13 @@ from scatterfit.nightly.schedules import (
     get_schedule_location,
     list_schedule_names,
 )
-from scatterfit.protocol.backups import StoredRecord, read_copy
+from scatterfit.protocol.backups import StoredRecord, read_copy, read_intact_copy
 from scatterfit.protocol.records import encode_record
 from scatterfit.storage.client import StoreClient
-from scatterfit.storage.interface import Location
+from scatterfit.storage.interface import Body, Location
 
 MIRROR_TIMEOUT_SECONDS = 10.0
+RECEIPT_PREFIX = f"{SCHEDULE_PREFIX}_revisions/"
 
 Copy = StoredRecord[ScheduleRevision]
 
@@ -79,16 +84,46 @@ async def _read_copies(
     return copies
 
 
-def _select_latest(copies: dict[Location, Copy | None]) -> Copy | None:
-    """Of equal revisions, that of the first bucket counts."""
-    return max(filter(None, copies.values()), key=lambda copy: copy.record.revision, default=None)
+def _select_latest(copies: Iterable[Copy | None]) -> Copy | None:
+    """Of equal revisions, the first counts."""
+    return max(filter(None, copies), key=lambda copy: copy.record.revision, default=None)
+
+
+async def _read_last_receipt(client: StoreClient, bucket: str, name: str) -> Copy | None:
+    listing = await client.list_objects(Location(bucket, f"{RECEIPT_PREFIX}{name}/"))
+    if not listing:
+        return None
+    return await read_intact_copy(client, Location(bucket, listing[-1].key), ScheduleRevision)
+
+
+async def _create_receipt(
+    client: StoreClient, bucket: str, name: str, revision: int, data: Body
+) -> None:
+    await client.create(Location(bucket, f"{RECEIPT_PREFIX}{name}/{revision:020}"), data)
+
+
+async def _find_current_copy(
+    client: StoreClient, bucket: str, name: str, copies: dict[Location, Copy | None]
+) -> Copy | None:
+    """Return the latest copy, unless an earlier release has since changed or deleted the first."""
+    location = get_schedule_location(bucket, name)
+    first = copies[location]
+    receipt = await _read_last_receipt(client, bucket, name)
+    latest = _select_latest([*copies.values(), receipt])
+    if latest is None or receipt is None or receipt.record.revision < latest.record.revision:
+        return latest
+    if first is None:
+        return latest if await client.head(location) else None  # A corrupt record exists.
+    return latest if first.record.revision else first
 
 
 async def read_latest_schedule(
     client: StoreClient, buckets: Sequence[str], name: str
 ) -> Schedule | None:
     locations = _list_schedule_locations(buckets, name)
-    return decode_schedule(_select_latest(await _read_copies(client, locations)), locations[0].key)
+    copies = await _read_copies(client, locations)
+    current = await _find_current_copy(client, buckets[0], name, copies)
+    return decode_schedule(current, locations[0].key)
 
 
 async def list_mirrored_names(client: StoreClient, buckets: Sequence[str]) -> list[str]:
@@ -106,22 +141,30 @@ async def write_revision(
     """Replace the schedule in both buckets. None removes it."""
     locations = _list_schedule_locations(buckets, name)
     revision = int(now * 1000)  # The time orders this write after a copy that cannot be read.
+    copies = [await _read_last_receipt(client, buckets[0], name)]
     with suppress(CorruptObjectError):
-        if latest := _select_latest(await _read_copies(client, locations)):
-            revision = max(revision, latest.record.revision + 1)
+        copies += (await _read_copies(client, locations)).values()
+    if latest := _select_latest(copies):
+        revision = max(revision, latest.record.revision + 1)
     record = replace(schedule or ScheduleRevision(is_removed=True), revision=revision)
-    await client.put(locations[0], encode_record(record))
+    data = encode_record(record)
+    await client.put(locations[0], data)
+    await _create_receipt(client, buckets[0], name, revision, data)
     for location in locations[1:]:
-        with suppress(BucketNotFoundError):
-            await client.put(location, encode_record(record))
+        try:
+            with suppress(BucketNotFoundError):
+                await client.put(location, data)
+        except StoreError as error:
+            raise StoreError(
+                f"the change of the schedule of {name} is in effect, but has no mirror until the "
+                f"watchdog can write to the bucket {location.bucket}: {error}"
+            ) from error
 
 
 async def synchronize_schedule(client: StoreClient, buckets: Sequence[str], name: str) -> None:
-    """Overwrite a missing, corrupt or outdated copy of the schedule with the other one."""
-    if len(buckets) == 1:
-        return
+    """Overwrite a missing, corrupt or outdated copy of the schedule with the current one."""
     copies = await _read_copies(client, _list_schedule_locations(buckets, name))
-    if (latest := _select_latest(copies)) is None:
+    if (latest := await _find_current_copy(client, buckets[0], name, copies)) is None:
         return
     for location, copy in copies.items():
         if copy is not None and copy.data == latest.data:
@@ -131,6 +174,7 @@ async def synchronize_schedule(client: StoreClient, buckets: Sequence[str], name
         else:
             async with _tolerate_outage():
                 await client.put(location, latest.data)
+        await _create_receipt(client, buckets[0], name, latest.record.revision, latest.data)
 
 
 async def synchronize_marker(client: StoreClient, buckets: Sequence[str], marker: Location) -> None:

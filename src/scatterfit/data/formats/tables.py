@@ -207,11 +207,16 @@ class TableConverter:
         for name, member_name, indices in flattened_rows:
             if not len(indices):
                 continue
-            selections = self._select_rows(batch, self.selector.select_columns(batch), [])
-            kept = [rows[:-1] for _, rows in starmap(self._apply_time_ranges, selections)]
-            is_kept = np.isin(indices, np.concatenate(kept)).any()
+            is_kept = np.isin(indices, self.list_selected_rows(batch)).any()
             if is_kept or self._may_keep_rows(batch, indices, name):
                 raise create_flattened_error(self._name, name, member_name)
+
+    def list_selected_rows(self, batch: pa.RecordBatch) -> Indices:
+        """Return the indices of the rows that the filter and the time ranges keep."""
+        selections = self._select_rows(batch, self.selector.select_columns(batch), [])
+        return np.concatenate(
+            [rows[:-1] for _, rows in starmap(self._apply_time_ranges, selections)]
+        )
 
     def _may_keep_rows(self, batch: pa.RecordBatch, indices: Indices, name: str) -> bool:
         """Return whether the job may select one of the rows `indices` with another `name`."""
@@ -307,9 +312,11 @@ class TableConverter:
             rank_column = partial(rank_times, times=batch.times)
             ranks = self._convert_column(rank_column, arrays, str(self._config.time))
             batch = replace(batch, time_ranks=ranks)
-        batch = spell_segments(batch, arrays, self._context, self._format)
+        batch = spell_segments(batch, arrays, self._context, self._format, indices)
         if self._context.features.is_provisional:
-            samples = sample_values(arrays, self.selector.sources, self._context, self._format)
+            samples = sample_values(
+                arrays, self.selector.sources, self._context, self._format, indices
+            )
             batch = replace(batch, value_samples=tuple(samples))
         is_valid = np.ones(row_count, np.bool_)
         for failure in hasher.failures:

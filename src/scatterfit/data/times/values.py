@@ -1,6 +1,7 @@
 """Computes `data.time` from partitions or rows, before inspection has chosen any type."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -10,6 +11,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, create_column_fields
 from scatterfit.config.sql.program import list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
+from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.flattened_members import FlattenedRowsError
 from scatterfit.data.arrow.row_times import Times, convert_times
 from scatterfit.data.date_notations import parse_partition_time
@@ -17,7 +19,7 @@ from scatterfit.data.expressions.typed_calls import call_with_types
 from scatterfit.data.features.columns import ExpressionError, get_columns, get_features
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.time_bounds import TimeBounds
-from scatterfit.data.reader import RangeReader
+from scatterfit.data.reader import RangeReader, list_whole_ranges
 from scatterfit.data.schema import (
     copy_format_rules,
     find_partition_values,
@@ -53,16 +55,44 @@ class TimeReader:
         part = FileRange(0, 0, min(size, file.size))
 
         def read_part(config: DataConfig) -> Times:
-            columns = get_columns(config)._replace(has_times=True, allows_time_gaps=True)
-            request = RowRequest(config, columns, reads_heads=size < file.size)
+            request = _create_request(config)._replace(reads_heads=size < file.size)
             cursor = RangeReader([file], request, self._source).open_cursor(part)
-            arrays = (batch.times for batch in cursor.read_rows(0, part.end))
-            return np.concatenate([np.empty(0), *(times for times in arrays if times is not None)])
+            return _collect_times(cursor.read_rows(0, part.end))
 
         try:
             return call_with_types(read_part, self._config)
         except FlattenedRowsError:  # Only a reader with the time ranges can refuse those rows.
             return call_with_types(read_part, replace(self._config, filter=None))
+
+    def read_small_files(self, files: Sequence[InputFile], kind: TimeKind) -> list[Times]:
+        """Like `read_times` for each whole file. A file that the others' types do not fit is read
+        again with its own."""
+        files = [replace(f, time_kind=kind, time_range=None, excluded_intervals=()) for f in files]
+
+        def read_files(config: DataConfig) -> dict[InputFile, Times]:
+            reader = RangeReader(files, _create_request(config), self._source)
+            contents = map(list, reader.iterate_small_files(list_whole_ranges(files)))
+            return {
+                file: _collect_times(batches)
+                for file, batches in zip(files, contents, strict=True)
+                if not any(batch.skipped_row_count for batch in batches)
+            }
+
+        times = {}
+        with suppress(InvalidInputError):
+            times = call_with_types(read_files, self._config)
+        others = [file for file in files if file not in times]
+        results = map_ahead(lambda f: self.read_times(f, kind, f.size), others, CONCURRENCY)
+        times.update(zip(others, results, strict=True))
+        return [times[file] for file in files]
+
+
+def _create_request(config: DataConfig) -> RowRequest:
+    return RowRequest(config, get_columns(config)._replace(has_times=True, allows_time_gaps=True))
+
+
+def _collect_times(batches: Iterable[RowBatch]) -> Times:
+    return np.concatenate([np.empty(0), *(b.times for b in batches if b.times is not None)])
 
 
 def has_column(file: InputFile, name: str, config: DataConfig, source: FileSource) -> bool:
