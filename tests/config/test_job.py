@@ -1,8 +1,13 @@
 """Errors in a job file, and the reference page of its keys."""
 
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
 import pytest
 
 from scatterfit.config.job import load_job
+from scatterfit.config.overrides import apply_overrides
 from scatterfit.errors import InvalidJobError
 
 DATA = '[data]\ntrain = "logs"\n'
@@ -81,3 +86,37 @@ def test_cyclic_arguments_are_refused():
 def test_byte_order_mark_and_crlf_are_accepted(tmp_path):
     (tmp_path / "job.toml").write_text(DATA, encoding="utf-8-sig", newline="\r\n")
     assert load_job(tmp_path / "job.toml").data.train == (str(tmp_path / "logs"),)
+
+
+@pytest.mark.parametrize("value", ["nan", "inf", "-inf"])
+def test_non_finite_serving_value_is_refused(tmp_path, value):
+    (tmp_path / "job.toml").write_text(f"{DATA}serving_values = {{ I1 = {value} }}")
+    with pytest.raises(InvalidJobError, match=f"serving_values.I1 is {value}, expected a finite"):
+        load_job(tmp_path / "job.toml")
+
+
+@pytest.mark.parametrize(
+    ("key", "value", "builtin_value"),
+    [
+        ("training.linear_learning_rate", np.float64(0.1) / 3, 0.1 / 3),
+        ("training.round_count", np.int64(8), 8),
+        ("training.seed", np.uint32(8), 8),
+        ("training.tune", np.False_, False),
+        ("model.arguments", {"has_bias": np.False_}, {"has_bias": False}),
+        ("model.arguments", {"sizes": np.array([[8, 4]])}, {"sizes": [[8, 4]]}),
+        ("data.serving_values", {"C1": np.float32(0.1)}, {"C1": 0.1}),
+        ("data.categorical", pd.Index(["ad", "site"]), ["ad", "site"]),
+        ("data.categorical", np.array(["ad", "site"]), ["ad", "site"]),
+        ("data.train", np.array([Path("a"), Path("b")]), ["a", "b"]),
+        ("data.label_cutoff", np.datetime64("2026-03-01T06:00:00"), "2026-03-01T06:00:00"),
+        ("date", np.datetime64("2026-03-01"), "2026-03-01"),
+    ],
+)
+def test_numpy_value_equals_its_builtin_value(key, value, builtin_value):
+    tables = {"data": {"train": "logs"}}
+    if key.startswith("model."):
+        tables["model"] = {"type": "torch", "builder": "models:build_model"}
+    expected = load_job(tables, overrides={key: builtin_value})
+    assert load_job(tables, overrides={key: value}) == expected
+    apply_overrides(tables, {key: value})
+    assert load_job(tables) == expected

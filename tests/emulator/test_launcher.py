@@ -181,3 +181,19 @@ def test_function_emulator_bills_a_run_on_an_external_store(tmp_path):
         platform = PlatformConfig(store=store, function=function, credentials=credentials)
         report = get_run_usage(platform, "run")
     assert (report.usage.invocation_count, report.is_store_metered) == (1, False)
+
+
+def test_credentials_outlive_a_restart_until_their_file_is_damaged(tmp_path):
+    def start_and_get_credentials():
+        with start_script(SERVE_SCRIPT, tmp_path) as process:
+            try:
+                text = (tmp_path / "platform.toml").read_bytes()
+            finally:
+                process.terminate()
+        return msgspec.toml.decode(text, type=PlatformConfig).credentials
+
+    credentials = start_and_get_credentials()
+    assert start_and_get_credentials() == credentials
+    (tmp_path / "credentials.json").write_bytes(b"")
+    assert start_and_get_credentials() != credentials
+    assert stat.S_IMODE((tmp_path / "credentials.json").stat().st_mode) == 0o600

@@ -6,6 +6,7 @@ from pathlib import Path
 import deltalake
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 import scatterfit
@@ -98,3 +99,74 @@ def test_input_without_the_label_or_a_feature_is_refused(text):
     Path("rows").write_text(text)
     with pytest.raises(InvalidInputError, match="rows"):
         scatterfit.init("rows")
+
+
+def train_printed_job(source):
+    """Return the `[data]` table that `init` prints, after a check that its model learns."""
+    job = tomllib.loads(scatterfit.init(source, "clicked"))
+    assert scatterfit.train_reference(job | {"training": {"tune": False}}).metrics.auc > 0.7
+    return job["data"]
+
+
+@pytest.mark.parametrize("name", ["rows.csv.gz", "rows.jsonl", "rows.parquet"])
+def test_roles_of_integers_do_not_depend_on_their_stored_type(name):
+    rows = generate_rows().rename(columns={"adId": "CAMPAIGN"})
+    for column in ("CAMPAIGN", "visit_count"):
+        rows[column] = rows[column].mask(rows.index == 7)
+        if "parquet" in name:
+            rows[column] = rows[column].astype(pd.ArrowDtype(pa.decimal128(38, 0)))
+    rows["level"] = rows.index % 5 * 1.0
+    rows["discount"] = (rows.level / 2).mask(rows.index == 7)
+    WRITERS[name](rows, name)
+    data = train_printed_job(name)
+    assert data["numeric"] == ["visit_count", "price", "level", "discount"]
+    assert set(data["categorical"]) == {"CAMPAIGN", "site"}
+
+
+@pytest.mark.parametrize("name", ["rows.csv.gz", "rows.jsonl", "rows.parquet"])
+@pytest.mark.parametrize("lacking_index", [None, 0, 18])
+def test_column_that_a_file_lacks_is_optional(name, lacking_index):
+    Path("logs").mkdir()
+    Path("logs/empty.csv").touch()
+    rows = generate_rows().assign(coupon="spring")
+    for index in range(20):
+        part = rows[100 * index : 100 * index + (100 if index == 19 else 80)]
+        part = part.drop(columns="coupon") if index == lacking_index else part
+        path = f"logs/part-{index:02}-{name}"
+        part.to_parquet(path) if "parquet" in name else WRITERS[name](part, path)
+    data = train_printed_job("logs")
+    assert "coupon" in data["categorical"]
+    assert data.get("optional_columns") == (None if lacking_index is None else ["coupon"])
+
+
+@pytest.mark.parametrize("name", ["rows.csv.gz", "rows.jsonl", "rows.parquet"])
+def test_columns_that_differ_in_letter_case_are_distinct(name):
+    rows = generate_rows().rename(columns={"Clicked": "clicked"})
+    WRITERS[name](rows.assign(Clicked=rows.index % 2, ADID=rows.index % 3), name)
+    data = train_printed_job(name)
+    assert data["label"] == "clicked"
+    assert {"adId", "ADID", "Clicked"} <= set(data["categorical"])
+    with pytest.raises(InvalidInputError, match="2 columns are named 'CLICKED'"):
+        scatterfit.init(name, "CLICKED")
+
+
+@pytest.mark.parametrize("is_table", [False, True])
+@pytest.mark.parametrize(
+    ("key", "value", "is_feature"),
+    [
+        ("ingestion_date", "2026-03-01", False),
+        ("date_key", "20260301", False),
+        ("p", "2026-03-01", False),
+        ("campaign", "20260301", True),
+        ("release", "2026.03", True),
+        ("load_hour", "07", True),
+    ],
+)
+def test_date_partition_is_left_out(key, value, is_feature, is_table):
+    rows = generate_rows().assign(**{key: value})
+    if is_table:
+        deltalake.write_deltalake("logs", rows, partition_by=[key])
+    else:
+        rows.to_parquet("logs", partition_cols=[key])
+    data = tomllib.loads(scatterfit.init("logs", "clicked"))["data"]
+    assert (key in data["categorical"]) == is_feature

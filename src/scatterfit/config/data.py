@@ -1,6 +1,7 @@
 """The `[data]` table."""
 
 import datetime
+import math
 import re
 from typing import Annotated, Literal
 
@@ -99,7 +100,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """By label, its condition: another label, without which it is 0. Its head predicts the
     probability among the rows whose condition is 1."""
     serving_values: dict[str, bool | int | float | str] = msgspec.field(default_factory=dict)
-    """By column that requests lack, such as the position, the value to predict with then."""
+    """By column that requests lack, such as the position, the value to predict with then. An
+    empty string is a missing value."""
     label_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e10)] | None = None
     """The time after which a row's label is complete. 0 declares that all labels are."""
     label_cutoff: str | None = None
@@ -178,6 +180,12 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
                 raise ValueError(f"the column {repeated[0]!r} is listed more than once")
             if labels := [name for name in self.label_names if name in names]:
                 raise ValueError(f"the label column {labels[0]!r} is also listed as a feature")
+        for name, value in self.serving_values.items():
+            if isinstance(value, float) and not math.isfinite(value):  # JSON would store null.
+                raise ValueError(
+                    f'serving_values.{name} is {value}, expected a finite number, or "" for a '
+                    "missing value"
+                )
         self._check_labels()
         self._check_crosses()
         categorical_names = {*self.list_feature_columns(), *self.segments} - {*self.numeric}

@@ -277,18 +277,24 @@ def is_frame(value: object) -> bool:
     return hasattr(value, "__arrow_c_stream__")
 
 
-def _convert_to_text(value: object) -> str:
+def _convert_to_builtin(value: Any) -> object:
+    """Return a list for an array, the value of a NumPy number or Boolean, and otherwise text."""
     if is_frame(value):
         raise InvalidJobError(
             "only train, submit, plan and train_reference accept a data frame, as data.train or "
             "data.holdout of a dict"
         )
-    return str(value)
+    if getattr(value, "ndim", 0):
+        return list(value)
+    kind = getattr(getattr(value, "dtype", None), "kind", None)
+    if kind == "f":
+        return float(str(value))  # A float32 keeps its shortest decimal, as in a file.
+    return value.item() if kind in ("b", "i", "u") else str(value)
 
 
 def _convert_to_tables(value: object, source: str) -> Any:
     _check_nesting_depth(value, source)
-    return msgspec.to_builtins(value, enc_hook=_convert_to_text)
+    return msgspec.to_builtins(value, enc_hook=_convert_to_builtin)
 
 
 def _select_label_keys(config: DataConfig) -> DataConfig:

@@ -32,6 +32,7 @@ from scatterfit.emulator.store.revisions import UNCONFIRMED_FILE_NAME, MachineId
 from scatterfit.errors import EmulatorError
 
 STORE_DIRECTORY_NAME = "store"
+CREDENTIALS_FILE_NAME = "credentials.json"
 
 
 def run_emulator(
@@ -49,12 +50,26 @@ def create_stop_event() -> asyncio.Event:
     return stop_event
 
 
+def _load_or_create_credentials(directory: Path) -> Credentials:
+    """Return the same credentials at each start, so that clients outlive a restart."""
+    path = directory / CREDENTIALS_FILE_NAME
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        return msgspec.json.decode(path.read_bytes(), type=Credentials)
+    credentials = generate_credentials()
+    path.unlink(missing_ok=True)
+    path.touch(mode=0o600, exist_ok=False)
+    path.write_bytes(msgspec.json.encode(credentials))
+    return credentials
+
+
 async def _serve_until_stopped(
     request: LaunchRequest, control_listener: socket.socket, on_ready: Callable[[Path], None]
 ) -> None:
     stop_event = create_stop_event()
     directory = Path(request.directory)
-    credentials = request.external_credentials or generate_credentials()
+    credentials = request.external_credentials or (
+        generate_credentials() if request.is_automatic else _load_or_create_credentials(directory)
+    )
     has_store = request.external_credentials is None
     function_server = FunctionServer(
         directory=directory / "functions",

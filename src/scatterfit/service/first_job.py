@@ -2,16 +2,17 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
 
 import pyarrow as pa
 import tomli_w
 
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, MAX_FIELD_COUNT
 from scatterfit.data.arrow.columns import STRING_TYPES
-from scatterfit.data.date_notations import find_time_unit, is_time_name
+from scatterfit.data.date_notations import find_time_unit, is_date_value, is_time_name
 from scatterfit.data.formats.stored_schema import SERIALIZED_LIST_TYPE
-from scatterfit.data.schema import fold_name, format_names, parse_partitions
+from scatterfit.data.schema import ColumnFinder, fold_name, format_names, parse_partitions
 from scatterfit.errors import InvalidInputError
 
 HEADER = (
@@ -27,14 +28,19 @@ _QUANTITY = re.compile(
 )
 
 
-def format_first_job(pattern: str, label: str, file_name: str, schema: pa.Schema) -> str:
-    """Return the TOML of a job on `pattern`, whose file `file_name` has `schema`."""
+def format_first_job(
+    pattern: str, label: str, file_name: str, schemas: Mapping[str, pa.Schema]
+) -> str:
+    """Return the TOML of a job on `pattern`, with the columns of its file `file_name`.
+
+    `schemas` describes that file and others by name. A column that one of them lacks is optional.
+    """
+    schema = schemas[file_name]
     if not schema:
         raise InvalidInputError(f"{file_name}: the input is empty (no columns)")
-    partitions = [pa.field(key, pa.string()) for key in parse_partitions(file_name)]
-    fields = {fold_name(field.name): field for field in [*partitions, *_flatten_fields(schema)]}
+    fields = _collect_fields(file_name, schema)
     data: dict[str, object] = {"train": pattern, "holdout_fraction": 0.1}
-    if fold_name(label) not in fields:
+    if (label_index := ColumnFinder(list(fields), file_name).find_index(label)) is None:
         if len(schema) == 1 + sum(CRITEO_FIELD_COUNTS) and schema.names[0] in ("0", "1"):
             return "# Criteo text needs no column names.\n" + tomli_w.dumps({"data": data})
         raise InvalidInputError(
@@ -42,7 +48,7 @@ def format_first_job(pattern: str, label: str, file_name: str, schema: pa.Schema
             f"{format_names([field.name for field in fields.values()])}. Text without a header "
             "needs a job file with data.column_names"
         )
-    data["label"] = fields.pop(fold_name(label)).name
+    data["label"] = fields.pop(list(fields)[label_index]).name
     roles: dict[str, list[str]] = defaultdict(list)
     for field in fields.values():
         role = _choose_role(field)
@@ -51,10 +57,33 @@ def format_first_job(pattern: str, label: str, file_name: str, schema: pa.Schema
     if not features:
         raise InvalidInputError(f"{file_name}: no column besides {label!r} can be a feature")
     names = features.get("categorical", ())
-    if versions := [name for name in names if _is_version(fields[fold_name(name)])]:
+    if versions := [name for name in names if _is_version(fields[name])]:
         data["spellings"] = dict.fromkeys(versions, "distinct")
+    shared_names = set(fields).intersection(
+        *(_collect_fields(name, other) for name, other in schemas.items() if other)
+    )
+    if optional_names := [name for name in chain(*features.values()) if name not in shared_names]:
+        data["optional_columns"] = optional_names
     notes = (f"# Left out as {role}: {', '.join(map(ascii, roles[role]))}\n" for role in roles)
     return HEADER + "".join(notes) + tomli_w.dumps({"data": data | features})
+
+
+def _collect_fields(file_name: str, schema: pa.Schema) -> dict[str, pa.Field]:
+    """Return the partitions and the stored columns by exact name."""
+    fields = list(_flatten_fields(schema))
+    stored_names = {fold_name(field.name) for field in fields}
+    partitions = parse_partitions(file_name)
+    keys = [pa.field(key, pa.string()) for key in partitions if fold_name(key) not in stored_names]
+    # Without a unit in the key, digits such as 202603 may be an identifier.
+    date_names = {
+        fold_name(key)
+        for key, value in partitions.items()
+        if is_date_value(value) and (find_time_unit(key) or value.count("-") > 1)
+    }
+    return {
+        field.name: field.with_type(pa.date32()) if fold_name(field.name) in date_names else field
+        for field in [*keys, *fields]
+    }
 
 
 def _flatten_fields(fields: Iterable[pa.Field]) -> Iterator[pa.Field]:
@@ -94,6 +123,8 @@ def _choose_role(field: pa.Field) -> str:
         return "times (see data.time)"
     if _ROW_ID.fullmatch(words):
         return "row ids (see data.row_id)"
+    if pa.types.is_decimal(kind) and kind.scale == 0:
+        kind = pa.int64()
     is_quantity = pa.types.is_integer(kind) and _QUANTITY.fullmatch(words)
     is_numeric = _is_fraction_type(kind) or is_quantity or pa.types.is_temporal(kind)
     return "numeric" if is_numeric and words.split()[-1:] != ["id"] else "categorical"

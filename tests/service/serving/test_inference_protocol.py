@@ -201,3 +201,26 @@ def test_model_of_float16_categories_scores_their_decimals():
 def test_value_in_brackets_needs_no_padding(model, value):
     predictions = predict_tensors(model, queries=create_tensor([value], [1, 1]))
     assert predictions == model.predict([ROW | {"queries": [value]}]).tolist()
+
+
+def test_numeric_times_are_accepted_in_their_advertised_datatypes(tmp_path):
+    rows = generate_rows(2000)
+    times = [datetime.datetime(2026, 3, 1 + ad % 9, ad % 24) for ad in rows.ad]
+    columns = {
+        "instant": times,
+        "zoned": [time.replace(tzinfo=datetime.UTC) for time in times],
+        "day": [time.date() for time in times],
+        "clock": [time.time() for time in times],
+        "quantity": rows.ad.tolist(),
+    }
+    derived = {f"has_{name}": f"{name} IS NOT NULL" for name in columns}
+    data = {"numeric": [*columns], "categorical": [*derived], "derived": derived}
+    model = export_model(tmp_path, data | {"train": rows.assign(**columns)})
+    signature = describe_signature(model.description)
+    assert signature.inputs["quantity"]["datatype"] == "FP64"
+    tensors = []
+    for name, tensor in signature.inputs.items():
+        convert_value = float if tensor["datatype"] == "FP64" else str
+        tensors.append(tensor | {"shape": [9], "data": [*map(convert_value, columns[name][:9])]})
+    request = decode_request(json.dumps({"inputs": tensors}).encode(), None, signature)[1]
+    assert model.predict(request).tolist() == model.predict(pa.table(columns)[:9]).tolist()

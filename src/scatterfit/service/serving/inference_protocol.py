@@ -102,7 +102,7 @@ _decoder = msgspec.json.Decoder(InferenceRequest)
 
 
 def describe_signature(description: ModelDescription) -> Signature:
-    """The datatype of an input is a suggestion, because a value means the same in each."""
+    """The datatype of an input is a suggestion, but expressions read a time only from text."""
     config = description.data
     features = get_features(config)
     numeric_names = {field.name for field in features.fields if field.kind == "numeric"}
@@ -116,7 +116,8 @@ def describe_signature(description: ModelDescription) -> Signature:
     columns = {}
     for name in list_source_names(config, has_label=False):
         kind = features.column_types.get(name, "").upper()
-        is_float = name in config.numeric or kind.startswith(("FLOAT", "DOUBLE"))
+        is_time = kind.startswith(("DATE", "TIME", "INTERVAL"))
+        is_float = (name in config.numeric and not is_time) or kind.startswith(("FLOAT", "DOUBLE"))
         has_nan = not {"NaN", "[].NaN"}.isdisjoint(resolve_object_paths(features, name)[0])
         columns[name] = _Column(is_list_column(features, name), has_nan, name in category_names)
         columns.setdefault(fold_name(name), columns[name])
