@@ -14,6 +14,9 @@ intervals before and after it, from the files that `data.train_range` excludes. 
 and the join runs again. The interval is accepted if it has a third of the matches that its rows would have at the neighbors' rate.
 Matches count instead of events, so that an outage of both streams, which leaves unrelated rows and events, is still refused.
 
+The first version scaled the sample's records, whereas the day's own rows are counted without duplicates. With 8 records for each id, a day that had
+lost 95% of its clicks looked quiet, and was trained. Now only the distinct ids of the sample count, which is a lower bound.
+
 **Cost:** None for a job that is accepted at once. The others take a sample of two more days and a second join.
 
 **Still open:**

@@ -113,7 +113,9 @@ class History:
         try:
             spec, trained = asyncio.run(self._submit_job(base, None))
         except InvalidJobError as error:
-            assert "registry.late_rows" in str(error) and ambiguous, error
+            assert "registry.late_rows" in str(error), error
+            (file,) = (file for name, file in self.logs.files.items() if name in str(error))
+            assert ambiguous & self._list_periods(file.rows), error
             if not self.has_registry:
                 return
             policy = self.random.choice(["train", "skip"])

@@ -93,7 +93,7 @@ def test_each_of_many_small_objects_is_downloaded_once_and_again_if_it_changes(m
 
 
 @pytest.mark.parametrize("is_partitioned", [False, True])
-@pytest.mark.parametrize("fault", [None, "lost events", "lost rows and events"])
+@pytest.mark.parametrize("fault", [None, "lost events", "lost rows and events", "duplicates"])
 def test_only_selected_day_with_few_events_needs_few_rows(tmp_path, is_partitioned, fault):
     random = np.random.default_rng(0)
     times = START + pd.to_timedelta(random.integers(3 * 86_400, size=150_000), "s")
@@ -102,7 +102,8 @@ def test_only_selected_day_with_few_events_needs_few_rows(tmp_path, is_partition
     has_row, has_event = is_other_day | (random.random((2, len(rows))) < 0.03)
     has_event = (has_event if fault else has_row) & (random.random(len(rows)) < 0.05)
     clicks = rows[has_event][["id", "ts"]]
-    rows = rows if fault == "lost events" else rows[has_row]
+    rows = rows if fault in ("lost events", "duplicates") else rows[has_row]
+    rows = pd.concat([rows] * 12) if fault == "duplicates" else rows
     for name, part in rows.groupby(rows.ts.dt.day * is_partitioned):
         part.to_parquet(tmp_path / f"part-{name}.parquet")
     day = [f"{START + count * DAY:%Y-%m-%d}" for count in (1, 2)]

@@ -1,8 +1,9 @@
 """Estimates the traffic beside an interval. See journal/bugs/quiet-day-is-refused-as-lost.md."""
 
-import math
 from collections.abc import Sequence
 from contextlib import suppress
+
+import numpy as np
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile, TailSource, TimeInterval
@@ -19,6 +20,7 @@ def estimate_adjacent_rate(
     """Return the lower number of rows per microsecond in the equally long intervals before and
     after `interval`, or 0 if `files` have rows in neither.
 
+    Only the distinct ids of a sample count, because too high a rate would excuse lost events.
     `config` is that of the join's rows, whose ranges are ignored.
     """
     start, end = interval
@@ -27,6 +29,8 @@ def estimate_adjacent_rate(
     for bounds in ((start - length, start), (end, end + length)):
         with suppress(InvalidInputError):  # The files have no such row, or are not readable.
             sampler = Sampler(select_interval(files, config, bounds, source), source)
-            samples = sampler.read_samples(RowRequest(config, get_columns(config)))
-            counts.append(math.fsum(sample.scale * sample.rows.row_count for sample in samples))
+            columns = get_columns(config)._replace(has_row_keys=True, has_positions=True)
+            samples = sampler.read_samples(RowRequest(config, columns))
+            keys = [s.rows.row_keys[:, 0] for s in samples if s.rows.row_keys is not None]
+            counts.append(len(np.unique(np.concatenate(keys))) if keys else 0)
     return min(filter(None, counts), default=0) / length
