@@ -231,7 +231,14 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         keys = msgspec.structs.asdict(self.events[name])
         del keys["window_seconds"]
         keys["table_schemas"] = self.table_schemas
-        keys["optional_columns"] = tuple({keys["key"]}.intersection(self.optional_columns))
+        # The stored time is required, also if the rows may lack a column of that name.
+        has_expressions = keys["derived"] or keys["filter"]
+        keys["optional_columns"] = tuple(
+            column
+            for column in dict.fromkeys(self.optional_columns)
+            if column == keys["key"]
+            or (has_expressions and (column != keys["time"] or column in keys["derived"]))
+        )
         return DataConfig(train=keys.pop("input"), row_id=keys.pop("key"), **keys)
 
     @property

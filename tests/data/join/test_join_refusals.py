@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from scatterfit.errors import InvalidInputError
@@ -132,6 +133,24 @@ def test_a_json_file_of_events_may_lack_an_optional_key():
     with pytest.raises(InvalidInputError, match=r"list it in data\.optional_columns"):
         join_events()
     assert join_events(optional_columns=["id"]).unmatched_event_count == 1
+
+
+@pytest.mark.parametrize(("name", "new_name"), [("id", "old"), ("time", "old"), ("time", "time")])
+def test_a_renamed_column_of_events_is_read_with_coalesce(name, new_name):
+    rows = pa.table({"id": IDS, "time": TIMES, "serial": IDS, "site": IDS % 7})
+    write_streams(StreamSettings(0, len(IDS)), {"rows": rows})
+    events = pa.table({"id": IDS, "time": pa.array(TIMES + 10**6, pa.timestamp("us"))})
+    Path("clicked").mkdir()
+    for index, stored_name in enumerate(["other", new_name]):
+        part = events[3600 * index :][:3600][::2].rename_columns({name: stored_name})
+        pq.write_table(part, f"clicked/{index}.parquet")
+    table = create_data_table("", ["clicked"])["events"]["clicked"]
+    keys = {"events": {"clicked": table | {"derived": {name: f"coalesce(other, {new_name})"}}}}
+    with pytest.raises(InvalidInputError, match=r"list it in data\.optional_columns"):
+        join_streams(["clicked"], **keys)
+    joined = join_streams(["clicked"], optional_columns=["other", new_name], **keys)
+    counts = joined[2].counts.labels["clicked"]
+    assert (counts.event_count, counts.unmatched_event_count) == (len(IDS) // 2, 0)
 
 
 @pytest.mark.parametrize(
