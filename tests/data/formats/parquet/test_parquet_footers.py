@@ -136,6 +136,14 @@ def test_late_page_that_cannot_be_split_is_limited(monkeypatch):
         read_file_range(MemoryStorage(content), CONFIG)
 
 
+def test_lz4_page_that_arrow_cannot_decompress_names_other_codecs():
+    """Arrow reports Hadoop's page of several chunks as it does an invalid block."""
+    content = encode_table(TABLE, compression="lz4")
+    offset = content.index(b"\x01\x00\x00\x00a") - 2  # The token of the block's first sequence.
+    with pytest.raises(InvalidInputError, match=r"Hadoop's framing.*zstd, snappy or lz4_raw"):
+        read_rows(content[:offset] + b"\xff\xff" + content[offset + 2 :])
+
+
 def test_layout_has_the_largest_footer():
     table = pa.concat_tables([TABLE] * 50)
     typical, large = (encode_table(table, row_group_size=size) for size in (1000, 1))

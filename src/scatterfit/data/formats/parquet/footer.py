@@ -157,7 +157,14 @@ def translate_parquet_errors(name: str) -> Iterator[None]:
     except pa.ArrowCapacityError as error:
         raise InvalidInputError(f"{name}: {error}") from error
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
-        raise InvalidInputError(f"{name}: corrupt or truncated Parquet data: {error}") from error
+        cause = f"corrupt or truncated Parquet data: {error}"
+        if "Corrupt Lz4" in str(error):  # Arrow has no other message for a page of several chunks.
+            cause = (
+                "cannot decompress an LZ4 page. Unless the file is corrupt, it has Hadoop's "
+                "framing and a page above about 256 KiB, which pyarrow cannot read; write it with "
+                "the compression zstd, snappy or lz4_raw"
+            )
+        raise InvalidInputError(f"{name}: {cause}") from error
 
 
 def open_reader(
