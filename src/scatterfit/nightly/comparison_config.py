@@ -43,10 +43,15 @@ def combine_configs(candidate: DataConfig, incumbent: DataConfig) -> DataConfig:
     keys = get_feature_keys(incumbent)
     keys["derived"] = _get_derived(candidate, row_steps) | _get_derived(incumbent, feature_steps)
     keys["optional_columns"] = candidate.optional_columns + incumbent.optional_columns
+    # The incumbent computes its features as in serving, whatever other reading they have.
+    feature_types = {
+        key: {name: replace(input_type, implied_name="") for name, input_type in types.items()}
+        for key, types in _get_types(incumbent, feature_steps).items()
+    }
     keys["features"] = replace(
         keys["features"],
         column_types=get_features(candidate).column_types | get_features(incumbent).column_types,
-        expression_types=_get_types(incumbent, feature_steps) | _get_types(candidate, row_steps),
+        expression_types=feature_types | _get_types(candidate, row_steps),
     )
     try:
         config = replace(candidate, **keys, segments=())

@@ -25,7 +25,6 @@ _EXTRACTING_FUNCTIONS = (
     *("map_contains", "map_extract", "map_extract_value", "struct_extract"),
 )
 _PREFIX_FUNCTIONS = ("left", "ltrim", "rtrim", "trim")
-_MEMBER_FUNCTIONS = ("list_apply", "list_transform", "struct_extract")
 _STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
 _JSON_PATH_KEYS = re.compile(r'\$((?:\.(?:[^.\["*\\]+(?=[.\[]|$)|"[^"*\\]+"))*)(.*)', re.DOTALL)
 
@@ -183,31 +182,6 @@ def list_untyped_comparisons(sql: str) -> list[tuple[str, list[int], bool]]:
 
 def _is_ordering(node: Node) -> bool:
     return "THAN" in node["type"] or "BETWEEN" in node["type"]
-
-
-@lru_cache(maxsize=1024)
-def list_member_orderings(sql: str) -> list[tuple[str, frozenset[int]]]:
-    """Return (SQL, columns) for each ordering of only strings, columns and their members.
-
-    The greatest or least of such operands counts too, and its SQL gives a number.
-    """
-
-    def is_untyped(node: Node) -> bool:
-        name, children = get_function_name(node), list_children(node)
-        if node["type"] in ("ARRAY_EXTRACT", "STRUCT_EXTRACT") or name in _MEMBER_FUNCTIONS:
-            return is_untyped(children[0])
-        if node["type"] in ("ARRAY_CONSTRUCTOR", "OPERATOR_COALESCE") or name == "list_value":
-            return all(map(is_untyped, children))
-        is_string = node.get("literal", {}).get("kind") == "STRING"
-        return bool(is_string or node["class"] == "COLUMN_REF")
-
-    orderings = []
-    for node in iterate_nodes(parse_tree(sql)):
-        is_extreme = get_function_name(node) in ("greatest", "least", "list_max", "list_min")
-        if (is_extreme or _is_ordering(node)) and all(map(is_untyped, list_children(node))):
-            text = f"TRY_CAST({format_tree(node)} AS DOUBLE)" if is_extreme else format_tree(node)
-            orderings.append((text, _find_columns(node)))
-    return orderings
 
 
 def mentions_name(sql: str, name: str) -> bool:

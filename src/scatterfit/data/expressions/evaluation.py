@@ -34,9 +34,8 @@ from scatterfit.data.expressions.detection import (
     detect_type,
     has_new_members,
 )
-from scatterfit.data.expressions.member_readings import check_member_readings
 from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
-from scatterfit.data.expressions.readings import check_readings
+from scatterfit.data.expressions.readings import check_orderings, check_readings, trace_orderings
 from scatterfit.data.features.columns import ExpressionError
 from scatterfit.data.schema import is_optional
 from scatterfit.errors import InvalidInputError
@@ -78,6 +77,8 @@ class Evaluator:
     """Whether a malformed row is in `EvaluatedRows.failures`, instead of an `ExpressionError`."""
     checks_readings: bool = False
     """Whether to apply `check_readings`. Serving computes a derived column as training did."""
+    typed_names: Collection[str] = ()
+    """The input columns whose type the job or the file declares."""
 
     def evaluate_rows(self, arrays: Arrays, rows: range) -> Iterator[EvaluatedRows]:
         """Yield the results for `rows` of `arrays`, in at least one slice and in bounded memory.
@@ -158,8 +159,10 @@ class Evaluator:
                     )
                 if self.checks_readings and (texts := state.select_ambiguous_texts(step, types)):
                     check_readings(step, texts, types, self.file_name)
-                if self.checks_readings:
-                    check_member_readings(step, arguments, types, self.file_name)
+                # `evaluate` cannot declare a type for the derived columns of a trained model.
+                if self.checks_readings and not (step.name and self.features.accepts_any_format):
+                    orderings = trace_orderings(step, self.steps, self.features, self.typed_names)
+                    check_orderings(step, orderings, arguments, self.file_name)
                 if step.name is not None:
                     state.derived[step.name] = run_query(sql, arguments, state.row_count)
                     continue
@@ -240,6 +243,7 @@ def create_evaluator(
         optional_names,
         skips_malformed_rows=True,
         checks_readings=context.has_label,
+        typed_names={*context.config.column_types, *(n for n in names if origins[n] == "declared")},
     )
 
 

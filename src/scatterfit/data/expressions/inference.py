@@ -17,6 +17,8 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, InputType
+from scatterfit.config.sql.analysis import list_comparisons
+from scatterfit.config.sql.orderings import list_orderings
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.config.sql.syntax import rewrite_for_version_2
 from scatterfit.data.arrow.lists import is_list_type
@@ -313,12 +315,10 @@ def _list_choices(
     combinations = islice(product(*options.values()), MAX_TRIAL_COUNT)
     choices = [dict(zip(options, types, strict=True)) for types in combinations]
     # If a number is ordered against digits in a string, the string is converted.
-    ordered_names = [
-        name
-        for name in options
-        if options[name][0].name in _NUMBER_TYPES
-        and any(other.is_ordering for other in list_column_comparisons(step.expression, name))
-    ]
+    indices = {c.column_index for c in list_comparisons(step.expression.sql) if c.is_ordering}
+    indices.update(*(other.column_indices for other in list_orderings(step.expression.sql)))
+    names = {step.expression.column_names[index] for index in indices}.intersection(options)
+    ordered_names = [name for name in names if options[name][0].name in _NUMBER_TYPES]
     choices.sort(key=lambda types: sum(types[name].name == "VARCHAR" for name in ordered_names))
     if base is None or step not in list_job_steps(base, has_label=True):
         return choices
@@ -427,6 +427,10 @@ def _list_candidates(
     is_text = bool(origins) and origins <= TEXT_ORIGINS
     is_undeclared = origins != {"declared"} and type_name in ("VARCHAR", *_NUMBER_TYPES)
     implied_name = detect_implied_type(strings) if is_undeclared else ""
+    # A placeholder such as `-` may be in most rows.
+    if not implied_name and origins != {"declared"} and type_name.rstrip("[]") == "VARCHAR":
+        is_numeric = detect_implied_type([texts.unique() for texts in strings]) == "DOUBLE"
+        implied_name = "DOUBLE" if is_numeric else ""
     return [
         InputType(
             name,

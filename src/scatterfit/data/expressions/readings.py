@@ -1,13 +1,14 @@
 """Refuses a comparison whose result depends on a type that no job or file declares."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from scatterfit.config.features import InputType
+from scatterfit.config.features import FeatureSpec, InputType
 from scatterfit.config.sql.analysis import list_untyped_comparisons
+from scatterfit.config.sql.orderings import Ordering, find_source_columns, list_orderings
 from scatterfit.config.sql.program import Step
 from scatterfit.data.expressions.conversion import decode_strings
 from scatterfit.data.expressions.queries import TypedArray, run_query
@@ -26,15 +27,18 @@ def check_readings(
     """Raise `InvalidInputError` if a comparison of `texts` has two results for one row.
 
     `texts` has the strings of the columns whose type has an `implied_name`. Numbers are checked
-    only in orderings, because a test of equality with a string asks for that spelling.
+    only in orderings, because a test of equality with a string asks for that spelling. Those that
+    are read as strings are left to `check_orderings`.
     """
     for sql, indices, is_ordering in list_untyped_comparisons(step.expression.sql):
         names = [step.expression.column_names[index] for index in indices]
         if not all(name in texts for name in names):
             continue
         implied_name = types[names[0]].implied_name
-        has_string = "'" in sql or any(types[name].name == "VARCHAR" for name in names)
-        if not has_string or (implied_name == "DOUBLE" and not is_ordering):
+        is_string = any(types[name].name == "VARCHAR" for name in names)
+        if implied_name == "DOUBLE" and (is_string or not is_ordering):
+            continue
+        if not is_string and "'" not in sql:
             continue
         if _have_one_width([texts[name] for name in names], sql.split("'")[1::2]):
             continue
@@ -44,12 +48,96 @@ def check_readings(
         ]
         if (row := _find_differing_row(sql, indices, arrays, implied_name)) >= 0:
             values = (f"{n} = {a[row].as_py()!r:.40}" for n, a in zip(names, arrays, strict=True))
-            kind, column_types = _DESCRIPTIONS[implied_name]
-            raise InvalidInputError(
-                f"{file_name}: {step.key}: for {' and '.join(values)}, a comparison has one result "
-                f"{kind} and another as strings; set data.column_types.{names[0]} to "
-                f"{column_types}"
+            cause = _describe_readings(values, names[0], types[names[0]])
+            raise InvalidInputError(f"{file_name}: {step.key}: {cause}")
+
+
+def trace_orderings(
+    step: Step, steps: Sequence[Step], features: FeatureSpec, typed_names: Collection[str]
+) -> dict[Ordering, tuple[str, InputType]]:
+    """Return the orderings of `step` whose strings may be numbers, each with such a column.
+
+    One operand among `typed_names` decides the order of all.
+    """
+
+    def list_sources(
+        reader: Step, indices: Iterable[int] | None
+    ) -> list[tuple[str, InputType] | None]:
+        """None stands for a value that has a declared type."""
+        if indices is None:
+            return [None]
+        types = features.get_input_types(reader.key, reader.input_names)
+        sources: list[tuple[str, InputType] | None] = []
+        for index in sorted(indices):
+            name = reader.expression.column_names[index]
+            if derived := reader.derived_names[index]:
+                other = next(other for other in steps if other.name == derived)
+                sources += list_sources(other, find_source_columns(other.expression.sql))
+            else:
+                sources.append(None if name in typed_names else (name, types[name]))
+        return sources
+
+    orderings: dict[Ordering, tuple[str, InputType]] = {}
+    for ordering in list_orderings(step.expression.sql):
+        sources = list_sources(step, ordering.column_indices)
+        for name, input_type in filter(None, sources) if all(sources) else ():
+            if input_type.implied_name == "DOUBLE" and "VARCHAR" in input_type.name:
+                orderings.setdefault(ordering, (name, input_type))
+    return orderings
+
+
+def check_orderings(
+    step: Step,
+    orderings: Mapping[Ordering, tuple[str, InputType]],
+    arguments: Sequence[TypedArray],
+    file_name: str,
+) -> None:
+    """Raise `InvalidInputError` if one of `orderings` has another result on numbers for a row."""
+    names = {f"c{index}": name for index, name in enumerate(step.expression.column_names)}
+    for ordering, source in orderings.items():
+        row_count = len(arguments[0].array)
+        try:
+            operands = [run_query(sql, arguments, row_count) for sql in ordering.operands]
+        except duckdb.Error:  # An operand has the parameter of a lambda.
+            continue
+        if (row := _find_reordered_row(ordering.sql, operands)) >= 0:
+            values = (
+                f"{names.get(sql, 'an operand')} = {operand.array[row].as_py()!r:.40}"
+                for sql, operand in zip(ordering.operands, operands, strict=True)
+                if not sql.startswith("'")
             )
+            raise InvalidInputError(
+                f"{file_name}: {step.key}: {_describe_readings(values, *source)}"
+            )
+
+
+def _describe_readings(values: Iterable[str], name: str, input_type: InputType) -> str:
+    kind, column_types = _DESCRIPTIONS[input_type.implied_name]
+    if input_type.name.startswith("STRUCT"):
+        remedy = f"convert the members of {name!r} with TRY_CAST(... AS DOUBLE) or with ::VARCHAR"
+    elif input_type.name.endswith("[]"):
+        remedy = f'set data.column_types.{name} to "integer[]", "float[]" or "string[]"'
+    else:
+        remedy = f"set data.column_types.{name} to {column_types}"
+    return (
+        f"for {' and '.join(values)}, a comparison has one result {kind} and another as strings; "
+        f"{remedy}"
+    )
+
+
+def _find_reordered_row(sql: str, operands: Sequence[TypedArray]) -> int:
+    """Return the first row for which `sql` differs on strings and on their numbers, or -1."""
+    row_count = len(operands[0].array)
+    type_names = [str(operand.type_name) for operand in operands]
+    if any(name.rstrip("[]") != "VARCHAR" for name in type_names):
+        return -1
+    if set(type_names) == {"VARCHAR"} and _have_one_width([o.array for o in operands], ()):
+        return -1
+    casts = [f"TRY_CAST(c0 AS {name.replace('VARCHAR', 'DOUBLE')})" for name in type_names]
+    numbers = [run_query(cast, [o], row_count) for cast, o in zip(casts, operands, strict=True)]
+    results = [run_query(sql, items, row_count) for items in (operands, numbers)]
+    differences = run_query(f"TRY_CAST(c0 AS {results[1].type_name}) <> c1", results, row_count)
+    return int(pc.index(differences.array, True).as_py())
 
 
 def _have_one_width(arrays: Sequence[pa.Array], literals: Sequence[str]) -> bool:

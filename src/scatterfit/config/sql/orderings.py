@@ -1,0 +1,93 @@
+"""Finds the operations of a checked expression whose result depends on the order of values."""
+
+from copy import deepcopy
+from functools import lru_cache
+from typing import NamedTuple
+
+from scatterfit.config.sql.trees import (
+    Node,
+    format_tree,
+    get_function_name,
+    iterate_nodes,
+    list_children,
+    parse_tree,
+    replace_node,
+)
+
+_ORDERING_LIST_FUNCTIONS = (
+    *("grade_up", "list_grade_up", "list_max", "list_median", "list_min", "list_reverse_sort"),
+    "list_sort",
+)
+_MERGING_OPERATIONS = (
+    *("ARRAY_CONSTRUCTOR", "LAMBDA", "OPERATOR_COALESCE", "greatest", "least", "list_append"),
+    *("list_apply", "list_cat", "list_concat", "list_prepend", "list_transform", "list_value"),
+)
+"""Their result consists of values of any operand."""
+_NARROWING_OPERATIONS = (
+    *("ARRAY_EXTRACT", "ARRAY_SLICE", "OPERATOR_TRY", "STRUCT_EXTRACT", "flatten", "list_distinct"),
+    *("list_element", "list_extract", "list_filter", "list_first", "list_last", "list_reverse"),
+    *("list_slice", "ltrim", "nullif", "rtrim", "struct_extract", "trim"),
+    *_ORDERING_LIST_FUNCTIONS,
+)
+"""Their result consists of values of the first operand."""
+
+
+class Ordering(NamedTuple):
+    """An operation that orders only literals and the values of columns."""
+
+    sql: str
+    """The operation, with its operands as the columns."""
+    operands: tuple[str, ...]
+    column_indices: frozenset[int]
+    """The columns whose values it orders."""
+
+
+@lru_cache(maxsize=1024)
+def list_orderings(sql: str) -> list[Ordering]:
+    """Omits those of a computed value, such as `x::VARCHAR`, whose type the expression states."""
+    orderings = []
+    for node in iterate_nodes(parse_tree(sql)):
+        if indices := _merge_sources(_list_ordered_operands(node)):
+            template = deepcopy(node)
+            operands = []
+            for index, operand in enumerate(_list_ordered_operands(template)):
+                operands.append(format_tree(operand))
+                replace_node(operand, parse_tree(f"c{index}"))
+            orderings.append(Ordering(format_tree(template), tuple(operands), indices))
+    return orderings
+
+
+@lru_cache(maxsize=1024)
+def find_source_columns(sql: str) -> frozenset[int] | None:
+    """Return the columns whose values `sql` selects, or None if it computes a value."""
+    return _find_sources(parse_tree(sql))
+
+
+def _get_operation(node: Node) -> str:
+    return get_function_name(node).replace("array_", "list_") or str(node["type"])
+
+
+def _list_ordered_operands(node: Node) -> list[Node]:
+    name = _get_operation(node)
+    if name in _ORDERING_LIST_FUNCTIONS:
+        return list_children(node)[:1]
+    is_ordering = "THAN" in name or name in ("COMPARE_BETWEEN", "greatest", "least")
+    return list_children(node) if is_ordering else []
+
+
+def _find_sources(node: Node) -> frozenset[int] | None:
+    name, children = _get_operation(node), list_children(node)
+    if node["class"] == "COLUMN_REF" and (column := node["column_names"][0]).startswith("c"):
+        return frozenset([int(column[1:])])
+    if node["class"] in ("COLUMN_REF", "CONSTANT"):
+        return frozenset()
+    if name in ("CASE_EXPR", "if"):
+        return _merge_sources([*children[1::2], children[-1]])
+    if name in _NARROWING_OPERATIONS:
+        return _merge_sources(children[:1])
+    return _merge_sources(children) if name in _MERGING_OPERATIONS else None
+
+
+def _merge_sources(nodes: list[Node]) -> frozenset[int] | None:
+    sources = list(map(_find_sources, nodes))
+    return None if None in sources else frozenset().union(*filter(None, sources))
