@@ -20,6 +20,7 @@ from tests.data.expressions.test_format_independence import (
     write_expected_rows,
     write_json_lines,
 )
+from tests.data.formats.text.test_damaged_text import read_text
 from tests.data.helpers import MemoryStorage
 
 ROW_COUNT = 200
@@ -51,6 +52,7 @@ CATEGORICAL_EXPRESSIONS = [
     "coalesce(coupon LIKE 'a%', false) OR greatest(deal, bid, floor) = bid",
     "coalesce(end_day, day)::VARCHAR",
     "coalesce(is_test, false)",
+    "NOT is_test OR bid > floor",
     "end_day - day",
     "end_time >= day",
     "hour(end_time - INTERVAL 8 HOUR)",
@@ -143,8 +145,17 @@ def inspect_lines(lines, base=None, **data):
 
 def test_empty_column_adapts_if_another_column_needs_another_type():
     condition = "greatest(deal, bid, 9.75) = bid AND left(label, 1) <> 'x'"
-    _, rows = inspect_lines(["1,,9.5", "0,,10", "1,,100"], derived={"y": "bid"}, filter=condition)
+    lines = ["1,,9.5", "0,,10", "1,,100"]
+    config, rows = inspect_lines(lines, derived={"y": "bid"}, filter=condition)
     assert len(rows) == 2
+    assert len(read_text(b"label,deal,bid\n1,2.5,10\n1,10.5,10\n", config)[0]) == 1
+
+
+def test_empty_column_can_hold_the_literal_that_it_is_compared_with():
+    derived = {"y": "coalesce(nullif(deal, '-'), bid)"}
+    config, _ = inspect_lines(["1,,9.5", "0,,10"], derived=derived)
+    first, second = read_text(b"label,deal,bid\n1,2.5,10\n1,-,2.5\n", config)[0]
+    assert first == second
 
 
 @pytest.mark.parametrize("base_type", ["VARCHAR", "DOUBLE"])

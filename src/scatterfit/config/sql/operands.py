@@ -21,6 +21,7 @@ _FLOAT_OPERATIONS = (
     *("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL", "/", "ceil", "ceiling", "floor", "sqrt"),
 )
 """Their result has one value and one type for 7 and for 7.0."""
+_LOGICAL_OPERATIONS = ("CONJUNCTION_AND", "CONJUNCTION_OR", "OPERATOR_NOT")
 
 
 class ColumnUse(NamedTuple):
@@ -54,7 +55,7 @@ def _iterate_uses(node: Node, groups: tuple[str, ...], accepts_floats: bool) -> 
     elif name in _UNIFYING_OPERATIONS:
         groups = (*groups, _format_group(operands))
     else:
-        groups = ()
+        groups = ("true",) if name in _LOGICAL_OPERATIONS else ()
         accepts_floats = name in _FLOAT_OPERATIONS
     for operand in operands:
         yield from _iterate_uses(operand, groups, accepts_floats)

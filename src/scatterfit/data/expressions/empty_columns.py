@@ -46,15 +46,25 @@ def rank_empty_types(
     for index, name in enumerate(names):
         if step.derived_names[index] or name not in empty_names:
             continue
-        preferred = [*_list_operand_types(sql, index, type_names), *(t.name for t in options[name])]
+        groups = [
+            group
+            for use in list_column_uses(sql, False)
+            for group in use.operand_groups
+            if use.column_index == index
+        ]
+        operand_types = _list_operand_types(groups, type_names)
+        preferred = [*operand_types, *(option.name for option in options[name])]
         if name in float_names:
             preferred = [n for kind in preferred for n in (wider_types.get(kind, kind), kind)]
         for kind in dict.fromkeys(preferred):
-            if bind_type(sql, [*type_names[:index], kind, *type_names[index + 1 :]]):
+            trial = [*type_names[:index], kind, *type_names[index + 1 :]]
+            if bind_type(sql, trial) and not any(_has_invalid_literal(g, trial) for g in groups):
                 type_names[index] = kind
-                others = [other for other in options[name] if other.name != kind]
-                ranked[name] = [replace(options[name][0], name=kind), *others]
                 break
+        else:  # Another column needs another type too.
+            kind = preferred[0]
+        others = [other for other in options[name] if other.name != kind]
+        ranked[name] = [replace(options[name][0], name=kind), *others]
     return ranked
 
 
@@ -81,10 +91,18 @@ def bind_type(sql: str, type_names: Sequence[str | None]) -> str | None:
         return None
 
 
-def _list_operand_types(sql: str, index: int, type_names: Sequence[str | None]) -> list[str]:
-    """Return the types of the operands around the column `index`, their common type first."""
-    uses = (use for use in list_column_uses(sql, False) if use.column_index == index)
-    bound = (bind_type(group, type_names) for use in uses for group in use.operand_groups)
+def _has_invalid_literal(sql: str, type_names: Sequence[str | None]) -> bool:
+    """The engine casts the literal in `nullif(x, '-')` only for a row in which x has a value."""
+    try:
+        run_query(sql, [TypedArray(pa.nulls(1), name) for name in type_names], 1)
+    except (duckdb.Error, pa.ArrowException) as error:
+        return isinstance(error, duckdb.ConversionException)
+    return False
+
+
+def _list_operand_types(groups: Sequence[str], type_names: Sequence[str | None]) -> list[str]:
+    """Return the types of the `groups` of operands around a column, their common type first."""
+    bound = (bind_type(group, type_names) for group in groups)
     names = [str(name) for name in bound if name not in _UNINFORMATIVE_TYPES]
     names = [name.replace(NULL_TYPE, "VARCHAR") for name in names]
     with suppress(duckdb.Error):
@@ -94,6 +112,8 @@ def _list_operand_types(sql: str, index: int, type_names: Sequence[str | None]) 
 
 def _widen_number_type(name: str, is_column_type: bool) -> str:
     """The digits of a literal are no limit, and neither is the width of another integer."""
+    if name.endswith("[]"):
+        return f"{_widen_number_type(name[:-2], is_column_type)}[]"
     kind = parse_type(name).id
     if kind == "decimal" and not is_column_type:
         return "DOUBLE"
