@@ -3,9 +3,11 @@
 import asyncio
 import os
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from functools import cache, partial
 from itertools import chain, islice
 from typing import TYPE_CHECKING
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -14,7 +16,7 @@ from scatterfit.config.features import ROW_ID_KEY, FeatureSpec
 from scatterfit.config.job import Job, list_input_patterns, list_patterns
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
-from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.input_files import FileSource, InputFile, TailSource
 from scatterfit.core.label_counts import check_label_counts
 from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowBatch
@@ -42,9 +44,21 @@ if TYPE_CHECKING:
 
 HOLDOUT_EFFORT = 0.25
 """Without segments, the samples of the holdout give only its size and notes."""
+SMALL_OBJECT_CACHE_SIZE = 256 << 20
 
 
 _SelectedFiles = tuple[list[InputFile], list[InputFile]]
+
+
+@dataclass
+class _SmallObjects:
+    contents: dict[tuple[str, str | None], bytes] = field(default_factory=dict)
+    """By name and ETag."""
+    size: int = 0
+
+
+_small_objects = WeakKeyDictionary[StoreClient, _SmallObjects]()
+"""What a client has downloaded until the end of its next inspection."""
 
 
 class ClientStorage(LocalStorage):
@@ -68,6 +82,21 @@ class ClientStorage(LocalStorage):
             return await read_input_range(self._client, file, start, file.size)
 
         return self._bridge.run(map_concurrently(read_tail, files, LISTING_CONCURRENCY))
+
+    def read_small_files(self, files: Sequence[InputFile]) -> list[Buffer]:
+        """See `BatchSource`. The times, the join and the sample share one download of an object."""
+        cache = _SmallObjects()
+        if self._client is not None:
+            cache = _small_objects.setdefault(self._client, cache)
+        contents = {file: cache.contents.get((file.name, file.etag)) for file in files}
+        missing = [file for file, data in contents.items() if data is None]
+        size = max(file.size for file in files)
+        for file, data in zip(missing, self.read_tails(missing, size), strict=True):
+            contents[file] = content = bytes(data)
+            if file.bucket and file.etag and cache.size + file.size <= SMALL_OBJECT_CACHE_SIZE:
+                cache.contents[file.name, file.etag] = content
+                cache.size += file.size
+        return [contents[file] or b"" for file in files]
 
 
 def has_store_input(job: Job) -> bool:
@@ -105,7 +134,9 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
                 call_with_cache, select_files, _SelectedFiles, chain(*groups), (config, groups)
             )
     listed_rows = unite_ranges(train.values(), chain(*files)) if config.row_id else []
-    return Selection(*files, table_schemas, listed_rows, events)
+    needs_all_rows = config.train_range and (events or config.label_delay_seconds)
+    all_rows = list(train.values()) if needs_all_rows else []
+    return Selection(*files, table_schemas, listed_rows, events, all_rows=all_rows)
 
 
 async def inspect_inputs(
@@ -125,13 +156,17 @@ async def inspect_inputs(
         inspect = partial(_inspect_selection, job, selection, source, base)
         files = chain(*selection[:2], selection.listed_rows, *selection.events.values())
         arguments = (job.data, job.model, job.training, get_row_options(job.model), selection, base)
-        return await asyncio.to_thread(call_with_cache, inspect, Inputs, files, arguments)
+        try:
+            return await asyncio.to_thread(call_with_cache, inspect, Inputs, files, arguments)
+        finally:
+            if client is not None:
+                _small_objects.pop(client, None)
 
 
 def _inspect_selection(
     job: Job,
     selection: Selection,
-    source: FileSource,
+    source: TailSource,
     base: DataConfig | None,
     join_types: FeatureSpec | None = None,
 ) -> Inputs:
@@ -160,7 +195,9 @@ def _inspect_selection(
     if has_delay or (config.label_cutoff and not config.events):
         from scatterfit.data.times.label_cutoff import resolve_cutoff
 
-        config, holdout_files = resolve_cutoff(config, *selection[:2], options, source)
+        config, holdout_files = resolve_cutoff(
+            config, *selection[:2], options, source, selection.all_rows
+        )
     sampler = Sampler(selection.train, labelling.source)
     inspection = inspect_samples(sampler, config, options, job.training.seed, base)
     train, rows = inspection[:2]
