@@ -130,8 +130,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     crosses: Annotated[tuple[ColumnNames, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)] = ()
     """Lists of columns. Each list adds a feature: the combination of those columns' values."""
     optional_columns: ColumnNames = ()
-    """The columns that count as missing in a file that lacks them, including the key of events and the inputs
-    of their expressions."""
+    """The columns that count as missing in a file that lacks them, including the key of events and
+    the inputs of their expressions."""
     segments: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_SEGMENT_COLUMN_COUNT)] = ()
     """The columns whose most frequent values each get holdout metrics of their own."""
     numeric_field_count: FieldCount = CRITEO_FIELD_COUNTS[0]
