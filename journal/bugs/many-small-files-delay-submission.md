@@ -15,7 +15,7 @@
 
 The repeated submissions and the missing reason were [fixed separately](killed-submission-has-no-reason.md).
 
-**Fix:**
+**Fix** (its first version gave all samples of spellings to a group's first file, so they were lost if the join dropped that file's rows):
 
 1. Each answer is decoded once.
 2. From 128 files of up to 64 KiB, the reader opens 128 at a time. Those with the same schema, partition values and request share one

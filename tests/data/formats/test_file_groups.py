@@ -87,7 +87,8 @@ def read_outcomes(contents, request):
                 rows.row_count
             )
             counts = [rows.excluded_row_count, rows.skipped_row_count]
-            outcomes.append([array.tolist() for array in arrays] + counts)
+            sampled_files = {sample.file_name for sample in rows.value_samples if rows.row_count}
+            outcomes.append([array.tolist() for array in arrays] + counts + sorted(sampled_files))
     except InvalidInputError as error:
         outcomes.append(str(error))
     return outcomes

@@ -222,7 +222,8 @@ def _inspect_selection(
         base_features = base.features if base else None
         key = ROW_ID_KEY
         if config.row_id is None:
-            key = choose_holdout_key(features, [rows], base_features, train.summary.row_count)
+            row_count, has_counts = train.summary.row_count, config.weight_kind == "count"
+            key = choose_holdout_key(features, [rows], base_features, row_count, has_counts)
         train = replace(
             train, config=replace(train.config, features=replace(features, holdout_key=key))
         )

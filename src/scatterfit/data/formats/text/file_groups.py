@@ -3,6 +3,7 @@
 A parser and its queries cost milliseconds, whatever the number of rows.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
@@ -124,19 +125,22 @@ def _parse_group(group: list[_GroupedCursor]) -> list[RowBatch] | None:
     row_indices = rows.positions.searchsorted(offsets)
     positions = rows.positions + schema.header_size - offsets[:-1].repeat(np.diff(row_indices))
     shared = replace(rows, positions=positions if request.columns.has_positions else None)
-    unshared = replace(shared, value_samples=(), observations=(), segment_names=None)
+    unshared = replace(shared, observations=(), segment_names=None)
     batches: list[RowBatch] = []
-    for bounds, record_count in zip(
-        pairwise(row_indices.tolist()), np.diff(record_indices).tolist(), strict=True
+    samples = defaultdict(list)
+    for sample in rows.value_samples:
+        samples[sample.file_name].append(sample)
+    for cursor, bounds, record_count in zip(
+        group, pairwise(row_indices.tolist()), np.diff(record_indices).tolist(), strict=True
     ):
         # The first file with a kept row carries what the group has observed.
         is_first = bounds[0] == 0 < bounds[1] or not (batches or rows.row_count)
         source = shared if is_first else unshared
         batch = select_rows(source, slice(*bounds))
         excluded_count = record_count - batch.row_count
-        batches.append(
-            replace(batch, excluded_row_count=excluded_count, observations=source.observations)
-        )
+        batch = replace(batch, excluded_row_count=excluded_count, observations=source.observations)
+        # The join may drop all rows of a file, and its samples with them.
+        batches.append(replace(batch, value_samples=(*samples[cursor.name], *samples[""])))
     return batches
 
 

@@ -1,0 +1,30 @@
+"""`data.holdout_fraction` on the result of a GROUP BY reports the metrics of new impressions."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from sklearn.metrics import roc_auc_score
+
+import scatterfit
+
+
+def generate_impressions(row_count, day_count, seed):
+    effects = np.random.default_rng(0).normal(0, 0.4, 120)
+    random = np.random.default_rng(seed)
+    rows = pd.DataFrame(random.integers([100, 20, day_count], size=(row_count, 3)))
+    rows.columns = ["ad", "site", "day"]
+    probabilities = 1 / (1 + np.exp(3 - effects[rows.ad] - effects[100 + rows.site]))
+    return rows.assign(label=(random.random(row_count) < probabilities).astype(int), count=1)
+
+
+@pytest.mark.parametrize("day_count", [1, 5, 24])
+def test_auc_of_the_holdout_is_that_of_new_impressions(day_count):
+    rows = generate_impressions(1_000_000, day_count, 1)
+    groups = rows.groupby(["day", "ad", "site", "label"], as_index=False).sum()
+    data = {"train": groups, "categorical": ["ad", "site"], "holdout_fraction": 0.1}
+    data |= {"weight": "count", "weight_kind": "count"}
+    result = scatterfit.train_reference({"data": data}, "model")
+    new_rows = generate_impressions(200_000, 1, 2)
+    auc = roc_auc_score(new_rows.label, scatterfit.load_model("model").predict(new_rows))
+    assert auc > 0.62
+    assert result.metrics.auc == pytest.approx(auc, abs=0.04)
