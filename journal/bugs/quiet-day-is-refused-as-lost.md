@@ -23,6 +23,8 @@ lost 95% of its clicks looked quiet, and was trained. Now only the distinct ids 
 
 - If the paths or the filter select the day, as with `dt={date}`, the job has no other rows. A quiet day then equals a day on which both
   streams were cut off, and differs from a day with lost events only by a rate that nothing states.
+- With a filter, the matches of the selected rows are compared with the events of all rows. If the logs end with the day, its own rows after the
+  cutoff count as the next interval, whose rate is the lower one. Both only refuse too much.
 - A join that is too large for the client is refused by the workers, which cannot take the sample. Taking it in advance would
   cost every large job a further sample.
 

@@ -87,8 +87,7 @@ def read_outcomes(contents, request):
                 rows.row_count
             )
             counts = [rows.excluded_row_count, rows.skipped_row_count]
-            sampled_files = {sample.file_name for sample in rows.value_samples if rows.row_count}
-            outcomes.append([array.tolist() for array in arrays] + counts + sorted(sampled_files))
+            outcomes.append([array.tolist() for array in arrays] + counts)
     except InvalidInputError as error:
         outcomes.append(str(error))
     return outcomes
@@ -115,6 +114,21 @@ def test_each_file_has_the_rows_of_its_own_cursor(seed):
             assert seed % 2
     expected = read_outcomes(map(range_reader.read_range, ranges), request)
     assert read_outcomes(range_reader.iterate_small_files(ranges), request) == expected
+
+
+def test_each_file_carries_its_own_samples_of_spellings():
+    """The join may drop all rows of any file."""
+    texts = (encode_rows(create_rows(1 + 30 * index, 30), NAMES, ",") for index in range(3))
+    files = write_files({f"part-{index}": text.encode() for index, text in enumerate(texts)})
+    config = inspect_files(files, load_job({"data": DATA | {"train": "."}}).data, LocalStorage())
+    config = config[0].config
+    config = replace(config, features=replace(config.features, is_provisional=True))
+    range_reader = reader.RangeReader(
+        files, RowRequest(config, get_columns(config)), LocalStorage()
+    )
+    contents = range_reader.iterate_small_files(reader.list_whole_ranges(files))
+    for file, (batch,) in zip(files, contents, strict=True):
+        assert {sample.file_name for sample in batch.value_samples} == {file.name}
 
 
 @pytest.mark.parametrize("kind", [",", "json"])
