@@ -170,3 +170,13 @@ def test_date_partition_is_left_out(key, value, is_feature, is_table):
         rows.to_parquet("logs", partition_cols=[key])
     data = tomllib.loads(scatterfit.init("logs", "clicked"))["data"]
     assert (key in data["categorical"]) == is_feature
+
+
+def test_weights_and_integer_times_are_left_out():
+    rows = generate_rows()
+    rows = rows.assign(sample_weight=10.0 - 9 * rows.Clicked, createdAt=1_772_323_200 + rows.index)
+    rows.assign(item_weight=rows.price, seat=rows.adId).to_csv("rows.csv", index=False)
+    data = tomllib.loads(text := scatterfit.init("rows.csv", "clicked"))["data"]
+    assert data["numeric"] == ["visit_count", "price", "item_weight"]
+    assert data["categorical"] == ["adId", "site", "seat"]
+    assert "'sample_weight'" in text and "'createdAt'" in text

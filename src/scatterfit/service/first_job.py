@@ -23,6 +23,7 @@ FEATURE_ROLES = ("numeric", "categorical")
 
 _WORD = re.compile(r"[A-Z]?[a-z0-9]+|[A-Z0-9]+(?![a-z])")
 _ROW_ID = re.compile(r"((row|impression|request|event|auction) )?(uu)?id|index level 0|")
+_WEIGHT = re.compile(r"((row|sample|sampling|importance) )?weight")
 _QUANTITY = re.compile(
     r"i[0-9]+|(n|num) .*|(.* )?(count|cnt|price|amount|cost|bid|age|duration|seconds|score|rating)"
 )
@@ -117,14 +118,17 @@ def _choose_role(field: pa.Field) -> str:
         return "categorical" if is_category_list else "unsupported types"
     if pa.types.is_null(kind):
         return "unsupported types"
+    if pa.types.is_decimal(kind) and kind.scale == 0:
+        kind = pa.int64()
     is_cyclic = find_time_unit(field.name) in (None, "hour", "weekday")
     is_time = pa.types.is_timestamp(kind) or pa.types.is_date(kind)
-    if is_time or (is_time_name(field.name) and not is_cyclic):
+    is_epoch = pa.types.is_integer(kind) and words.endswith((" at", " timestamp"))
+    if is_time or is_epoch or (is_time_name(field.name) and not is_cyclic):
         return "times (see data.time)"
     if _ROW_ID.fullmatch(words):
         return "row ids (see data.row_id)"
-    if pa.types.is_decimal(kind) and kind.scale == 0:
-        kind = pa.int64()
+    if _WEIGHT.fullmatch(words):  # A sampling weight often depends on the label.
+        return "weights (see data.weight)"
     is_quantity = pa.types.is_integer(kind) and _QUANTITY.fullmatch(words)
     is_numeric = _is_fraction_type(kind) or is_quantity or pa.types.is_temporal(kind)
     return "numeric" if is_numeric and words.split()[-1:] != ["id"] else "categorical"

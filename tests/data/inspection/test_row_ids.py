@@ -65,3 +65,14 @@ def test_sample_of_a_large_input_reveals_scattered_copies(has_copies, monkeypatc
             plan_job("train", tune=False, holdout_fraction=0.1)
     else:
         assert plan_job("train", tune=False, holdout_fraction=0.1).row_count > 500_000
+
+
+@pytest.mark.parametrize("derived", [{}, {"weight": "2 * share"}])
+def test_weight_of_soft_labels_is_no_row_id(derived):
+    rows = generate_rows(10_000, 10, 0, 0.06)
+    rates = np.random.default_rng(1).uniform(0.05, 0.4, 1000)[rows[NAMES].dot([1, 10, 100])]
+    rows = rows.iloc[rows.index.repeat(2)].assign(label=[1, 0] * len(rows))
+    rows.assign(share=np.stack([rates, 1 - rates], 1).ravel()).to_parquet("train", index=False)
+    weight = next(iter(derived), "share")
+    plan = plan_job("train", weight=weight, weight_kind="importance", derived=derived)
+    assert plan.row_count == 20_000

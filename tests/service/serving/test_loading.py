@@ -4,6 +4,7 @@ import pickle
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import scatterfit
@@ -71,3 +72,8 @@ def test_used_model_can_be_pickled(monkeypatch):
     rows = generate_rows(5).to_dict("list")
     expected = model.predict(rows)
     np.testing.assert_array_equal(pickle.loads(pickle.dumps(model)).predict(rows), expected)
+
+
+def test_frame_is_refused_in_place_of_paths():
+    with pytest.raises(InvalidInputError, match="expected paths or URLs, but got a DataFrame"):
+        scatterfit.score("model", pd.DataFrame({"ad": [1]}), "scores")

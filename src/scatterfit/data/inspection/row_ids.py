@@ -21,6 +21,7 @@ from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints
 from scatterfit.data.formats.column_names import list_scalar_columns
 from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.formats.jsonl.json_keys import list_weight_keys
 from scatterfit.data.holdout.copies import RowIndices
 from scatterfit.data.holdout.split import (
     MAX_INDEPENDENT_REPEAT_SHARE,
@@ -77,7 +78,8 @@ def _list_candidates(train: Dataset, source: FileSource) -> list[str]:
     """Return the unread columns that determine the first rows of the largest file."""
     config = train.config
     file = max(train.files, key=attrgetter("size"))
-    used_names = {fold_name(name) for name in (*config.list_feature_columns(), *config.label_names)}
+    names = [*config.list_feature_columns(), *config.label_names, *list_weight_keys(config)]
+    used_names = set(map(fold_name, names))
     stored_names = dict.fromkeys(list_scalar_columns(file, config, source))
     if not (names := [name for name in stored_names if name and fold_name(name) not in used_names]):
         return []

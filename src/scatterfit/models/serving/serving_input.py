@@ -134,6 +134,10 @@ def apply_quoting(config: DataConfig, quoting: Quoting | None) -> DataConfig:
 
 def resolve_patterns(source: Any) -> list[str]:
     """Return URLs, and absolute paths, in which all partition directories are visible."""
+    if hasattr(source, "columns"):  # Iterating over a pandas frame yields its column names.
+        raise InvalidInputError(
+            f"expected paths or URLs, but got a {type(source).__name__}; write it to a file first"
+        )
     try:
         names = [source] if isinstance(source, str | os.PathLike) else source
         return list(map(_resolve_pattern, names))
