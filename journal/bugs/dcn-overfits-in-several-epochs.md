@@ -78,7 +78,9 @@ epoch count itself. Normalized entropy with 8 epochs (measured once each, and al
 | | 40,000 of Frappe | 0.506 | 0.509 | 0.510 | 0.648 | 0.494 |
 
 Without the trained values, a factorization machine lost on frequent values (0.789 for 0.754). On a damped table, the limit cost a
-multilayer perceptron 0.924 for 0.880, and on `dcn` it gave 1.050 for 0.926, so neither has it.
+multilayer perceptron 0.924 for 0.880, and on `dcn` it gave 1.050 for 0.926, so neither has it. A later bound counts a slope of at most 4 per
+field, for modules that normalize their embeddings. It changes 0.932 above to 0.936, and the Frappe machine to 0.509. A bound of 1 lost most of the benefit (1.167).
+Of 40 further jobs of four modules with 2 and 4 epochs, none lost more than 0.008 to the limit.
 
 **Status:** open by a few percent, for such a table and for `dcn` on a weak signal. No unseen rows judge the later epochs. The run fails if its
 holdout is clearly worse than a constant.

@@ -45,6 +45,9 @@ error, so a merge raises a logit by about 1 at most. Second labels on 200,000 ro
 | Both, with 0.4 in all later rounds | 3 of 20 on those seeds |
 | **Both, with 1 in all later rounds** | 0 of 20, with shares from 0.14 to 0.90 |
 
+In a warm start, the known rate is the base's, so the target stays at a quarter of it. A model found that the first version tripled the predictions after a night
+without positive rows.
+
 **Cost:** Such a head learns more slowly, by up to 0.13 of the possible gain against the factor 0.4. Other runs keep their bits.
 
 **Status:** open for `data.holdout_fraction` in a mixed order, where only the times show the late start. `data.train_range` excludes those rows.

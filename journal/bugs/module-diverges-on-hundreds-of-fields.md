@@ -19,9 +19,9 @@ module pools its embeddings, and no builder may run at submission. Gains over a 
 A working module would lose over half of its gain without an error, whereas the divergence names the key that decides.
 
 **Fix:** Each minibatch measures that pooling. The sum of the lengths of its embeddings' gradients, over the sum of its logits' gradients, is
-the logit's response to a first AdaGrad step. Above 40 fields, the rate of that minibatch is lowered until the response is 2. For a sum of scalars,
-that is the rate of `dcn`. A job that raises the rate above 0.05, another task and a run of kernel version 6 have no limit. Normalized entropy before and
-after (measured once each):
+the logit's response to a first AdaGrad step. Above 100 fields, the rate of that minibatch is lowered until the response is 2, but not below 2 divided by the field count.
+A module with a normalization layer, a job that raises the rate above 0.05, another task and a run of kernel version 6 have no limit. Normalized entropy before and
+after the first version, which had neither exception and started at 41 fields (measured once each):
 
 | Fields and rows | Linear | Factorization machine | Multilayer perceptron | Mean |
 | --- | --- | --- | --- | --- |
@@ -32,7 +32,15 @@ after (measured once each):
 
 The run with 1.139 had succeeded.
 
-**Cost:** New digests for such modules, and one pass over each minibatch's gradients. A chain of an earlier release gets the limit too, which was not measured.
+**Regression:** A model that tested that version found that a module which normalizes small embeddings has huge slopes, and stopped learning:
+1.079 for 0.790 on 42 fields. With the lower bound alone, batch normalization still lost up to 0.02 on 400 fields, and a linear module with two ids
+beside 98 small fields 0.011. Hence the exception and the 100 fields. With the bound, 200 and 400 fields give these losses (20,000 rows of three
+kinds, measured once each): a linear module 0.959 to 1.007 for 0.988 or more, a factorization machine 1.000 to 1.004 where it diverged, and two towers
+with a cosine between 0.008 less and 0.017 more.
 
-**Test:** `test_module_that_sums_500_fields_does_not_diverge` and `test_module_that_averages_its_fields_keeps_the_default_rate` in
-`tests/models/families/pytorch/test_many_fields.py`.
+**Cost:** New digests for such modules, and one pass over each minibatch's gradients. A chain of an earlier release with over 100 fields gets the limit too.
+
+**Status:** open for a factorization machine on 60 to 100 fields, which can diverge or end above a constant.
+
+**Test:** `test_module_that_sums_500_fields_does_not_diverge` and the tests after it in
+`tests/models/families/pytorch/test_many_fields.py`. That of a factorization machine is expected to fail.

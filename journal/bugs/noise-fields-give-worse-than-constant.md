@@ -26,7 +26,8 @@ candidate is worse than a constant, from 1,000 rows. Three losses must agree, so
 
 - That of the blocks, which are scored before they are trained on.
 - The same with each block's mean prediction corrected, since a run fits its intercept. This loss alone missed overfitted models, whose level is wrong too.
-- For one epoch, the progressive loss, which gives credit for a drift and for sessions.
+- The progressive loss of the first epoch, which gives credit for a drift and for sessions. The blocks of one epoch must show half of its gain. A first
+  version skipped this for several epochs, and a model found that short-lived ids then lost 85% of their gain (0.972 for 0.814).
 
 With nearly all rows, the best reduction wins without a test of significance. With an eighth of them, it is the highest rate that is not
 clearly worse than a constant, since more rows may reveal a signal. A smaller sample of very wide rows can only halve the rates. A warm start
@@ -50,7 +51,7 @@ weak signal or none. The loss is the expected one on new rows (measured). None f
 | | Over 0.5% above a constant | Over 1% | Over 5% | Worst |
 | --- | --- | --- | --- | --- |
 | Before | 45 | 22 | 8 | 35% |
-| Now | 9 | 2 | 0 | 1.5% |
+| Now | 10 | 3 | 1 | 6% |
 
 The 1,000 fields above now give 1.001 to 1.002 times a constant's loss. With 40,000 rows and a weaker signal they give 1.011 for 1.050, and with 100,000 rows 1.012.
 Criteo, iPinYou, Frappe and MovieLens-1M keep their digests with `fm` and `deepfm`, and so do ten subsets of 1,000 to 100,000 rows with `fm`.
@@ -58,7 +59,7 @@ Criteo, iPinYou, Frappe and MovieLens-1M keep their digests with `fm` and `deepf
 **Cost:** An input of 1,000 to 20,000 rows runs one trial at submission, and up to six if it is worse than a constant.
 
 **Status:** open where no trial decides: in a warm start, with under 1,000 rows, with counts, and if the sample has under an eighth of the rows,
-where the linear rate is at most halved.
+where the linear rate is at most halved. It is also open for many epochs under a drift, which the progressive loss takes for a signal: that is the worst job above.
 
 **Test:** `test_noise_fields_do_not_give_a_model_worse_than_a_constant` and the tests after it in `tests/models/test_default_quality.py`, of which
 that of a warm start on noise fields is expected to fail, and `tests/models/families/pytorch/test_many_fields.py`.

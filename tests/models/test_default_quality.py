@@ -142,7 +142,8 @@ def test_noise_fields_do_not_give_a_model_worse_than_a_constant(
 
 
 @pytest.mark.parametrize("layout", ["independent", "changing rate", "sessions"])
-def test_small_input_with_a_signal_keeps_the_default_rates(layout):
+@pytest.mark.parametrize("epoch_count", [1, 2])
+def test_small_input_with_a_signal_keeps_the_default_rates(layout, epoch_count):
     rows, logits, _ = generate_weak_signal(5000, 10, 1.0)
     random = np.random.default_rng(1)
     if layout == "changing rate":
@@ -152,7 +153,8 @@ def test_small_input_with_a_signal_keeps_the_default_rates(layout):
         logits = random.normal(-1, 2, 200)[rows.field_0]
     train = rows.assign(label=known_truth.draw_labels(random, logits))
     data = {"train": train, "categorical": list(rows), "shuffle": False}
-    assert scatterfit.train_reference({"data": data}).tuned is None
+    job = {"data": data, "training": {"epoch_count": epoch_count}}
+    assert scatterfit.train_reference(job).tuned is None
 
 
 def test_warm_start_does_not_inherit_reduced_rates():

@@ -9,6 +9,7 @@ from scatterfit.core.rows import InputSummary, RowBatch, RowOverlap
 from scatterfit.data.inspection.row_overlap import measure_overlap
 from scatterfit.models.families.deepfm.merge_rule import _derive_collinearities
 from tests.models import known_truth
+from tests.platforms.test_toy_platform import ToyPlatform
 
 ROW_COUNT = 200_000
 HOLDOUT_ROW_COUNT = 10_000
@@ -162,6 +163,21 @@ def test_holdout_fraction_omits_earlier_rows_only_for_the_label_that_starts_late
     assert calibrations == pytest.approx([1, 1], abs=0.25)
     row_count = sum(segment.row_count for segment in result.segment_metrics)
     assert row_count == pytest.approx(0.1 * len(rows), rel=0.1)
+
+
+def test_warm_start_without_positive_rows_of_a_label_does_not_raise_its_predictions():
+    rows, _, labels = generate_strong_signal(10_000, [200, 50, 5], -3)
+
+    def create_job(is_converted):
+        train = rows.assign(clicked=labels, converted=is_converted)
+        data = {"train": train, "categorical": list(rows), "label": ["clicked", "converted"]}
+        return {"data": data, "model": {"type": "deepfm"}, "training": {"tune": False}}
+
+    platform = ToyPlatform()
+    base = scatterfit.train(create_job(rows.index % 50 == 0), platform=platform)
+    job = create_job(False) | {"warm_start_run": base.run_id}
+    scatterfit.train_reference(job, "model", platform=platform)
+    assert scatterfit.load_model("model").predict(rows, label="converted").mean() < 1 / 50
 
 
 def test_later_epochs_of_deepfm_are_stable_under_a_weekly_cycle():

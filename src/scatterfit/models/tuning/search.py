@@ -187,9 +187,9 @@ class _Search:
         return current._replace(reduction=next(reductions, min(gains)))
 
     def _is_worse_than_constant(self, candidate: Candidate) -> bool:
-        """Blocks give no credit for a drift or for sessions, so the progressive loss must agree.
+        """Blocks give no credit for a drift or for short-lived ids, unlike the progressive loss.
 
-        That applies to one epoch only, since it does not show what later epochs memorize.
+        So they decide only if they show at least half of the first epoch's progressive gain.
         """
         trials = self._trials
         self._run_trials([candidate])
@@ -199,7 +199,12 @@ class _Search:
             return False
         if trials.measure_centered_gain(logits, first_block).total >= 0:
             return False
-        return candidate.epoch_count > 1 or trials.measure_progressive_gain(candidate) < 0
+        first_epoch = candidate._replace(epoch_count=1)
+        self._run_trials([first_epoch])
+        if (logits := self._logits[first_epoch]) is None:
+            return False
+        block_gain = trials.measure_improvement(logits, trials.first_scored_block)
+        return trials.measure_progressive_gain(first_epoch) < 2 * block_gain
 
     def _get_first_block(self, candidate: Candidate) -> int:
         return self._trials.first_scored_block if candidate.epoch_count == 1 else BLOCK_COUNT - 1

@@ -7,6 +7,7 @@ import pytest
 import scatterfit
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.rows import InputSummary
+from scatterfit.errors import ModelError
 from scatterfit.models.interface.defaults import resolve_model
 from tests.platforms.test_toy_platform import ToyPlatform
 
@@ -28,6 +29,33 @@ class LinearModule(torch.nn.Module):
 
 def build_linear_module(summary, mode="sum"):
     return LinearModule(mode), torch.nn.BCEWithLogitsLoss()
+
+
+class PooledModule(torch.nn.Module):
+    def __init__(self, pooling):
+        super().__init__()
+        self.pooling = pooling
+        self.table = torch.nn.Embedding(2**15, 8, _weight=0.01 * torch.randn(2**15, 8))
+        self.bias = torch.nn.Parameter(torch.tensor(-2.0))
+        if pooling == "normalized":
+            self.output = torch.nn.Sequential(torch.nn.LayerNorm(8), torch.nn.Linear(8, 1))
+
+    def forward(self, numeric, hashes):
+        rows = self.table(hashes % 2**15)
+        if self.pooling == "normalized":
+            return self.output(rows.sum(1))[:, 0]
+        if self.pooling == "pairs":
+            return (rows.sum(1).square() - rows.square().sum(1)).sum(1) / 2 + self.bias
+        return 5 * torch.cosine_similarity(rows[:, ::2].mean(1), rows[:, 1::2].mean(1)) + self.bias
+
+
+def build_pooled_module(summary, pooling):
+    return PooledModule(pooling), torch.nn.BCEWithLogitsLoss()
+
+
+def create_pooled_model(pooling):
+    builder = f"{__name__}:build_pooled_module"
+    return {"type": "torch", "builder": builder, "arguments": {"pooling": pooling}}
 
 
 def generate_rows(row_count, field_count, seed):
@@ -68,17 +96,40 @@ def test_module_that_sums_500_fields_does_not_diverge(tmp_path, shard_count):
     assert measure_holdout_gain(tmp_path, LINEAR_MODEL, 500, shard_count=shard_count) > -0.005
 
 
-def test_module_that_averages_its_fields_keeps_the_default_rate():
+@pytest.mark.xfail(strict=True, raises=(AssertionError, ModelError), reason="it has no step limit")
+def test_factorization_module_on_100_fields_does_not_diverge(tmp_path):
+    assert measure_holdout_gain(tmp_path, create_pooled_model("pairs"), 100) > -0.005
+
+
+@pytest.mark.parametrize(
+    ("model", "field_count"),
+    [
+        (LINEAR_MODEL | {"arguments": {"mode": "mean"}}, 120),
+        (LINEAR_MODEL, 100),
+        (create_pooled_model("cosine"), 42),
+        (create_pooled_model("normalized"), 120),
+    ],
+    ids=["mean", "sum", "cosine", "normalized"],
+)
+def test_module_without_an_overshoot_keeps_the_default_rate(model, field_count):
     def compute_digest(rate):
-        rows = generate_rows(500, 120, 0)
+        rows = generate_rows(500, field_count, 0)
         data = {"train": rows, "categorical": list(rows.drop(columns="label"))}
-        model = LINEAR_MODEL | {"arguments": {"mode": "mean"}}
         training = {"embedding_learning_rate": rate, "round_count": 1}
+        training["divergence_check_fraction"] = 0
         job = {"data": data, "model": model, "training": training}
         return scatterfit.train_reference(job).model_digest
 
     # A raised rate has no limit, and this one equals the default as a float32.
     assert compute_digest(None) == compute_digest(0.05 + 1e-12)
+
+
+def test_limit_is_no_lower_for_the_high_slopes_of_small_normalized_embeddings():
+    from scatterfit.models.families.pytorch.step_limit import StepLimit, compute_max_rates
+
+    gradient = torch.full((200, 8), 100.0).to_sparse(1)
+    rates = compute_max_rates([StepLimit([0], 2.0, 200)], [gradient], torch.ones(1))
+    assert rates == {0: pytest.approx(2 / 200)}
 
 
 def test_dcn_on_100_fields_is_not_worse_than_a_constant(tmp_path):

@@ -12,7 +12,6 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.models.families.pytorch.family import NetworkFamily
 from scatterfit.models.families.pytorch.type_settings import (
     DEFAULT_EMBEDDING_LEARNING_RATE,
-    MAX_CONSTANT_RATE_FIELD_COUNT,
     LayerSizes,
     NetworkSettings,
 )
@@ -22,6 +21,7 @@ from scatterfit.models.interface.defaults import resolve_parameter_count
 MIN_DEFAULT_PARAMETER_COUNT = 100_000
 MAX_DEFAULT_PARAMETER_COUNT = 50_000_000
 DEFAULT_PARAMETERS_PER_FEATURE = 2
+MAX_CONSTANT_RATE_FIELD_COUNT = 40
 EMBEDDING_LEARNING_RATE_SUM = 2.0
 """The logit sums the embeddings of all fields, so one step changes it in proportion to their count.
 

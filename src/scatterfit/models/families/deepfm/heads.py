@@ -96,6 +96,8 @@ class HeadTask:
         summary = self._head.spec.summary
         row_count = self._earlier_totals.row_count + shard_count * self.totals.row_count
         remaining_fraction = max(1 - row_count / summary.row_count, MIN_REMAINING_FRACTION)
+        if summary.is_warm_start:  # The rate is that of the base, and may have no rows here.
+            remaining_fraction = 1.0
         rate = LATE_LABEL_RATE_RATIO * min(summary.positive_rate / remaining_fraction, 1)
         return rate / (rate + (1 - rate) * self._step_settings.negative_rate)
 

@@ -117,7 +117,7 @@ def _create_composite_model(
     ]
     intercept_name = source.intercept_name or find_intercept_name(build_network, model, summary)
     limiter = None
-    if source.is_user_code and allows_limits(model, training, summary):
+    if source.is_user_code and allows_limits(module, model, training, summary):
         indices = [i for i, name in enumerate(tensor_groups.tables) if name not in deep_tables]
         limiter = StepLimiter(training, summary, indices, has_log_loss=intercept_name is not None)
     spec = TorchSpec(

@@ -11,8 +11,6 @@ from scatterfit.config.section import ConfigSection
 Width = Annotated[int, msgspec.Meta(ge=1, le=4096)]
 
 DEFAULT_EMBEDDING_LEARNING_RATE = 0.05
-MAX_CONSTANT_RATE_FIELD_COUNT = 40
-"""With more fields, the steps of all embeddings together can overshoot."""
 
 
 class LayerSizes(ConfigSection, frozen=True, kw_only=True):
