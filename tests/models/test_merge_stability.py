@@ -7,6 +7,7 @@ import pytest
 import scatterfit
 from scatterfit.core.rows import InputSummary, RowBatch, RowOverlap
 from scatterfit.data.inspection.row_overlap import measure_overlap
+from scatterfit.errors import ModelError
 from scatterfit.models.families.deepfm.merge_rule import _derive_collinearities
 from tests.models import known_truth
 from tests.platforms.test_toy_platform import ToyPlatform
@@ -115,6 +116,7 @@ def test_deepfm_learns_a_label_that_starts_late(start_fraction, shard_count):
     assert measure_share(rows, logits, labels, shard_count=shard_count) > 0.5
 
 
+@pytest.mark.xfail(strict=True, raises=ModelError, reason="the last rounds overshoot the step")
 def test_second_label_that_starts_in_the_last_tenth_does_not_diverge():
     rows, logits, labels = generate_strong_signal(ROW_COUNT, [2000, 50, 5], -3)
     is_converted = (rows.index % 5 == 0) & (rows.index >= 0.9 * len(logits))
@@ -150,6 +152,29 @@ def test_holdout_fraction_of_a_late_label_in_shuffled_rows_is_calibrated():
     data = {"train": train, "categorical": list(rows), "time": "time", "shuffle": True}
     job = {"data": data | {"holdout_fraction": 0.1}, "training": {"tune": False}}
     assert scatterfit.train_reference(job).metrics.calibration == pytest.approx(1, abs=0.25)
+
+
+@pytest.mark.xfail(strict=True, raises=ModelError, reason="the guard scores the unlabeled rows")
+def test_small_deepfm_whose_label_starts_late_succeeds():
+    random = np.random.default_rng(0)
+    rows = known_truth.generate_table(random, 8000, [100, 20, 5], 0)
+    labels = known_truth.draw_labels(random, known_truth.sum_effects(random, rows.to_numpy().T) - 2)
+    data = {"train": rows.assign(label=labels & (rows.index > 5600)), "categorical": list(rows)}
+    job = {"data": data, "model": {"type": "deepfm"}}
+    assert scatterfit.train_reference(job).state == "succeeded"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a start in the second half is detected"
+)
+def test_label_that_starts_in_the_first_half_gets_its_later_rate():
+    rows, logits, labels = generate_strong_signal(40_000, [200, 50, 5], -3)
+    train = rows.assign(label=labels & (rows.index >= 0.4 * len(logits)))
+    data = {"train": train, "categorical": list(rows), "holdout_fraction": 0.1}
+    result = scatterfit.train_reference({"data": data, "training": {"tune": False}}, "model")
+    assert result.metrics.calibration == pytest.approx(1, abs=0.1)
+    predictions = scatterfit.load_model("model").predict(rows)
+    assert predictions.mean() == pytest.approx(labels.mean(), rel=0.1)
 
 
 def test_holdout_fraction_omits_earlier_rows_only_for_the_label_that_starts_late():

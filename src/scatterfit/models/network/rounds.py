@@ -42,11 +42,6 @@ class RoundPlan(NamedTuple):
     """The Newton-Schulz iterations on the step of a weight matrix."""
     negative_target: float = 0.0
     """The probability toward which type `deepfm` moves the prediction of a negative row."""
-    has_bounded_rise: bool = False
-    """Whether type `deepfm` gives a positive row at least its squared error as its curvature.
-
-    The merge approximates a Newton step, which otherwise raises the logits by the ratio of the
-    observed to the predicted rate instead of its logarithm."""
 
 
 def list_round_plans(training: ResolvedTraining, summary: InputSummary) -> list[RoundPlan]:

@@ -42,8 +42,6 @@ class SearchSpace(NamedTuple):
     """The values of `Candidate.reduction` below 1, descending."""
     is_complete: bool = True
     """Whether the trials have nearly all rows of the input."""
-    job_epoch_count: int | None = None
-    """The epochs that the job sets, which can exceed `epoch_counts`."""
 
     @property
     def is_empty(self) -> bool:
@@ -164,50 +162,40 @@ class _Search:
         return self._select_best(current, options, lambda _: 0, MAX_RISKED_SHARE)
 
     def reduce_rates(self, current: Candidate) -> Candidate:
-        """If `current` is worse than a constant, return it with a lower `reduction`.
+        """If `current` has one epoch and is worse than a constant, return it with a `reduction`.
 
         Its parameters then fit more label noise than signal, so the gain need not be clear.
         See journal/bugs/noise-fields-give-worse-than-constant.md.
         """
         trials, space = self._trials, self._space
-        start = current._replace(epoch_count=space.job_epoch_count or current.epoch_count)
-        if not space.reductions or not self._is_worse_than_constant(start):
+        may_reduce = space.reductions and current.epoch_count == 1
+        if not (may_reduce and self._is_worse_than_constant(current)):
             return current
-        options = [start._replace(reduction=reduction) for reduction in (1.0, *space.reductions)]
+        options = [current._replace(reduction=reduction) for reduction in (1.0, *space.reductions)]
         self._run_trials(options)
         gains = {
-            option.reduction: trials.compare_with_constant(logits, self._get_first_block(start))
+            option: trials.compare_with_constant(logits, trials.first_scored_block)
             for option in options
             if (logits := self._logits[option]) is not None
         }
         if space.is_complete:
-            return current._replace(reduction=max(gains, key=lambda key: gains[key].total))
+            return max(gains, key=lambda option: gains[option].total)
         # More rows may reveal a signal, which would need the highest of these rates.
-        reductions = (key for key, gain in gains.items() if not _is_clear_loss(gain))
-        return current._replace(reduction=next(reductions, min(gains)))
+        return next(
+            (key for key, gain in gains.items() if not _is_clear_loss(gain)), list(gains)[-1]
+        )
 
     def _is_worse_than_constant(self, candidate: Candidate) -> bool:
-        """Blocks give no credit for a drift or for short-lived ids, unlike the progressive loss.
-
-        So they decide only if they show at least half of the first epoch's progressive gain.
-        """
+        """Blocks give no credit for a drift or for short-lived ids, unlike the progressive loss."""
         trials = self._trials
         self._run_trials([candidate])
-        first_block = self._get_first_block(candidate)
         logits = self._logits[candidate]
-        if logits is None or trials.measure_improvement(logits, first_block):
-            return False
-        if trials.measure_centered_gain(logits, first_block).total >= 0:
-            return False
-        first_epoch = candidate._replace(epoch_count=1)
-        self._run_trials([first_epoch])
-        if (logits := self._logits[first_epoch]) is None:
-            return False
-        block_gain = trials.measure_improvement(logits, trials.first_scored_block)
-        return trials.measure_progressive_gain(first_epoch) < 2 * block_gain
-
-    def _get_first_block(self, candidate: Candidate) -> int:
-        return self._trials.first_scored_block if candidate.epoch_count == 1 else BLOCK_COUNT - 1
+        return (
+            logits is not None
+            and not trials.measure_improvement(logits, trials.first_scored_block)
+            and trials.measure_centered_gain(logits, trials.first_scored_block).total < 0
+            and trials.measure_progressive_gain(candidate) < 0
+        )
 
     def _run_trials(self, candidates: Iterable[Candidate]) -> None:
         missing = [candidate for candidate in candidates if candidate not in self._logits]
@@ -239,7 +227,8 @@ class _Search:
         old = self._logits[current]
         if old is None:
             return current
-        first_block = max(map(self._get_first_block, options), default=trials.first_scored_block)
+        has_one_epoch = all(option.epoch_count == 1 for option in options)
+        first_block = trials.first_scored_block if has_one_epoch else BLOCK_COUNT - 1
         improvement = trials.measure_improvement(old, first_block)
         surpluses = {current: 0.0}
         for option in options:

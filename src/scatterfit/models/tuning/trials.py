@@ -112,12 +112,12 @@ class Trials:
         return np.concatenate(logits)
 
     def measure_progressive_gain(self, candidate: Candidate) -> float:
-        """Return the gain over a constant in the scored blocks of the first epoch.
+        """Return the gain over a constant in the scored blocks of a candidate with one epoch.
 
         Each row is scored just before its own step, so the learner gets credit for following a
         drift and for values that occur in one block only.
         """
-        learner = self._create_learner(candidate._replace(epoch_count=1), BLOCK_COUNT - 1)
+        learner = self._create_learner(candidate, BLOCK_COUNT - 1)
         blocks = (append_crosses(block, candidate.crosses) for block in self._blocks[:-1])
         history = list(map(learner.train_block, blocks))
         totals = sum_statistics(history[self.first_scored_block :])

@@ -100,7 +100,8 @@ def _compare_scores(new: Scores, old: Scores, exact_metrics: Metrics) -> Compari
         ratio = new.refitted_loss / old.refitted_loss
     standard_error = estimate_ratio_error(new.group_losses, old.group_losses)
     old_metrics = _extrapolate_calibration(old.metrics, new.metrics, exact_metrics)
-    return Comparison(new.metrics, old_metrics, ratio, standard_error)
+    new_metrics = _extrapolate_calibration(new.metrics, new.metrics, exact_metrics)
+    return Comparison(new_metrics, old_metrics, ratio, standard_error)
 
 
 def _extrapolate_calibration(incumbent: Metrics, sampled: Metrics, exact: Metrics) -> Metrics:

@@ -273,7 +273,6 @@ def _define_space(job: Job, train: Dataset, row_count: int) -> SearchSpace | Non
         is_sharded=(training.shard_count or 1) > 1,
         reductions=_list_reductions(job, train.summary, row_count, is_representative),
         is_complete=is_complete,
-        job_epoch_count=training.epoch_count,
     )
     if row_count < MIN_ROW_COUNT:
         return _keep_reductions(space)
@@ -285,8 +284,8 @@ def _list_reductions(
 ) -> Sequence[float]:
     """Counts have none, since each of their rows is a combination that no earlier row has."""
     work = row_count * (summary.mean_value_count + ROW_OVERHEAD)
-    is_affordable = (job.training.epoch_count or 1) * work <= MAX_COUNT_WORK
-    if job.training.linear_learning_rate or job.data.weight_kind == "count" or not is_affordable:
+    has_one_epoch = (job.training.epoch_count or 1) == 1
+    if job.training.linear_learning_rate or job.data.weight_kind == "count" or not has_one_epoch:
         return ()
     if is_representative:
         return REDUCTIONS

@@ -44,8 +44,6 @@ class PooledModule(torch.nn.Module):
         rows = self.table(hashes % 2**15)
         if self.pooling == "normalized":
             return self.output(rows.sum(1))[:, 0]
-        if self.pooling == "pairs":
-            return (rows.sum(1).square() - rows.square().sum(1)).sum(1) / 2 + self.bias
         return 5 * torch.cosine_similarity(rows[:, ::2].mean(1), rows[:, 1::2].mean(1)) + self.bias
 
 
@@ -91,14 +89,11 @@ def test_default_dcn_does_not_diverge(tmp_path, categorical_count, numeric_count
     assert gain > -0.005
 
 
-@pytest.mark.parametrize("shard_count", [1, 4])
-def test_module_that_sums_500_fields_does_not_diverge(tmp_path, shard_count):
-    assert measure_holdout_gain(tmp_path, LINEAR_MODEL, 500, shard_count=shard_count) > -0.005
-
-
-@pytest.mark.xfail(strict=True, raises=(AssertionError, ModelError), reason="it has no step limit")
-def test_factorization_module_on_100_fields_does_not_diverge(tmp_path):
-    assert measure_holdout_gain(tmp_path, create_pooled_model("pairs"), 100) > -0.005
+@pytest.mark.xfail(
+    strict=True, raises=(AssertionError, ModelError), reason="a module's default rate is constant"
+)
+def test_module_that_sums_500_fields_does_not_diverge(tmp_path):
+    assert measure_holdout_gain(tmp_path, LINEAR_MODEL, 500) > -0.005
 
 
 @pytest.mark.parametrize(
@@ -120,16 +115,8 @@ def test_module_without_an_overshoot_keeps_the_default_rate(model, field_count):
         job = {"data": data, "model": model, "training": training}
         return scatterfit.train_reference(job).model_digest
 
-    # A raised rate has no limit, and this one equals the default as a float32.
+    # No rule for the default rate applies to this one, which equals it as a float32.
     assert compute_digest(None) == compute_digest(0.05 + 1e-12)
-
-
-def test_limit_is_no_lower_for_the_high_slopes_of_small_normalized_embeddings():
-    from scatterfit.models.families.pytorch.step_limit import StepLimit, compute_max_rates
-
-    gradient = torch.full((200, 8), 100.0).to_sparse(1)
-    rates = compute_max_rates([StepLimit([0], 2.0, 200)], [gradient], torch.ones(1))
-    assert rates == {0: pytest.approx(2 / 200)}
 
 
 def test_dcn_on_100_fields_is_not_worse_than_a_constant(tmp_path):

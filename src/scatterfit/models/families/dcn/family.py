@@ -9,12 +9,8 @@ from msgspec.structs import replace
 from scatterfit.config.job import convert_table
 from scatterfit.config.model import ModelConfig, PinnedModule, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary
-from scatterfit.models.families.pytorch.family import NetworkFamily
-from scatterfit.models.families.pytorch.type_settings import (
-    DEFAULT_EMBEDDING_LEARNING_RATE,
-    LayerSizes,
-    NetworkSettings,
-)
+from scatterfit.models.families.pytorch.family import DEFAULT_EMBEDDING_LEARNING_RATE, NetworkFamily
+from scatterfit.models.families.pytorch.type_settings import LayerSizes, NetworkSettings
 from scatterfit.models.families.pytorch.user_code import ModuleSource
 from scatterfit.models.interface.defaults import resolve_parameter_count
 

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import takewhile
 
 import numpy as np
 
@@ -30,8 +29,7 @@ MIN_SAMPLED_FRACTION = 1 / 16
 MIN_MISSING_POSITIVE_COUNT = 20
 """If this many positive rows are expected before the first one, the label starts late."""
 LATE_LABEL_RATE_RATIO = 0.25
-"""Until then, predictions move toward this fraction of the remaining rows' rate instead of 0."""
-MIN_REMAINING_FRACTION = 0.05
+"""Until then, predictions move toward this fraction of the head's positive rate instead of 0."""
 
 
 @dataclass(frozen=True)
@@ -66,8 +64,6 @@ class HeadTask:
         self._head = head
         self._plan = plan_head_round(head.spec, history)
         self._earlier_totals = sum_statistics(history)
-        negative_rounds = takewhile(lambda totals: not totals.positive_weight_sum, history)
-        self._is_label_late = self._is_label_overdue(sum_statistics(negative_rounds))
         self._step_settings = step_settings
         batch_size = head.spec.plans[0].batch_size
         self._dense = create_dense_state(head.network, head.second_moments, batch_size)
@@ -78,35 +74,25 @@ class HeadTask:
             return Statistics()
         steps, row_index = self._step_settings, self.totals.row_count
         width = self._head.spec.embedding_width
-        target = self._choose_negative_target(batch, self._plan.shard_count)
-        has_bounded_rise = self._is_label_late and self._plan.shard_count > 1
-        plan = self._plan._replace(negative_target=target, has_bounded_rise=has_bounded_rise)
+        plan = self._plan._replace(negative_target=self._choose_negative_target(batch))
         part = train_batch(self._dense, steps, plan, table, batch, row_index, log, width)
         self.totals = sum_statistics((self.totals, part))
         return part
 
-    def _choose_negative_target(self, batch: RowBatch, shard_count: int) -> float:
+    def _choose_negative_target(self, batch: RowBatch) -> float:
         """On one class, RMSProp drives the logits to where the merge finds no curvature.
 
         It would overshoot at the first positive rows. See journal/bugs/late-label-diverges.md.
         """
-        totals = sum_statistics((self._earlier_totals, self.totals, Statistics(batch.row_count)))
-        if not self._is_label_overdue(totals) or batch.labels.any():
-            return 0.0
         summary = self._head.spec.summary
-        row_count = self._earlier_totals.row_count + shard_count * self.totals.row_count
-        remaining_fraction = max(1 - row_count / summary.row_count, MIN_REMAINING_FRACTION)
-        if summary.is_warm_start:  # The rate is that of the base, and may have no rows here.
-            remaining_fraction = 1.0
-        rate = LATE_LABEL_RATE_RATIO * min(summary.positive_rate / remaining_fraction, 1)
-        return rate / (rate + (1 - rate) * self._step_settings.negative_rate)
-
-    def _is_label_overdue(self, totals: Statistics) -> bool:
-        summary = self._head.spec.summary
-        expected_count = totals.row_count * compute_unweighted_rate(summary)
+        totals = sum_statistics((self._earlier_totals, self.totals))
+        expected_count = (totals.row_count + batch.row_count) * compute_unweighted_rate(summary)
         is_late = expected_count >= MIN_MISSING_POSITIVE_COUNT and not totals.positive_weight_sum
         # A run of kernel version 6 has no overlap, and must keep its bits.
-        return is_late and summary.overlap is not None
+        if not is_late or batch.labels.any() or summary.overlap is None:
+            return 0.0
+        rate = LATE_LABEL_RATE_RATIO * summary.positive_rate
+        return rate / (rate + (1 - rate) * self._step_settings.negative_rate)
 
     def encode_sections(self, row_count: int) -> list[list[Buffer]]:
         """`row_count` is the shard's weight in the merge."""

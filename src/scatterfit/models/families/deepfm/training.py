@@ -116,7 +116,7 @@ def train_batch(
 @inline_kernel_without_refcounts
 def _fill_errors(
     settings: StepSettings,
-    plan: RoundPlan,
+    negative_target: float,
     labels: Floats,
     weights: Floats,
     workspace: _Workspace,
@@ -130,11 +130,8 @@ def _fill_errors(
         prediction = compute_probability(np.float64(settings.bias + logit))
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
         probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
-        workspace.errors[row] = weight * (probability - (label if label else plan.negative_target))
-        curvature = compute_curvatures(probability, label, settings)[0]
-        if label and plan.has_bounded_rise:
-            curvature = max(curvature, np.float32((1 - probability) * (1 - probability)))
-        workspace.curvatures[row] = weight * curvature
+        workspace.errors[row] = weight * (probability - (label if label else negative_target))
+        workspace.curvatures[row] = weight * compute_curvatures(probability, label, settings)[0]
         total_weight = weight / (1.0 if label else settings.negative_rate)
         loss_sum += int(total_weight * compute_loss(prediction, label) * LOSS_SCALE + 0.5)
         prediction_sum += int(total_weight * prediction * LOSS_SCALE + 0.5)
@@ -203,7 +200,7 @@ def _train_rows(
         )
         end = start + count
         loss, prediction = _fill_errors(
-            settings, plan, labels[start:end], weights[start:end], workspace
+            settings, plan.negative_target, labels[start:end], weights[start:end], workspace
         )
         if loss < 0:
             return -1, -1

@@ -22,7 +22,6 @@ from scatterfit.core.rows import InputSummary, RowOptions
 from scatterfit.errors import InvalidJobError
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.models.families.pytorch.type_settings import (
-    DEFAULT_EMBEDDING_LEARNING_RATE,
     LayerSizes,
     NetworkSettings,
     TorchSettings,
@@ -40,6 +39,7 @@ from scatterfit.models.network.defaults import apply_schedule_defaults, estimate
 
 SEQUENTIAL_ROUND_COUNT = 24
 DEFAULT_DENSE_LEARNING_RATE = 0.0015
+DEFAULT_EMBEDDING_LEARNING_RATE = 0.05
 MIN_DEFAULT_BATCH_SIZE = 32
 MAX_DEFAULT_BATCH_SIZE = 256
 MIN_STEP_COUNT = 1536

@@ -29,7 +29,6 @@ from scatterfit.models.families.pytorch.network import Network
 from scatterfit.models.families.pytorch.offset_response import OffsetProbe
 from scatterfit.models.families.pytorch.optimizers import DenseOptimizer
 from scatterfit.models.families.pytorch.probe import check_independent_rows, generate_probe_rows
-from scatterfit.models.families.pytorch.step_limit import StepLimit, StepLimiter, compute_max_rates
 from scatterfit.models.families.pytorch.tasks import TASKS
 from scatterfit.models.families.pytorch.tensor_groups import TensorGroups, read_tensors
 from scatterfit.models.families.pytorch.type_settings import NetworkSettings
@@ -58,7 +57,6 @@ class TorchSpec:
     """Adam's second moments, then one per entry of `tensor_groups.list_dense_groups()`."""
     probed_intercept_name: str | None = None
     """The intercept of a user's module, whose effect is measured on all evaluated rows."""
-    step_limiter: StepLimiter | None = None
 
 
 class TorchLearner:
@@ -83,7 +81,7 @@ class TorchLearner:
         self._load_version()
         optimizer = DenseOptimizer(self._copy.parameters, self._vectors[0])
         with self._seed_task(len(history) + 1, shard_index), torch.enable_grad(), use_one_thread():
-            statistics = self._train_rows(batches, optimizer, history)
+            statistics = self._train_rows(batches, optimizer, len(history))
         sections = [
             exchange.encode_changes(table, *trained.read_touched_rows(), shard_index)
             for exchange, table, trained in zip(
@@ -155,11 +153,8 @@ class TorchLearner:
         self._copy.load_version(self._tables, self._vectors[1:])
 
     def _train_rows(
-        self, batches: Iterable[RowBatch], optimizer: DenseOptimizer, history: Sequence[Statistics]
+        self, batches: Iterable[RowBatch], optimizer: DenseOptimizer, finished_round_count: int
     ) -> Statistics:
-        finished_round_count = len(history)
-        limiter = self._spec.step_limiter
-        limits = limiter.list_limits(self._tables, history) if limiter else []
         training = self._spec.training
         settings = self._spec.settings
         decay = 1 - finished_round_count / training.round_count
@@ -175,9 +170,8 @@ class TorchLearner:
             with apply_settings(network.settings), translate_errors("training the module"):
                 if batch.row_count == 1 < settings.batch_size:  # The task has only this row.
                     network.freeze_batch_statistics()
-                outputs = network.compute_outputs(batch)
-                loss = network.compute_loss(outputs, batch, weights)
-                self._take_step(loss, outputs, optimizer, learning_rate, limits)
+                loss = network.compute_loss(network.compute_outputs(batch), batch, weights)
+                self._take_step(loss, batch.row_count, optimizer, learning_rate)
             loss_sum += batch.row_count * loss.item()
             totals = sum_statistics((totals, count_rows(batch.labels, weights)))
             if network.config.task == "multiclass":
@@ -188,24 +182,15 @@ class TorchLearner:
         return replace(totals, scaled_loss_sum=round(loss_sum * LOSS_SCALE), label_bits=label_bits)
 
     def _take_step(
-        self,
-        loss: torch.Tensor,
-        outputs: torch.Tensor,
-        optimizer: DenseOptimizer,
-        learning_rate: float,
-        limits: Sequence[StepLimit],
+        self, loss: torch.Tensor, row_count: int, optimizer: DenseOptimizer, learning_rate: float
     ) -> None:
-        """Descend `loss`, which is the mean over the rows of `outputs`."""
+        """Descend `loss`, which is the mean over `row_count` rows."""
         embedding_learning_rate = self._spec.settings.embedding_learning_rate
         copy = self._copy
         inputs = [*copy.embeddings, *copy.parameters]
-        inputs += [outputs] if limits else []
-        gradients = list(torch.autograd.grad(loss, inputs, allow_unused=True))
+        gradients = torch.autograd.grad(loss, inputs, allow_unused=True)
         copy.restore_storages()
-        errors = gradients.pop() if limits else None
-        max_rates = compute_max_rates(limits, gradients, errors)
-        for index, table in enumerate(copy.table_optimizers):
-            if (gradient := gradients[index]) is not None:
-                rate = min(embedding_learning_rate, max_rates.get(index, embedding_learning_rate))
-                table.apply_gradient(gradient, len(outputs), rate)
+        for table, gradient in zip(copy.table_optimizers, gradients, strict=False):
+            if gradient is not None:
+                table.apply_gradient(gradient, row_count, embedding_learning_rate)
         optimizer.apply_gradients(list(gradients[len(copy.embeddings) :]), learning_rate)

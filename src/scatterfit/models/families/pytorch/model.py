@@ -23,16 +23,13 @@ from scatterfit.models.families.pytorch.probe import (
     find_deep_tables,
     find_intercept_name,
 )
-from scatterfit.models.families.pytorch.step_limit import StepLimiter, allows_limits
 from scatterfit.models.families.pytorch.tasks import TASKS
 from scatterfit.models.families.pytorch.tensor_groups import (
     get_tensor,
     prepare_module,
     read_tensors,
 )
-from scatterfit.models.families.pytorch.type_settings import (
-    NetworkSettings,
-)
+from scatterfit.models.families.pytorch.type_settings import NetworkSettings
 from scatterfit.models.families.pytorch.user_code import ModuleSource, translate_errors
 from scatterfit.models.families.pytorch.user_model import ModuleHeader, UserModel
 from scatterfit.models.interface.composite import CompositeModel
@@ -116,10 +113,6 @@ def _create_composite_model(
         *(DenseExchange(name, values, OuterStep(), grid) for name, values in constant_groups),
     ]
     intercept_name = source.intercept_name or find_intercept_name(build_network, model, summary)
-    limiter = None
-    if source.is_user_code and allows_limits(module, model, training, summary):
-        indices = [i for i, name in enumerate(tensor_groups.tables) if name not in deep_tables]
-        limiter = StepLimiter(training, summary, indices, has_log_loss=intercept_name is not None)
     spec = TorchSpec(
         training,
         NetworkSettings.read(training),
@@ -131,7 +124,6 @@ def _create_composite_model(
         tables,
         vectors,
         intercept_name if source.is_user_code and summary.has_version_7_evaluation else None,
-        limiter,
     )
     return CompositeModel(
         exchanges=[*tables, *vectors],

@@ -10,8 +10,6 @@ from scatterfit.config.section import ConfigSection
 
 Width = Annotated[int, msgspec.Meta(ge=1, le=4096)]
 
-DEFAULT_EMBEDDING_LEARNING_RATE = 0.05
-
 
 class LayerSizes(ConfigSection, frozen=True, kw_only=True):
     """`model.arguments` of type `dcn`. The defaults also stand in for an unknown module."""
