@@ -59,12 +59,12 @@ tables of such a module. A model that reviewed it found that a linear table besi
 The [check of the holdout](late-label-is-worse-than-constant.md) had excused every module that was better than before its training,
 which an overfitted one usually is. It now excuses only one that does not beat a constant on its training rows either.
 
-**A table that feeds no hidden layer** lost the whole gain of its epochs when damped (0.985 for 0.961). It now gets the
+**A table that feeds no hidden layer** lost the whole gain of its epochs when damped (0.985 for 0.961). Another attempt, which was undone, gave it the
 [limit on the logit's step](module-diverges-on-hundreds-of-fields.md), which is 2 divided by the root of the epoch count, and by the trained
 values per row if those are below 1. If the progressive loss of the first epoch's second half is within 1% of a constant's, the divisor is the
 epoch count itself. Normalized entropy with 8 epochs (measured once each, and all of these decided the rule):
 
-| Module | Rows | One epoch | Before | Root of the epochs | The epochs | **Chosen** |
+| Module | Rows | One epoch | Before | Root of the epochs | The epochs | That rule |
 | --- | --- | --- | --- | --- | --- | --- |
 | Linear | 5,000 generated | 0.999 | 1.058 | 0.999 | 0.987 | 1.001 |
 | | 20 fields, weak signal | 1.003 | 1.057 | 1.028 | 0.997 | 1.009 |
@@ -78,15 +78,17 @@ epoch count itself. Normalized entropy with 8 epochs (measured once each, and al
 | | 40,000 of Frappe | 0.506 | 0.509 | 0.510 | 0.648 | 0.494 |
 
 Without the trained values, a factorization machine lost on frequent values (0.789 for 0.754). On a damped table, the limit cost a
-multilayer perceptron 0.924 for 0.880, and on `dcn` it gave 1.050 for 0.926, so neither has it. A later bound counts a slope of at most 4 per
+multilayer perceptron 0.924 for 0.880, and on `dcn` it gave 1.050 for 0.926, so neither had it. A later bound counts a slope of at most 4 per
 field, for modules that normalize their embeddings. It changes 0.932 above to 0.936, and the Frappe machine to 0.509. A bound of 1 lost most of the benefit (1.167).
 Of 40 further jobs of four modules with 2 and 4 epochs, none lost more than 0.008 to the limit.
 
-**Status:** open by a few percent, for such a table and for `dcn` on a weak signal. No unseen rows judge the later epochs. The run fails if its
-holdout is clearly worse than a constant.
+It was [undone](module-diverges-on-hundreds-of-fields.md) with the limit itself.
+
+**Status:** open for such a table, for `dcn` on a weak signal, and for [`fm`, `linear` and `deepfm`](noise-fields-give-worse-than-constant.md) with epochs that the job
+sets. No unseen rows judge the later epochs. The run fails if its holdout is clearly worse than a constant.
 
 **Labels without a signal** gave a default `fm` 0.9% above a constant on 3,000 rows. Tuning now [reduces its rates](noise-fields-give-worse-than-constant.md).
 Two earlier attempts had failed: requiring a clear gain left 0.7%, and taking any gain, also of higher rates, up to 3.8%.
 
 **Test:** `tests/models/families/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`, and
-`tests/models/families/pytorch/test_several_epochs.py`, where one case of `test_linear_module_does_not_memorize_rare_values` is expected to fail.
+`tests/models/families/pytorch/test_several_epochs.py`, whose linear module is expected to fail.

@@ -30,9 +30,11 @@ all rows. If the first half of the rows or more has no positive one, it is now f
 **The holdout** of `data.holdout_fraction` then still had its share of the unlabeled rows, so its calibration was 2.5, and the gate refused
 the model. Each shard now sums the held-out rows before its first positive training row separately, and a head whose label starts late leaves those
 sums out. The totals of the rounds could not decide this in advance, because strided rounds mix the first two thirds of the input.
+The gate's sample still has those rows, and a model found that it then recorded a level change of 2.2 for equal levels. Only the incumbent's calibration had
+been extrapolated to the run's metrics. Now both are, which also removes the sample's error from the level change of a large holdout.
 
 **A start at 70% or later** still diverged on many small shards. The merge approximates a Newton step, which raises a logit by the ratio of the
-observed to the predicted rate, 13 or more, instead of its logarithm. Two changes bound it. The target is a quarter of the rate that the
+observed to the predicted rate, 13 or more, instead of its logarithm. Two changes that bound it were undone. The target is a quarter of the rate that the
 *remaining* rows must have. And on shards, once whole rounds have lacked 20 expected positive rows, a positive row's curvature is at least its squared
 error, so a merge raises a logit by about 1 at most. Second labels on 200,000 rows (measured, and the shares are of the possible gain):
 
@@ -43,14 +45,17 @@ error, so a merge raises a logit by about 1 at most. Second labels on 200,000 ro
 | The curvature alone, times 0.4 or 1, in the first round with positive rows | 2 of 15, and 3 of 15 |
 | Both, with 0.4 in that round | 0 of 15, but 5 of 32 on other seeds |
 | Both, with 0.4 in all later rounds | 3 of 20 on those seeds |
-| **Both, with 1 in all later rounds** | 0 of 20, with shares from 0.14 to 0.90 |
+| Both, with 1 in all later rounds | 0 of 20, with shares from 0.14 to 0.90 |
 
-In a warm start, the known rate is the base's, so the target stays at a quarter of it. A model found that the first version tripled the predictions after a night
-without positive rows.
+A model that tested the last rule found that jobs which had worked lost up to 40% of their gain on shards (0.941 for 0.910). And a warm start has the rate of its
+base, so a night without positive rows tripled the predictions. The target alone was no worse in the runs above, and is the next rule to check.
 
-**Cost:** Such a head learns more slowly, by up to 0.13 of the possible gain against the factor 0.4. Other runs keep their bits.
+**Status:** open in four cases, for which `data.train_range` excludes the unlabeled rows:
 
-**Status:** open for `data.holdout_fraction` in a mixed order, where only the times show the late start. `data.train_range` excludes those rows.
+- A start at 70% or later on many small shards can fail as diverged.
+- So can a small input, whose final check scores the unlabeled rows too. Not tried: checking the labeled rows only.
+- A start in the first half is not detected, so the model predicts too low a rate, and the gate can refuse it. Nothing was tried.
+- In a mixed order, only the times show the late start, and `data.holdout_fraction` keeps the unlabeled rows.
 
-**Test:** `test_deepfm_learns_a_label_that_starts_late` and the tests after it in `tests/models/test_merge_stability.py`. That of shuffled rows is
-expected to fail.
+**Test:** `test_deepfm_learns_a_label_that_starts_late` and the tests after it in `tests/models/test_merge_stability.py`, of which one for each open case is
+expected to fail, and `tests/service/test_comparison_levels.py`.

@@ -18,7 +18,7 @@ module pools its embeddings, and no builder may run at submission. Gains over a 
 
 A working module would lose over half of its gain without an error, whereas the divergence names the key that decides.
 
-**Fix:** Each minibatch measures that pooling. The sum of the lengths of its embeddings' gradients, over the sum of its logits' gradients, is
+**Second attempt, undone:** Each minibatch measures that pooling. The sum of the lengths of its embeddings' gradients, over the sum of its logits' gradients, is
 the logit's response to a first AdaGrad step. Above 100 fields, the rate of that minibatch is lowered until the response is 2, but not below 2 divided by the field count.
 A module with a normalization layer, a job that raises the rate above 0.05, another task and a run of kernel version 6 have no limit. Normalized entropy before and
 after the first version, which had neither exception and started at 41 fields (measured once each):
@@ -38,9 +38,10 @@ beside 98 small fields 0.011. Hence the exception and the 100 fields. With the b
 kinds, measured once each): a linear module 0.959 to 1.007 for 0.988 or more, a factorization machine 1.000 to 1.004 where it diverged, and two towers
 with a cosine between 0.008 less and 0.017 more.
 
-**Cost:** New digests for such modules, and one pass over each minibatch's gradients. A chain of an earlier release with over 100 fields gets the limit too.
+The limit was removed, because even that version could slow a module that normalizes without a layer, and a chain of an earlier release, without any
+error. Commit 98d4ab4c has it.
 
-**Status:** open for a factorization machine on 60 to 100 fields, which can diverge or end above a constant.
+**Status:** open. A factorization machine can diverge from 60 fields. Not tried: a limit that starts only after a progressive loss above a constant's.
 
-**Test:** `test_module_that_sums_500_fields_does_not_diverge` and the tests after it in
-`tests/models/families/pytorch/test_many_fields.py`. That of a factorization machine is expected to fail.
+**Test:** `test_module_that_sums_500_fields_does_not_diverge` in `tests/models/families/pytorch/test_many_fields.py` is expected to fail.
+`test_module_without_an_overshoot_keeps_the_default_rate` guards against the regressions.
