@@ -116,6 +116,21 @@ def test_each_file_has_the_rows_of_its_own_cursor(seed):
     assert read_outcomes(range_reader.iterate_small_files(ranges), request) == expected
 
 
+def test_each_file_carries_its_own_samples_of_spellings():
+    """The join may drop all rows of any file."""
+    texts = (encode_rows(create_rows(1 + 30 * index, 30), NAMES, ",") for index in range(3))
+    files = write_files({f"part-{index}": text.encode() for index, text in enumerate(texts)})
+    config = inspect_files(files, load_job({"data": DATA | {"train": "."}}).data, LocalStorage())
+    config = config[0].config
+    config = replace(config, features=replace(config.features, is_provisional=True))
+    range_reader = reader.RangeReader(
+        files, RowRequest(config, get_columns(config)), LocalStorage()
+    )
+    contents = range_reader.iterate_small_files(reader.list_whole_ranges(files))
+    for file, (batch,) in zip(files, contents, strict=True):
+        assert {sample.file_name for sample in batch.value_samples} == {file.name}
+
+
 @pytest.mark.parametrize("kind", [",", "json"])
 @pytest.mark.parametrize("is_mixed", [False, True])
 def test_inspection_tells_the_writers_and_the_types_of_the_files_apart(monkeypatch, kind, is_mixed):
