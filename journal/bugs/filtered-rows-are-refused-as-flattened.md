@@ -21,3 +21,11 @@ records are parsed again.
 keeps the check: logs that migrate from the flat column through both forms have the same shape, and their flat value
 is the member. Accepting it would train those rows as null. An expression that reads both forms decides, such as
 `if(device IS NULL, NULL, "device.os")`.
+
+Three further rules were considered for the fill value, and none was implemented:
+
+| Rule | Objection |
+| --- | --- |
+| Accept a batch whose flat column also has values beside objects | A batch with only null objects is refused, so the outcome depends on the division into tasks. A single row cannot be scored |
+| Accept a list of words such as `unknown` | It misses `0` and `-1`, and guesses a meaning |
+| Accept one distinct value in all training rows, and record it for scoring | It needs a further profile member, a refusal after training for a second value, and still refuses with earlier exports |
