@@ -12,7 +12,8 @@ that column again from only those.
 
 **Test:** `test_events_that_the_filter_drops_may_have_any_value` in `tests/data/formats/test_ordinary_records.py`.
 
-**Cost:** Such a batch is decoded and filtered twice. A column whose sample has lists only in dropped rows is no longer a list.
+**Cost:** Such a batch is decoded and filtered twice. An expression's input with lists only in dropped rows is no longer a list, so `predict`, which
+has no filter, refuses those rows. A plain feature was treated so at first, which refused the training log in `predict`. It is a list again if its sample has any.
 
 **Limit:** The input of an expression is treated so only in a batch that has both arrays and single values under its key. A sampled file with only
 dropped lists still makes it a list, so leave that file out. Treating every batch with arrays so would

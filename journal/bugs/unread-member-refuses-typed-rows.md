@@ -6,9 +6,10 @@
 
 **Cause:** The struct type of training has every sampled member, and a time as a string. A timestamp cannot become that string, whose notation is unknown.
 
-**Fix:** In rows to score, such a member is replaced if the expression does not name it, and has one result with null and with a string in its place.
-Analysing the expression alone was rejected, because a lambda or `to_json` can read a member without its name. A cast would silently give another text.
+**Status:** open for a member that no expression names. One that is named [has the type of a column](json-member-lacks-type-of-column.md).
 
-**Test:** `test_unread_member_of_a_json_object_may_have_another_type` in `tests/data/formats/test_ordinary_records.py`.
+**Tried and undone:** Such a member was replaced in rows to score if the expression had one result with null and with a string in its place. Both are
+equal in all elements, so `list_sort(views)[-1].ad` lost its order by time, and 2,592 of 4,000 predictions were silently wrong. A cast would give another
+text. A safe fix must prove that each use of the column is a chain of subscripts that ends at a scalar, which was not tried.
 
-**Cost:** The expression is evaluated three times for such rows.
+**Test:** `test_time_in_a_json_object_may_be_a_timestamp_in_rows_to_score` in `tests/data/formats/test_ordinary_records.py`, whose first case is expected to fail.

@@ -36,19 +36,23 @@ def test_csv_file_of_a_frame_without_columns_is_empty(keys, line_end):
     np.testing.assert_allclose(model.predict("?.csv"), expected, rtol=1e-5)
 
 
+UNREAD_TIME = pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="every member is converted to its trained type"
+)
+
+
 @pytest.mark.parametrize(
     ("expression", "is_refused"),
     [
-        ("items[1].id", False),
-        ("list_sum(list_transform(items, lambda item: item.id))", False),
-        ("ad['id'] >= 2", False),
-        ("concat(ad.id, items[1].id, coalesce(items[1].time LIKE '%:00', false))", True),
+        pytest.param("items[1].id", False, marks=UNREAD_TIME),
+        ("items[1].id + minute(items[1].time)", False),
+        ("list_sort(items)[1].id", True),
         ("concat(items[1].id, to_json(items[1]))", True),
     ],
 )
-def test_unread_member_of_a_json_object_may_have_another_type(expression, is_refused):
-    items = [{"id": index % 4, "time": datetime(2026, 3, 1)} for index in range(300)]
-    records = [{"label": item["id"] % 2, "items": [item], "ad": item} for item in items]
+def test_time_in_a_json_object_may_be_a_timestamp_in_rows_to_score(expression, is_refused):
+    items = [{"time": datetime(2026, 3, 1, index % 5), "id": index % 4} for index in range(301)]
+    records = [{"label": items[i]["id"] % 2, "items": items[i : i + 2]} for i in range(300)]
     model = train_model(write_json_lines(records), ["x"], derived={"x": expression})
     expected = model.predict("rows.jsonl")
     assert len(set(expected)) > 1
@@ -62,7 +66,7 @@ def test_unread_member_of_a_json_object_may_have_another_type(expression, is_ref
             np.testing.assert_array_equal(model.predict(source), expected)
 
 
-@pytest.mark.parametrize("names", [[], ["params.key"]])
+@pytest.mark.parametrize("names", [[], ["params.key", "params.value.id"]])
 @pytest.mark.parametrize("keys", [{}, {"serving_values": {"params.slot.id": 1}}])
 def test_list_of_entries_is_a_map_in_json_lines_too(names, keys):
     def create_entries(index):
@@ -78,6 +82,8 @@ def test_list_of_entries_is_a_map_in_json_lines_too(names, keys):
     expected = model.predict("rows.parquet")
     assert len(set(expected)) > 20
     np.testing.assert_array_equal(model.predict(write_json_lines(records)), expected)
+    for source in (records, pa.Table.from_pylist(records), pd.read_parquet("rows.parquet")):
+        np.testing.assert_array_equal(model.predict(source), expected)
     for index, record in enumerate(records[:15]):
         assert model.predict(write_json_lines([record])) == expected[index]
 
@@ -109,8 +115,11 @@ def test_events_that_the_filter_drops_may_have_any_value(name, value):
     requests = list(create_records(None))
     expected = train_model(write_json_lines(requests), [name], **keys).predict(requests)
     model = train_model(write_json_lines(create_records(value)), [name], **keys)
-    np.testing.assert_allclose(model.predict(requests), expected, rtol=1e-5)
+    is_view = [request["event"] == "view" for request in requests]  # A null list has no weight.
+    np.testing.assert_allclose(model.predict(requests)[is_view], expected[is_view], rtol=1e-5)
     assert scatterfit.evaluate(model, "rows.jsonl").row_count == 240
+    if name.endswith("position") and value == [3, 5]:
+        assert len(model.predict("rows.jsonl")) == 300
     if name != "slot" and value != [3, 5]:
         with pytest.raises(InvalidInputError, match="has a JSON object"):
             train_model("rows.jsonl", [name], filter="event <> 'purchase'")
@@ -123,3 +132,26 @@ def test_file_of_dropped_events_may_have_lists_under_the_input_of_an_expression(
         [{"event": "view", "label": i % 2, "position": i} for i in range(300)], "1.jsonl"
     )
     train_model("?.jsonl", ["x"], derived={"x": "position % 2"}, filter="event = 'view'")
+
+
+@pytest.mark.parametrize("source", ["rows.jsonl", "rows.parquet"])
+def test_field_below_the_value_of_entries_is_a_list(source):
+    entries = [{"key": "ad", "value": {"id": index % 4}} for index in range(301)]
+    records = [{"label": index % 2, "params": entries[index : index + 2]} for index in range(300)]
+    pq.write_table(pa.Table.from_pylist(records), "rows.parquet")
+    write_json_lines(records)
+    model = train_model(source, ["params.value.id"])
+    expected = model.predict({"params.value.id": [[i % 4, (i + 1) % 4] for i in range(300)]})
+    assert len(set(expected)) == 4
+    for rows in ("rows.jsonl", "rows.parquet", records, pl.read_parquet("rows.parquet")):
+        np.testing.assert_array_equal(model.predict(rows), expected)
+
+
+def test_serving_value_does_not_replace_a_json_key_in_another_letter_case():
+    records = [{"label": index % 2, "Page": {"Position": index % 4}} for index in range(300)]
+    keys = {"serving_values": {"page.position": 1}}
+    model = train_model(pd.DataFrame(records), ["page.position"], **keys)
+    with pytest.raises(InvalidInputError, match=r"'Page\.Position' instead of 'page\.position'"):
+        model.predict(write_json_lines(records))
+    expected = model.predict({"page.position": [1]})
+    assert model.predict(write_json_lines([{"Page": {"Site": 2}}])) == expected

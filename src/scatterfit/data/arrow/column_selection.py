@@ -335,4 +335,9 @@ def filter_rows(array: pa.Array, is_kept: pa.Array) -> pa.Array:
 
 def _has_key(kind: pa.DataType, name: str) -> bool:
     """Return whether `name` is a key in the maps of type `kind`, and no field of their entries."""
-    return pa.types.is_map(kind) or (is_map_type(kind) and name.lower() not in ("key", "value"))
+    if pa.types.is_map(kind) or not is_map_type(kind):
+        return bool(pa.types.is_map(kind))
+    is_below_value = name.lower().startswith("value.") and pa.types.is_nested(
+        get_map_value_type(kind)
+    )
+    return not (is_below_value or name.lower() in ("key", "value"))

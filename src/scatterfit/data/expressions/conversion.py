@@ -6,7 +6,7 @@ family, or is refused if a value would change. The engine's cast then narrows it
 
 import json
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 import duckdb
 import numpy as np
@@ -16,7 +16,6 @@ from duckdb.sqltypes import DuckDBPyType
 from numpy.typing import NDArray
 
 from scatterfit.config.features import InputType
-from scatterfit.config.sql.analysis import mentions_name
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError, convert_numbers
 from scatterfit.data.arrow.lists import flatten_lists, is_list_type
 from scatterfit.data.arrow.maps import flatten_map, get_map_value_type, is_map_type, look_up_key
@@ -69,25 +68,13 @@ class InvalidValuesError(ColumnTypeError):
         return f"{value!r:.60} is not {self._expected}"
 
 
-class Placeholder(NamedTuple):
-    """Replaces each struct member that cannot become a string, unless `sql` has its name."""
-
-    text: str | None
-    sql: str
-
-
 def resolve_column_type(column_type: str) -> InputType:
     """Return the SQL type of a `ColumnType`."""
     name, bracket, _ = column_type.partition("[")
     return InputType(_SQL_TYPE_NAMES[name] + "[]" * bool(bracket), True, name == "verbatim")
 
 
-def convert_column(
-    array: pa.Array,
-    input_type: InputType,
-    is_exact: bool = True,
-    placeholder: Placeholder | None = None,
-) -> TypedArray:
+def convert_column(array: pa.Array, input_type: InputType, is_exact: bool = True) -> TypedArray:
     """Return `array` as an argument of the type `input_type`, or raise `ColumnTypeError`.
 
     Without `is_exact`, as before feature version 4, the engine's lenient casts apply to decimals,
@@ -96,7 +83,7 @@ def convert_column(
     is_version_2 = input_type.is_version_2
     input_type = resolve_column_type(input_type.name) if is_version_2 else input_type
     try:
-        converter = _Converter(input_type, is_version_2, is_exact, placeholder)
+        converter = _Converter(input_type, is_version_2, is_exact)
         converted = converter.convert(array, parse_type(input_type.name))
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
         raise ColumnTypeError(str(error)[:200]) from None
@@ -122,14 +109,7 @@ def get_value_type(array: pa.Array) -> pa.DataType:
 
 
 class _Converter:
-    def __init__(
-        self,
-        input_type: InputType,
-        is_version_2: bool,
-        is_exact: bool,
-        placeholder: Placeholder | None,
-    ) -> None:
-        self._placeholder = placeholder
+    def __init__(self, input_type: InputType, is_version_2: bool, is_exact: bool) -> None:
         self._input_type = input_type
         self._is_version_2 = is_version_2
         self._is_exact = is_exact
@@ -214,17 +194,8 @@ class _Converter:
             names = (field.name.casefold() for field in array.type)
             stored = dict(zip(names, array.flatten(), strict=True))
             fields = [stored.get(name.casefold(), pa.nulls(len(array))) for name in children]
-        converted = list(map(self._convert_member, children, fields, children.values()))
+        converted = list(map(self._convert_child, fields, children.values()))
         return pa.StructArray.from_arrays(converted, list(children), mask=mask)
-
-    def _convert_member(self, name: str, array: pa.Array, target: DuckDBPyType) -> pa.Array:
-        try:
-            return self._convert_child(array, target)
-        except (ColumnTypeError, pa.ArrowInvalid):
-            placeholder = self._placeholder
-            if not placeholder or target.id != "varchar" or mentions_name(placeholder.sql, name):
-                raise
-            return pa.repeat(pa.scalar(placeholder.text, pa.large_string()), len(array))
 
     def _convert_child(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
         """DuckDB 2.0 computes `list_has_any` and others wrongly on a nested dictionary."""

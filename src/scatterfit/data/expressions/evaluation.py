@@ -23,7 +23,6 @@ from scatterfit.data.arrow.row_hashing import Arrays, HashingContext, RowFailure
 from scatterfit.data.expressions.comparisons import check_date_comparisons
 from scatterfit.data.expressions.conversion import (
     InvalidValuesError,
-    Placeholder,
     convert_column,
     get_value_type,
 )
@@ -250,54 +249,29 @@ class _Slice:
         self.arrays = dict(arrays)
         self._origins = evaluator.origins
         self._skips_rows = evaluator.skips_malformed_rows
-        self._is_scored = evaluator.features.accepts_any_format
         self._is_exact = evaluator.features.version >= 4
         self.derived: dict[str, TypedArray] = {}
         self.row_indices = np.arange(rows.start, rows.stop + 1)
         self.failures: list[RowFailure] = []
-        self._converted: dict[tuple[str, InputType, Placeholder | None], TypedArray] = {}
+        self._converted: dict[tuple[str, InputType], TypedArray] = {}
 
     @property
     def row_count(self) -> int:
         return len(self.row_indices) - 1
 
     def bind_step(self, step: Step, types: Mapping[str, InputType]) -> tuple[str, list[TypedArray]]:
-        """Return the SQL of `step` and its arguments, after removing the malformed rows.
-
-        JSON has a time as a string. In rows to score, such a member of an object may have another
-        type, if the result is the same with null and with a string in its place.
-        """
-        try:
-            return self._bind_arguments(step, types, None)
-        except ColumnTypeError:
-            if not self._is_scored:
-                raise
-            bindings = [
-                self._bind_arguments(step, types, Placeholder(text, step.expression.sql))
-                for text in (None, "?")
-            ]
-            first, second = (run_query(*binding, self.row_count).array for binding in bindings)
-            # NaN differs from itself, except as text.
-            if not first.equals(second) and str(first.to_pylist()) != str(second.to_pylist()):
-                raise
-            return bindings[0]
-
-    def _bind_arguments(
-        self, step: Step, types: Mapping[str, InputType], placeholder: Placeholder | None
-    ) -> tuple[str, list[TypedArray]]:
+        """Return the SQL of `step` and its arguments, after removing the malformed rows."""
         expression = step.expression
         columns = zip(
             expression.column_names, step.derived_names, expression.needs_time_zone, strict=True
         )
         row_count = self.row_count
         arguments = [
-            self.derived[derived]
-            if derived
-            else self._convert_input(name, types, needs_time_zone, placeholder)
+            self.derived[derived] if derived else self._convert_input(name, types, needs_time_zone)
             for name, derived, needs_time_zone in columns
         ]
         if self.row_count < row_count:
-            return self._bind_arguments(step, types, placeholder)
+            return self.bind_step(step, types)
         if any(input_type.is_version_2 for input_type in types.values()):
             return rewrite_for_version_2(expression.sql), arguments
         return expression.sql, arguments
@@ -323,11 +297,7 @@ class _Slice:
         self._converted.clear()
 
     def _convert_input(
-        self,
-        name: str,
-        types: Mapping[str, InputType],
-        needs_time_zone: bool,
-        placeholder: Placeholder | None,
+        self, name: str, types: Mapping[str, InputType], needs_time_zone: bool
     ) -> TypedArray:
         if name not in types:
             raise ColumnTypeError(f"the feature spec has no type for column {name!r}")
@@ -336,11 +306,10 @@ class _Slice:
             input_type = replace(input_type, is_text=True)
         if input_type.name == "TIMESTAMP WITH TIME ZONE" and not needs_time_zone:
             input_type = replace(input_type, name="TIMESTAMP")
-        key = name, input_type, placeholder
-        if key not in self._converted:
+        if (name, input_type) not in self._converted:
             try:
-                self._converted[key] = convert_column(
-                    self.arrays[name], input_type, self._is_exact, placeholder
+                self._converted[name, input_type] = convert_column(
+                    self.arrays[name], input_type, self._is_exact
                 )
             except ColumnTypeError as error:
                 is_nested = input_type.name.endswith("]") or input_type.name.startswith(
@@ -349,8 +318,8 @@ class _Slice:
                 if is_nested or not (self._skips_rows and isinstance(error, InvalidValuesError)):
                     raise ColumnTypeError(f"cannot convert column {name!r}: {error}") from None
                 self._remove_malformed_rows(name, error)
-                return self._convert_input(name, types, needs_time_zone, placeholder)
-        return self._converted[key]
+                return self._convert_input(name, types, needs_time_zone)
+        return self._converted[name, input_type]
 
     def _remove_malformed_rows(self, name: str, error: InvalidValuesError) -> None:
         def describe_row(index: int) -> str:

@@ -94,9 +94,11 @@ class MemberSelector:
             return dict(items)
         if self.is_json or path.lower() in _ENTRY_KEYS or not (items or path in self.map_paths):
             return None
-        if all(map(is_map_entry, items)):
-            return {_format_key(item["key"]): item["value"] for item in items}
-        return None
+        if not all(map(is_map_entry, items)):
+            return None
+        entries = {_format_key(item["key"]): item["value"] for item in items}
+        has_objects = any(isinstance(value, Mapping | list) for value in entries.values())
+        return None if has_objects and path.lower().startswith("value.") else entries
 
 
 def get_member(value: Mapping[Any, Any], name: str, ignores_case: bool) -> Any:

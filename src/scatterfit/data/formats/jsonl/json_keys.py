@@ -19,6 +19,7 @@ from scatterfit.data.schema import (
     find_partition_values,
     fold_name,
     format_names,
+    get_serving_values,
     is_optional,
     list_job_steps,
     list_source_names,
@@ -41,6 +42,7 @@ def find_absent_keys(
     Raises `InvalidInputError` if no row of `head` has a required column. A parent that is null or
     empty in every row says nothing about its members.
     """
+    _check_served_keys(head, name, config)
     names = [key for key in list_source_names(config, has_label) if not is_optional(key, config)]
     if has_label and config.filter is not None:
         names += list_input_names(list_job_steps(config, has_label))
@@ -74,13 +76,27 @@ def find_absent_keys(
     return tuple(absent_names)
 
 
+def _check_served_keys(head: bytes, name: str, config: DataConfig) -> None:
+    """Other formats ignore letter case, so a serving value must not replace such a key."""
+    if not (served_names := get_serving_values(config)):
+        return
+    keys = _count_keys(head)
+    spellings = {fold_name(key): key for key in keys}
+    for key in sorted(served_names.keys() - keys):
+        if fold_name(key) in spellings:
+            raise InvalidInputError(
+                f"{name}: the rows have the key {spellings[fold_name(key)]!r} instead of {key!r}, "
+                "which has a serving value; letter case matters in JSON, so rename or omit that key"
+            )
+
+
 def list_map_paths(config: DataConfig, name: str) -> set[str]:
     """Return the rest of `name` below each map of training, unless it is a field of the entries."""
     features = get_features(config)
     return {
         path
         for path in resolve_object_paths(features, name)[1]
-        if path.lower() not in ("key", "value")
+        if path.lower().partition(".")[0] not in ("key", "value")
         # The array of a list of maps has no entries.
         and f"{fold_name(name.removesuffix(f'.{path}'))}.[].MAP" not in features.object_paths
     }

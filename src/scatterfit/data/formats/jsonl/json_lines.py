@@ -320,7 +320,11 @@ class JsonDecoder:
                 is_lacking &= ~(is_array | _find_nulls(text, parents))
             values = pa.nulls(len(parents), "large_string") if is_lacking.all() else columns[name]
             columns[name] = pc.if_else(is_lacking, None, values)
-        fields = {name: path for name, path in tree.paths.items() if path in ("key", "value")}
+        fields = {
+            name: path
+            for name, path in tree.paths.items()
+            if path.partition(".")[0] in ("key", "value")
+        }
         if entries is not None and fields:  # These are fields of the entries, and no keys.
             field_columns, masks = self._decode_parents(text, parents, _KeyTree(fields), list_names)
             return columns | field_columns, lacking | masks

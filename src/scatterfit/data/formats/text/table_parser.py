@@ -236,10 +236,13 @@ def _create_stages(
 
     selection_steps = list_steps(config, filter(None, [config.time]), has_filter=True)
     is_filtered = has_label and config.filter and not features.is_type_survey
+    # A feature with lists in the sample is a list, so that `predict` reads the dropped rows too.
+    fields = () if features.is_provisional else features.scalar_fields
     scalar_names = {
-        name for field in features.scalar_fields for name in field.members or [field.name]
+        *input_names,
+        *(key for field in fields for key in field.members or [field.name]),
     }
-    scalar_names = scalar_names.union(input_names).difference(list_input_names(selection_steps))
+    scalar_names.difference_update(list_input_names(selection_steps))
     decoder = JsonDecoder(
         name,
         column_names,
