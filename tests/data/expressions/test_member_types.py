@@ -99,3 +99,18 @@ def test_unread_member_may_have_any_value(condition, members):
 def test_member_keeps_the_digits_of_an_unsigned_integer():
     objects = [{"hash": 2**64 - 1 - index} for index in range(ROW_COUNT)]
     assert count_selected_rows(objects, "items[1].hash % 2 = 1") == 150
+
+
+@pytest.mark.parametrize("object_count", [3, 7])
+def test_expression_may_read_many_objects_and_columns(object_count):
+    names = [f"object{index}" for index in range(object_count)]
+    rows = [
+        {"label": i % 2, "ad": i % 3, "site": i % 4}
+        | {name: {"size": i % 5, "at": "2026-01-01 10:00:00", "id": "a"} for name in names}
+        for i in range(200)
+    ]
+    Path("many.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    condition = " AND ".join([*(f"{name}['size'] > 1" for name in names), "ad > 0", "site > 0"])
+    data = {"train": "many.jsonl", "categorical": ["ad"], "filter": condition}
+    expected = sum(i % 5 > 1 and i % 3 > 0 and i % 4 > 0 for i in range(200))
+    assert scatterfit.train_reference({"data": data}).row_count == expected

@@ -93,8 +93,17 @@ def convert_column(array: pa.Array, input_type: InputType, is_exact: bool = True
 def decode_strings(array: pa.Array, null_markers: pa.Array = _NULL_MARKERS) -> pa.Array:
     """Return any array of strings as `large_string`, with null instead of `null_markers`."""
     array = _decode_dictionary(array).cast(pa.large_binary())
-    # The cast from bytes checks UTF-8.
-    return _set_null(array, pc.is_in(array, null_markers)).cast(pa.large_string())
+    return _decode_utf8(_set_null(array, pc.is_in(array, null_markers)))
+
+
+def _decode_utf8(array: pa.Array) -> pa.Array:
+    """Return `large_binary` as `large_string`, or raise `InvalidValuesError`."""
+    try:
+        return array.cast(pa.large_string())
+    except pa.ArrowInvalid:
+        values = array.fill_null(b"").to_pylist()
+        is_invalid = np.array([value.decode(errors="ignore").encode() != value for value in values])
+        raise InvalidValuesError(array, is_invalid, "UTF-8; convert the file to UTF-8") from None
 
 
 def decode_tokens(array: pa.Array) -> pa.Array:
@@ -153,7 +162,10 @@ class _Converter:
             )
         if get_value_type(array) not in (pa.string(), pa.large_string()):
             array = _decode_dictionary(array).cast(pa.large_string())
-        array.validate(full=True)
+        try:
+            array.validate(full=True)
+        except pa.ArrowInvalid:
+            return _decode_utf8(array.cast(pa.large_binary()))
         return array
 
     def _normalize_values(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:

@@ -17,6 +17,7 @@ from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map
 from scatterfit.data.expressions.conversion import (
     NUMBER_PATTERN,
+    InvalidValuesError,
     convert_column,
     decode_strings,
     decode_tokens,
@@ -86,7 +87,18 @@ def flatten_strings(array: pa.Array) -> pa.Array | None:
     """Return the strings of a column of strings, or of lists of them."""
     while is_list_type(array.type):
         array = array.flatten()
-    return decode_strings(array) if get_value_type(array) in STRING_TYPES else None
+    if get_value_type(array) not in STRING_TYPES:
+        return None
+    return decode_strings(_remove_invalid_strings(array))
+
+
+def _remove_invalid_strings(array: pa.Array) -> pa.Array:
+    """Invalid UTF-8 has no type. The expression then reports its row as malformed."""
+    try:
+        decode_strings(array)
+    except InvalidValuesError as error:
+        return array.filter(~error.is_invalid)
+    return array
 
 
 def detect_structure(arrays: Sequence[pa.Array]) -> str:
@@ -161,7 +173,7 @@ def has_new_members(sampled: str, detected: str, counts_absent: bool) -> bool:
 
 
 def _detect_text_type(array: pa.Array, is_quoted: bool) -> str:
-    strings = decode_tokens(array).drop_null().unique()
+    strings = decode_tokens(_remove_invalid_strings(array)).drop_null().unique()
     if not len(strings):
         return NULL_TYPE
     for name, pattern in (({} if is_quoted else _NUMBER_PATTERNS) | _TIME_PATTERNS).items():

@@ -9,7 +9,7 @@ import math
 import re
 from collections.abc import Callable, Collection, Mapping
 from functools import reduce
-from itertools import islice, product
+from itertools import chain, islice, product
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -312,7 +312,13 @@ def _list_choices(
     step: Step, options: Mapping[str, list[InputType]], base: DataConfig | None
 ) -> list[dict[str, InputType]]:
     """Return the types to try for the inputs of `step`, the preferred ones first."""
-    combinations = islice(product(*options.values()), MAX_TRIAL_COUNT)
+    # A subscript needs a struct, which is among the last candidates of each object.
+    structs = [
+        [t for t in types if t.name.startswith("STRUCT")] or types[:1] for types in options.values()
+    ]
+    mixed = ([*dict.fromkeys([a[0], *b])] for a, b in zip(options.values(), structs, strict=True))
+    products = (product(*options.values()), product(*mixed), product(*structs))
+    combinations = dict.fromkeys(chain(*(islice(items, MAX_TRIAL_COUNT) for items in products)))
     choices = [dict(zip(options, types, strict=True)) for types in combinations]
     # If a number is ordered against digits in a string, the string is converted.
     indices = {c.column_index for c in list_comparisons(step.expression.sql) if c.is_ordering}
