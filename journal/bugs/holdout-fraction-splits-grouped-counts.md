@@ -16,4 +16,7 @@ the set-aside rows, the gate's comparison and the chain's record all exclude.
 **Cost:** A held-out combination is never trained. With a single feature, a tenth of its values thus have no weight, and the holdout shows only
 such values. That job needs a separate holdout, such as the last day.
 
+**Open:** With `data.row_id`, the id still decides each row's side, so the classes are separated. No fix was tried: a hash of the features
+would end the promise that such a row stays on its side after a change of the features, on which chains rely. The test has an expected failure.
+
 **Test:** `tests/data/holdout/test_grouped_counts.py`.

@@ -17,12 +17,22 @@ def generate_impressions(row_count, day_count, seed):
     return rows.assign(label=(random.random(row_count) < probabilities).astype(int), count=1)
 
 
-@pytest.mark.parametrize("day_count", [1, 5, 24])
-def test_auc_of_the_holdout_is_that_of_new_impressions(day_count):
+SPLIT_BY_ID = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="row_id separates the classes of a group"
+)
+
+
+@pytest.mark.parametrize(
+    ("day_count", "row_id"),
+    [(1, None), (5, None), (24, None), pytest.param(1, "id", marks=SPLIT_BY_ID)],
+)
+def test_auc_of_the_holdout_is_that_of_new_impressions(day_count, row_id):
     rows = generate_impressions(1_000_000, day_count, 1)
     groups = rows.groupby(["day", "ad", "site", "label"], as_index=False).sum()
     data = {"train": groups, "categorical": ["ad", "site"], "holdout_fraction": 0.1}
     data |= {"weight": "count", "weight_kind": "count"}
+    if row_id:
+        data |= {"train": groups.assign(id=groups.index), "row_id": row_id}
     result = scatterfit.train_reference({"data": data}, "model")
     new_rows = generate_impressions(200_000, 1, 2)
     auc = roc_auc_score(new_rows.label, scatterfit.load_model("model").predict(new_rows))
