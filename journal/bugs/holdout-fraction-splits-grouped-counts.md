@@ -7,8 +7,8 @@
 **Cause:** Rows with equal features and both labels counted as independent, so the hash included the preceding rows. All clicks of a group were
 then held out while its other impressions trained, or the reverse.
 
-**Fix:** With `weight_kind = "count"`, the hash has only the features, unless a combination has 32 rows on average. A threshold of 8 rows still
-gave 0.43 on five days, since sorted days repeat the same preceding rows.
+**Fix:** With `weight_kind = "count"`, the hash has only the features. Keeping the preceding rows for combinations of 8 rows or more still
+gave 0.43 on five days, and a threshold of 32 rows failed on 20 days of large counts, since sorted days repeat the same preceding rows.
 
 **Not built:** Dividing each row's count binomially would be the exact split of the impressions. It would put one row on both sides, which
 the set-aside rows, the gate's comparison and the chain's record all exclude.

@@ -14,6 +14,10 @@ chain as evidence. That record lists a corrected file as trained, since its rows
 **Fix:** Only the run's own training counts, for each head. It must have listed the events later, or have all their files.
 An ancestor that was promoted again is recognized by the specs.
 
+A later check found two more cases. Equal counts accepted a stale run after a correction of only the weights, which no checksum has, so
+with weights they count only for the run that has listed later. And a client that paused after reading its clock seemed to have listed first, so
+a listing is now later only if it began after the other run's start. That relies on the clients' clocks, like the order of run ids.
+
 **Cost:** A run is also refused if its base was replaced by a run on unchanged rows, or if any file of events arrived between its
 listing and the other run's. Both need two concurrent runs, and training the date again resolves them.
 

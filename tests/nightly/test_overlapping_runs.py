@@ -1,6 +1,8 @@
 """Of two concurrent runs, the second is promoted exactly if it keeps the training of the first."""
 
 import asyncio
+import time
+from types import SimpleNamespace
 
 import pandas as pd
 import pytest
@@ -12,6 +14,7 @@ from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.retention import delete_expired_runs
 from scatterfit.nightly.verdicts import open_registry
 from scatterfit.service.connection import Connection
+from scatterfit.service.submission import preparation
 from tests.nightly.idle_nights import (
     IdlePlatform,
     commit_rows,
@@ -113,6 +116,30 @@ def test_later_night_is_promoted_if_a_rewrite_has_only_added_rows(
     asyncio.run(commit_rows(second))
     failures = asyncio.run(promote_run(second, compare_stored_metrics, 0.0)).failures
     assert ["rows that this run lacks" in text for text in failures] == [True] * (not is_promoted)
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_stale_run_is_refused_after_a_correction_of_weights(is_paused, monkeypatch):
+    """A paused client has read its clock before the stale run's listing."""
+    platform = IdlePlatform()
+    keys = RANGE | {"weight": "share"}
+
+    def write_day(day, divisor):
+        write_rows(f"logs/{day}", draw_times(day))
+        rows = pd.read_parquet(f"logs/{day}")
+        rows.assign(share=1 + rows.user % divisor).to_parquet(f"logs/{day}")
+
+    for day in range(5):
+        write_day(day, 2)
+    run_night(platform, 4, **keys)
+    start_time = time.time()
+    stale_run = submit_night(platform, 5, **keys)
+    write_day(4, 5)
+    if is_paused:
+        monkeypatch.setattr(preparation, "time", SimpleNamespace(time=lambda: start_time))
+    asyncio.run(finish_run(submit_night(platform, 5, **keys)))
+    with pytest.raises(AssertionError, match="rows that this run lacks"):
+        asyncio.run(finish_run(stale_run))
 
 
 def test_later_hour_with_more_rows_of_the_same_day_is_refused():

@@ -95,16 +95,18 @@ async def _is_ancestor(other: RunSpec, run: Run) -> bool:
 async def _has_all_rows(run: Run, other: Run) -> bool:
     """Return whether `run` itself has trained each head on the rows that `other` has added.
 
-    The base of `run` does not count: it has those rows only if `other` has corrected them.
+    The base of `run` does not count: it has those rows only if `other` has corrected them. Equal
+    counts show neither the weights nor the joined labels.
     """
     if not await asyncio.to_thread(_has_all_events, run.spec, other.spec):
-        return False  # The counts have no joined labels.
+        return False
     counts = await read_row_counts(other)
     own_counts = await read_row_counts(run)
     if (
         counts is not None
         and own_counts is not None
         and len(run.spec.job.data.label_names) == 1  # Only one head's rows are counted.
+        and (other.spec.job.data.weight is None or _is_listed_later(run.spec, other.spec))
         and all(own_counts.hours.get(hour) == count for hour, count in counts.hours.items())
     ):
         return True
@@ -119,7 +121,8 @@ def _has_all_events(spec: RunSpec, other: RunSpec) -> bool:
 
 
 def _is_listed_later(spec: RunSpec, other: RunSpec) -> bool:
-    return (spec.listing_time or 0) > (other.listing_time or 0)
+    """`listing_time` precedes a run's listing, and `submit_time` follows it."""
+    return (spec.listing_time or 0) > other.submit_time
 
 
 def _list_event_files(spec: RunSpec) -> set[tuple[str, str]]:

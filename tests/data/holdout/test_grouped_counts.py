@@ -38,3 +38,13 @@ def test_auc_of_the_holdout_is_that_of_new_impressions(day_count, row_id):
     auc = roc_auc_score(new_rows.label, scatterfit.load_model("model").predict(new_rows))
     assert auc > 0.62
     assert result.metrics.auc == pytest.approx(auc, abs=0.04)
+
+
+def test_days_with_both_classes_of_every_group_are_not_split():
+    rows = generate_impressions(1_000_000, 1, 1)
+    day = rows.groupby(["ad", "site", "label"], as_index=False).sum()
+    data = {"train": pd.concat([day] * 20), "categorical": ["ad", "site"], "holdout_fraction": 0.1}
+    result = scatterfit.train_reference(
+        {"data": data | {"weight": "count", "weight_kind": "count"}}
+    )
+    assert result.metrics.auc > 0.62

@@ -52,8 +52,8 @@ def choose_holdout_key(
 ) -> HoldoutKey:
     """Return the key of the warm start's `base` if its fields remain, or else one for `batches`.
 
-    `row_count` is that of the whole input, if it is larger than that sample. With `has_counts`, a
-    few rows with equal features are the classes of one group, which must stay on one side.
+    `row_count` is that of the whole input, if it is larger than that sample. With `has_counts`,
+    rows with equal features include the classes of one group, which must stay on one side.
     """
     sample = concatenate_batches(batches)
     key = base.holdout_key if base else None
@@ -63,9 +63,9 @@ def choose_holdout_key(
         fingerprints = compute_key_fingerprints(sample, features, key)
     else:
         key = _create_key(features)
-        fingerprints = compute_key_fingerprints(sample, features, key)
-        if has_counts and len(fingerprints) < MAX_ROW_COPY_COUNT * len(np.unique(fingerprints)):
+        if has_counts:
             return key
+        fingerprints = compute_key_fingerprints(sample, features, key)
         has_context = has_independent_repeats(fingerprints, sample.labels, row_count)
         key = structs.replace(key, has_context=has_context)
     copy_count = 1 if row_count > sample.row_count else _choose_copy_count(sample, fingerprints)
