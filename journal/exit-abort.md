@@ -22,6 +22,6 @@ The handler needs no knowledge of obstore, and also covers a credential refresh 
 
 A wrong guess was that cancelled requests need a second mechanism, because their Rust tasks end after the event loop has closed. The measurement shows no abort and no message from them.
 
-A tester once saw "Event loop is closed" printed by `iterate_versions`, which closes one event loop for each step. The likely cause is a
+A model once saw "Event loop is closed" printed by `iterate_versions`, which closes one event loop for each step. The likely cause is a
 cancelled hedge whose result is delivered just as its loop closes, which loses nothing. It did not recur in 7,832 loops that each ended
 with a cancelled request (measured), so nothing was changed.

@@ -34,7 +34,7 @@ first round after a restart. At first the longer watch also delayed the restart'
 of a frozen fleet (`test_frozen_detached_fleet_is_restarted_once`).
 
 A kill later than that still has no observer. Growing after any second restart without output would be a guess, and comes after
-the stall timeout.
+the stall timeout. The longest task of `test_detached_fleet_that_is_killed_late_in_its_task_gets_more_memory` is expected to fail.
 
 ## Tests
 

@@ -60,4 +60,4 @@ that of the earlier `stalled`, and a new rule requires a control record for each
   `excluded_row_count` but kept `OpenRows`, so its filtered count was negative, and it was taken for a trained round. It now drops both.
 - The outage test asserts the exact state for each timeout. The guides state the stall's delay and the wider limit on late rows.
 - [Row counts](chain-record.md#late-rows-and-copies) now reveal late rows after a rewrite, and the stall is [on time](bugs/second-bucket-outage-records-no-stall.md) again.
-- Still open: the error of `iterate_versions` beyond the last version.
+- `iterate_versions` now accepts the version after the last, and waits for the run's outcome.

@@ -7,8 +7,8 @@ and all schedules are gone.
 
 **Cause:** Only the registry and its models have a mirror.
 
-**Status:** open. A mirror of runs was not tried. One of schedules was [rejected](../lost-buckets.md), because it could
-restore a removed schedule.
+**Status:** open for runs, whose mirror was not tried. One of schedules was rejected at first, because it could
+restore a removed schedule, and [now has revisions](emptied-bucket-deletes-schedules.md).
 
 **Test:** `tests/nightly/test_lost_buckets.py::test_committed_version_of_a_run_is_readable_after_one_bucket_is_emptied`
-and `tests/nightly/test_lost_buckets.py::test_schedule_exists_after_the_first_bucket_is_emptied` are expected to fail.
+is expected to fail. `test_schedule_exists_after_the_first_bucket_is_emptied` in that file covers the schedules.

@@ -18,7 +18,10 @@ replaces BIGINT only where the syntax tree shows that 7 and 7.0 give the same re
 invented values was dropped too: a condition on another column can hide the difference.
 
 **Cost:** Inspection binds a few more queries for each empty column. A feature of an existing chain keeps its types while the column is
-empty, even if they are strings. Where the kind of number is unknown, a later value can still be refused until a run has sampled one:
+empty, even if they are strings.
+
+**Still open:** Where the kind of number is unknown, a later value can still be refused until a run has sampled one:
 9.5 in a categorical `coalesce(x, 0)`, or a stored integer above 2^53 in `x > 0`.
 
-**Test:** `tests/data/expressions/test_empty_columns.py`.
+**Test:** `tests/data/expressions/test_empty_columns.py`, in which `test_empty_column_beside_an_integer_accepts_a_later_fraction` is
+expected to fail.

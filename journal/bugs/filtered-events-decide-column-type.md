@@ -15,6 +15,7 @@ that column again from only those.
 **Cost:** Such a batch is decoded and filtered twice. An expression's input with lists only in dropped rows is no longer a list, so `predict`, which
 has no filter, refuses those rows. A plain feature was treated so at first, which refused the training log in `predict`. It is a list again if its sample has any.
 
-**Limit:** The input of an expression is treated so only in a batch that has both arrays and single values under its key. A sampled file with only
+**Still open:** The input of an expression is treated so only in a batch that has both arrays and single values under its key. A sampled file with only
 dropped lists still makes it a list, so leave that file out. Treating every batch with arrays so would
 change the inference of ordinary jobs with lists, and was not tried.
+`test_file_of_dropped_events_may_have_lists_under_the_input_of_an_expression` is expected to fail.

@@ -29,3 +29,5 @@ Three further rules were considered for the fill value, and none was implemented
 | Accept a batch whose flat column also has values beside objects | A batch with only null objects is refused, so the outcome depends on the division into tasks. A single row cannot be scored |
 | Accept a list of words such as `unknown` | It misses `0` and `-1`, and guesses a meaning |
 | Accept one distinct value in all training rows, and record it for scoring | It needs a further profile member, a refusal after training for a second value, and still refuses with earlier exports |
+
+`test_flat_copy_may_have_a_fill_value_beside_a_null_object` is expected to fail.

@@ -18,4 +18,4 @@ knows, and `schedule.wait_for` reads its marker. The gate refuses a night below 
 
 **Test:** `tests/service/scheduling/test_layouts.py::test_nightly_schedule_waits_exactly_for_a_missing_partition`
 
-In that file, `test_partition_that_is_still_written_is_awaited` is expected to fail.
+In that file, `test_partition_that_is_still_written_is_awaited` and `test_missing_file_with_an_undated_path_is_awaited` are expected to fail.

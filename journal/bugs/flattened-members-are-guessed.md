@@ -20,3 +20,4 @@ read is a member in rows to score, and none is in training.
 **Still open:** An expression such as `page IS NULL` on JSON objects names no key. Training reads flattened rows as
 null, and scoring refuses an unread column such as `page.id`. Refusing in training would reject ordinary logs. The keys
 of all objects would decide, but are recorded only for the parents of nested names.
+`test_keys_of_a_whole_json_object_tell_its_flattened_members` is expected to fail.

@@ -16,6 +16,7 @@ compute a trained feature as serving does, because its job can no longer declare
 **Cost:** A job that orders such strings on purpose, such as `list_sort` of quoted ids, must declare the type. Each such ordering takes
 about six queries per batch, or one per operand if all values have one width. That was not measured.
 
-**Limit:** An ordering inside a lambda is not checked, and neither is one of a computed string, such as `left(x, 2)` or `x->>'bid'`.
+**Still open:** An ordering inside a lambda is not checked, and neither is one of a computed string, such as `left(x, 2)` or `x->>'bid'`.
 
-**Test:** `tests/data/expressions/test_orderings.py`.
+**Test:** `tests/data/expressions/test_orderings.py`, in which `test_ordering_of_computed_strings_or_in_a_lambda_is_refused` is expected
+to fail.

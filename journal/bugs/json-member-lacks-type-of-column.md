@@ -17,4 +17,5 @@ was rejected, because an invalid time in one would then fail the run.
 **Cost:** Inference parses the sampled objects in Python, and an ordering of string members is evaluated twice more. Neither was measured. A named
 member with times in the sample refuses a later value that is no time. A chain keeps the types of its features, unless a member had only nulls.
 
-**Limit:** With a word such as `-` among the numbers, an ordering inside a lambda or after a function that computes a string is not checked.
+**Still open:** With a word such as `-` among the numbers, an ordering inside a lambda or after a function that computes a string is
+[not checked](greatest-orders-numbers-as-text.md).

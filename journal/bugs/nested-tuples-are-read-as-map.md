@@ -16,3 +16,4 @@ Deciding by the type of the keys was rejected as a guess. A column of lists of l
 
 **Still open:** A JSON path into a nested map of pandas is null if the column also had arrays of arrays, is a list of
 objects, or belongs to an earlier export. Refusing such pairs would reject the tuples that were right before.
+`test_pairs_are_a_map_beside_a_member_with_arrays` is expected to fail.

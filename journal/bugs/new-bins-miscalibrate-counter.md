@@ -23,8 +23,8 @@ Two chains of 12 nights with 3,000 rows each and the next day as the holdout, wi
 | Divide every night | 5 of 22 | 0.70 to 1.28 |
 | **Divide when the range recurs** | 0 of 22 | 0.87 to 1.16 |
 
-**Test:** `test_counter_gets_further_bins_only_once_its_range_recurs` and
-`test_moved_field_is_a_clock_only_if_its_holdout_moves_on` in `tests/data/sampling/test_bin_choice.py`.
+**Test:** `test_counter_gets_further_bins_only_once_its_range_recurs` in
+`tests/data/sampling/test_bin_choice.py`.
 
 That left a price that moves in consecutive nights. Its rows can equal those of a counter in shuffled logs
 whose click rate follows the time of day. The price needs bins if tomorrow's values stay in the range, and the counter

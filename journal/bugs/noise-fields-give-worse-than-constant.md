@@ -66,4 +66,4 @@ Criteo, iPinYou, Frappe and MovieLens-1M keep their digests with `fm` and `deepf
 where the linear rate is at most halved. It is also open for several epochs.
 
 **Test:** `test_noise_fields_do_not_give_a_model_worse_than_a_constant` and the tests after it in `tests/models/test_default_quality.py`, of which
-those of a warm start and of several epochs are expected to fail, and `tests/models/families/pytorch/test_many_fields.py`.
+those of a warm start, of 900 rows and of several epochs are expected to fail, and `tests/models/families/pytorch/test_many_fields.py`.

@@ -6,9 +6,10 @@
 
 **Cause:** A null parent made the member missing, but a table cannot tell null from absence.
 
-**Fix:** Undone. Giving the value to every row of a struct type without the field made a null parent
+**Status:** open. The fix was undone. Giving the value to every row of a struct type without the field made a null parent
 [depend on the format](null-parent-depends-on-format.md). Giving it to every null parent was
 [tried and undone](../rows-from-objects.md) too. The table has a null where the record had no key, as for a flat column.
 
 **Test:** `test_typed_file_without_a_field_has_the_predictions_of_its_rows` in
 `tests/service/serving/test_request_invariance.py`.
+`test_table_of_records_keeps_the_serving_value_of_an_absent_parent` is expected to fail.

@@ -15,3 +15,4 @@ string type, instead of an option of pandas.
 
 **Test:** `test_row_with_a_missing_value_is_scored_alone` and `test_arrow_column_of_the_null_type_has_two_meanings` in
 `tests/data/features/test_frame_spellings.py`.
+One case of the first is expected to fail.

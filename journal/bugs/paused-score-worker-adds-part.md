@@ -30,7 +30,7 @@ enter a complete output. Before that, its writer deletes it, or else the next ru
 That projects to about 4% of a scoring run's bill. The role needs `s3:AbortMultipartUpload`. A client that may not list or abort uploads
 proceeds with a note, and has only the first fix, as has a store without `RevocableWriter`. A cancelled run can leave incomplete uploads.
 
-A tester measured 13% to 20% more on one small run.
+A model measured 13% to 20% more on one small run.
 
 **Still open:** After a restart, MinIO omits the earlier uploads from the listing of a bucket, and lists them only by their whole key, which
 has the id of the earlier run. So a completion that is delayed across a cancellation, that restart and the next run still arrives.

@@ -13,3 +13,4 @@ interval on its first day, and on every later one. A job with a range trains tho
 refused run could be the baseline, but the verdict would depend on `keep_count`, and a fault at the same hour of two days would pass.
 
 **Test:** `test_quiet_interval_of_dated_paths_passes_on_its_second_day` in `tests/nightly/test_input_shapes.py`.
+Its case without a manual promotion is expected to fail.

@@ -17,3 +17,4 @@ a candidate's id. Nor would the value, since a referrer is one of the sites. Eit
 
 **Test:** `test_renamed_key_is_refused_although_training_had_nulls` in
 `tests/service/serving/test_request_invariance.py`.
+It is expected to fail for such a key.

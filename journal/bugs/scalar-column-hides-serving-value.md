@@ -22,3 +22,4 @@ even if other rows have the key. `evaluate` keeps it missing in a file that has 
 
 **Still open:** Exports before feature version 6 record no parents. There, a null `page` hides the serving value
 unless the model reads `page` as a value, or the feature had no missing values. Such an export is the same for a struct and for a flat column of Parquet.
+One case of `test_scalar_is_no_parent_in_feature_version_5` is expected to fail.

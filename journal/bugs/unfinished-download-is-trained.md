@@ -15,3 +15,4 @@ read. Such a download, about 15% of them, cannot be told from a name that ends i
 and left out complete files.
 
 **Test:** `test_unfinished_downloads_are_skipped` in `tests/data/sources/test_listing.py`.
+Its case of a suffix with one letter case is expected to fail.

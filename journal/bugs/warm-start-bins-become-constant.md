@@ -11,4 +11,4 @@ the old weights would get another meaning. Lower boundaries get negative indices
 Instants are exempt, and a field stops at 512 boundaries, since hashing takes time for each.
 
 **Test:**
-`tests/data/sampling/test_bin_choice.py::test_chain_adds_bins_for_a_new_range_and_keeps_the_hashes_of_the_old_one`.
+`tests/data/sampling/test_bin_choice.py::test_chain_adds_bins_for_a_new_range_and_keeps_the_hashes_of_the_old_ones`.

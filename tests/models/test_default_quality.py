@@ -132,6 +132,15 @@ def generate_weak_signal(row_count, field_count, deviation):
                 strict=True, raises=AssertionError, reason="several epochs get no reduction"
             ),
         ),
+        pytest.param(
+            "fm",
+            900,
+            100,
+            {},
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="under 1,000 rows have no trials"
+            ),
+        ),
         ("fm", 50_000, 500, {}),
     ],
     ids=str,

@@ -82,6 +82,14 @@ def test_only_a_run_with_a_changed_reader_is_refused(file_format, keys, is_chang
         asyncio.run(resume_run(RecordingLauncher(), run))
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="the spec has no values")
+def test_run_resumes_if_the_changed_reader_gives_the_same_values(monkeypatch):
+    """No `query` has spaces, so the correction does not affect these rows."""
+    run = submit_earlier_run("csv", {"filter": "length(query) > 2"}, monkeypatch)
+    asyncio.run(cancel_run(RecordingLauncher(), run))
+    assert asyncio.run(resume_run(RecordingLauncher(), run)).state == "running"
+
+
 def test_refusal_names_a_warm_start_that_works_between_checkpoints(tmp_path, monkeypatch):
     monkeypatch.setattr("scatterfit.protocol.changed_readers._has_changed_reader", lambda _: True)
     run_id = EXPECTED["unfinished_run"]

@@ -168,3 +168,13 @@ def test_warm_start_keeps_the_types_of_a_feature_whose_column_is_still_empty(bas
     types = {"data.derived.y": dict.fromkeys(declared, InputType(base_type, is_text=True))}
     base = replace(base, features=replace(base.features, expression_types=types))
     assert inspect_lines(lines, base, derived=derived)[1] == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=scatterfit.InvalidInputError, reason="no sampled value has a fraction"
+)
+def test_empty_column_beside_an_integer_accepts_a_later_fraction():
+    write_table(generate_table(0)[:ROW_COUNT], "logs/0.csv")
+    job = create_job("logs", ["x"], derived={"x": "coalesce(deal, 0)"})
+    scatterfit.train_reference(job, "model")
+    assert len(scatterfit.load_model("model").predict([{"id": 1, "deal": 9.5}])) == 1

@@ -110,3 +110,12 @@ def test_trained_feature_keeps_its_order_in_the_gate_and_in_evaluation():
     evaluated = replace(incumbent, features=replace(incumbent.features, accepts_any_format=True))
     for config in (combine_configs(candidate, incumbent), evaluated):
         assert read_text(text, config) == read_text(text, candidate)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the operands are not traced")
+@pytest.mark.parametrize(
+    "condition", ["left(x, 2) > left(y, 2)", "len(list_filter(pair, lambda item: item > y)) > 0"]
+)
+def test_ordering_of_computed_strings_or_in_a_lambda_is_refused(condition):
+    with pytest.raises(InvalidInputError, match=REFUSAL):
+        count_kept_rows(generate_records(["9", "10"]), condition)

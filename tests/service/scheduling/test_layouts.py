@@ -503,6 +503,15 @@ def test_partition_that_is_still_written_is_awaited():
     assert is_waiting(scheduled, get_date(2))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="undated paths have no partitions")
+def test_missing_file_with_an_undated_path_is_awaited():
+    scheduled = ScheduledJob(time="ts", **RANGES)
+    for day, name in enumerate("ab"):
+        write_rows(f"logs/{name}/part", draw_times(day, 100))
+    scheduled.train_date(get_date(2))
+    assert is_waiting(scheduled, get_date(3))
+
+
 def test_schedule_waits_exactly_for_a_missing_partition_or_marker_in_minio(tmp_path):
     with start_minio(tmp_path / "minio", ["logs"]) as (config, credentials):
         s3 = create_s3_client(config.endpoint, credentials)
