@@ -3,15 +3,23 @@
 Each expression is a filter whose rows plain Python counts.
 """
 
+import asyncio
 import json
 import random
 from datetime import UTC, datetime, timedelta, timezone
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 import scatterfit
+from scatterfit.config.features import InputType
+from scatterfit.data.expressions.evaluation import Evaluator
+from scatterfit.data.schema import list_job_steps
 from scatterfit.errors import InvalidInputError
+from scatterfit.service.submission.inputs import inspect_inputs
+from tests.data.expressions.test_format_independence import create_job
 
 ROW_COUNT = 300
 RANDOM = random.Random(0)
@@ -72,13 +80,14 @@ def test_number_among_the_strings_of_a_member_adds_no_quotes(condition):
         ("items[1].at < time", 150),
         ("item['at'] < '2026-03-01 02:30:00'", 150),
         ("item['at'] LIKE '%+09:00'", 100),
+        ("item['day'] LIKE '2026-%' AND item['at'] < time", 150),
     ],
 )
 def test_times_in_an_object_compare_as_instants(condition, expected):
     start = datetime(2026, 3, 1, tzinfo=UTC)
     zones = [UTC, timezone(timedelta(hours=9)), timezone(timedelta(hours=-5))]
     times = [(start + timedelta(minutes=i)).astimezone(zones[i % 3]) for i in range(ROW_COUNT)]
-    objects = [{"at": time.isoformat()} for time in times]
+    objects = [{"at": time.isoformat(), "day": "2026-03-01"} for time in times]
     assert count_selected_rows(objects, condition, time="2026-03-01T02:30:00Z") == expected
 
 
@@ -114,3 +123,91 @@ def test_expression_may_read_many_objects_and_columns(object_count):
     data = {"train": "many.jsonl", "categorical": ["ad"], "filter": condition}
     expected = sum(i % 5 > 1 and i % 3 > 0 and i % 4 > 0 for i in range(200))
     assert scatterfit.train_reference({"data": data}).row_count == expected
+
+
+def test_words_of_a_member_may_be_sorted_beside_a_few_numbers():
+    objects = [{"tags": ["3d", "80", "9", *(f"topic_{i}" for i in range(5))]}] * ROW_COUNT
+    assert count_selected_rows(objects, "list_sort(item['tags'])[1] = '3d'") == ROW_COUNT
+
+
+def write_items(file_name, items):
+    """Row i has i % 3 valid elements before its own, so elements and rows have other indices."""
+    records = [
+        {"label": index % 7 % 2, "id": index, "born": "2026-03-01", "item": item}
+        | {"items": [items[0]] * (index % 3) + [item]}
+        for index, item in enumerate(items)
+    ]
+    Path(file_name).write_text("".join(json.dumps(record) + "\n" for record in records))
+
+
+def inspect_feature(expression, items, base=None, **data):
+    write_items("rows.jsonl", items)
+    derived = {"feature": expression}
+    job = create_job("rows.jsonl", derived, derived=derived, **data)
+    return asyncio.run(inspect_inputs(job, None, base)).train.config
+
+
+def evaluate_feature(config, items):
+    """Return the values of the feature, and the indices of the malformed rows."""
+    texts = [json.dumps(item) for item in items]
+    arrays = {
+        "born": pa.array(["2026-03-01"] * len(items)),
+        "item": pa.array(texts, pa.large_string()),
+        "items": pa.array(
+            [texts[:1] * (index % 3) + [text] for index, text in enumerate(texts)],
+            pa.list_(pa.large_string()),
+        ),
+    }
+    steps = list_job_steps(config, has_label=True)
+    origins = dict.fromkeys(arrays, "json")
+    evaluator = Evaluator(steps, config.features, "", origins, (), skips_malformed_rows=True)
+    (rows,) = evaluator.evaluate_rows(arrays, range(len(items)))
+    for failure in rows.failures:
+        assert all("0000-00-00" in failure.describe(rank) for rank in range(len(failure.rows)))
+    return rows.arrays["feature"].to_pylist(), [i for f in rows.failures for i in f.rows.tolist()]
+
+
+@pytest.mark.parametrize(
+    ("expression", "values", "malformed_rows"),
+    [
+        ("year(TRY_CAST(item['born'] AS DATE))", [1980, None, 1980, 1980, None], []),
+        ("year(TRY_CAST(nullif(items[-1].born, '') AS DATE))", [1980, None, 1980, 1980, None], []),
+        ("[year(TRY(x.born::DATE)) for x in items][-1]", [1980, None, 1980, 1980, None], []),
+        ("items[-1].id + day(born::DATE)", [8] * 5, []),
+        ("item['id'] + year(items[-1].born)", [1987] * 3, [1, 4]),
+        ("year(item['born'])", [1980] * 3, [1, 4]),
+    ],
+)
+def test_invalid_member_affects_only_a_row_that_needs_its_type(expression, values, malformed_rows):
+    valid, invalid = ({"id": 7, "born": text} for text in ("1980-01-02", "0000-00-00"))
+    config = inspect_feature(expression, [valid] * 50, filter="born::DATE > '2026-01-01'")
+    items = [valid, invalid, valid, valid, invalid]
+    assert evaluate_feature(config, items) == (values, malformed_rows)
+
+
+def test_member_of_a_derived_struct_has_the_type_of_a_column():
+    items = [{"id": 1, "at": f"2026-03-01T05:00:00+0{i % 2 * 9}:00"} for i in range(100)]
+    write_items("rows.jsonl", items)
+    derived = {"newest": "[x for x in items if x.id > 0][-1]"}
+    data = {"train": "rows.jsonl", "categorical": ["id"], "derived": derived}
+    data["filter"] = "(newest).at < '2026-03-01T01:00:00Z' OR id < 2"
+    assert scatterfit.train_reference({"data": data}).row_count == 51
+
+
+@pytest.mark.parametrize("other_size", [1, "large"])
+@pytest.mark.parametrize("coupon", [None, 5])
+@pytest.mark.parametrize(
+    ("member", "expected"),
+    [("sku", '"A-1"'), ("day", "2026-03-01")],
+)
+def test_warm_start_keeps_the_member_types_of_the_base(member, expected, coupon, other_size):
+    """The base has the types of release 785eb06d. `other_size` may contradict one of them."""
+    item = {"sku": "A-1", "day": "2026-03-01", "size": 1, "coupon": None}
+    expression = f"items[-1].{member}"
+    base = inspect_feature(expression, [item, item | {"sku": 7}] * 25)
+    name = 'STRUCT(sku JSON, "day" VARCHAR, size BIGINT, coupon VARCHAR)[]'
+    types = {key: {"items": InputType(name)} for key in base.features.expression_types}
+    base = replace(base, features=replace(base.features, expression_types=types))
+    items = [item, item | {"sku": 7, "coupon": coupon, "size": other_size}] * 25
+    config = inspect_feature(expression, items, base)
+    assert evaluate_feature(config, [item]) == ([expected], [])

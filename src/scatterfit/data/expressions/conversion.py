@@ -67,6 +67,13 @@ class InvalidValuesError(ColumnTypeError):
         value = self._strings.filter(self.is_invalid)[index].as_py()
         return f"{value!r:.60} is not {self._expected}"
 
+    def group_by_list(self, offsets: NDArray[np.int64]) -> "InvalidValuesError":
+        """Return the error of the lists with `offsets` whose elements have raised this one."""
+        indices = np.flatnonzero(self.is_invalid)
+        starts = np.searchsorted(indices, offsets)
+        strings = self._strings.take(indices[np.minimum(starts[:-1], len(indices) - 1)])
+        return InvalidValuesError(strings, np.diff(starts) > 0, self._expected)
+
 
 def resolve_column_type(column_type: str) -> InputType:
     """Return the SQL type of a `ColumnType`."""
@@ -185,7 +192,7 @@ class _Converter:
                 array = array.cast(pa.list_(array.type.field(0)))
             _check_type(array, is_list_type(array.type))
             offsets, elements = flatten_lists(array)
-            values = self._convert_child(elements, children["child"])
+            values = self._convert_elements(elements, children["child"], offsets)
             return pa.LargeListArray.from_arrays(offsets, values, mask=mask)
         if array.type == pa.large_string():  # An object of JSON lines.
             if not self._is_exact:
@@ -197,7 +204,7 @@ class _Converter:
                 return run_query(
                     f"if(c0, MAP {{}}::{target}, NULL)", [TypedArray(array.is_valid())], len(array)
                 ).array
-            keys, values = map(self._convert_child, entries, children.values())
+            keys, values = map(self._convert_elements, entries, children.values(), [offsets] * 2)
             return pa.MapArray.from_arrays(offsets.astype(np.int32), keys, values, mask=mask)
         if is_map_type(array.type):  # As in JSON, the letter case of a key matters.
             fields = [look_up_key(array, name) for name in children]
@@ -208,6 +215,14 @@ class _Converter:
             fields = [stored.get(name.casefold(), pa.nulls(len(array))) for name in children]
         converted = list(map(self._convert_child, fields, children.values()))
         return pa.StructArray.from_arrays(converted, list(children), mask=mask)
+
+    def _convert_elements(
+        self, array: pa.Array, target: DuckDBPyType, offsets: NDArray[np.int64]
+    ) -> pa.Array:
+        try:
+            return self._convert_child(array, target)
+        except InvalidValuesError as error:
+            raise error.group_by_list(offsets) from None
 
     def _convert_child(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
         """DuckDB 2.0 computes `list_has_any` and others wrongly on a nested dictionary."""

@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 
 from scatterfit.config.features import InputType
 from scatterfit.config.sql.analysis import mentions_name
+from scatterfit.config.sql.members import MemberRead
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map
@@ -83,6 +84,11 @@ def detect_implied_type(samples: Sequence[pa.Array]) -> str:
     return ""
 
 
+def has_implied_numbers(samples: Sequence[pa.Array]) -> bool:
+    """A placeholder such as `-` may be in most rows, so the distinct strings count too."""
+    return "DOUBLE" in map(detect_implied_type, (samples, [texts.unique() for texts in samples]))
+
+
 def flatten_strings(array: pa.Array) -> pa.Array | None:
     """Return the strings of a column of strings, or of lists of them."""
     while is_list_type(array.type):
@@ -112,29 +118,46 @@ def detect_structure(arrays: Sequence[pa.Array]) -> str:
     return structure if structure.startswith("{") else ""
 
 
-def list_structures(structure: str, strings: Sequence[pa.Array], sql: str) -> list[str]:
-    """Return the variants to try of the `structure` of the JSON objects `strings`.
+def list_structures(
+    structure: str, strings: Sequence[pa.Array], sql: str, reads: Sequence[MemberRead]
+) -> tuple[list[str], bool]:
+    """Return the variants to try of the `structure` of the JSON objects `strings`, and whether the
+    strings of a selected member may be numbers.
 
-    In the first, each member that `sql` names has the type that its values would have as a
-    column. The second keeps the other members as JSON, because a struct cannot hold all objects.
+    In the first, each member that `reads` select without a cast has the type that its values would
+    have as a column. The second keeps the members that `sql` does not name as JSON, because a
+    struct cannot hold all objects.
     The other two have DuckDB's types, such as strings for times.
     """
 
-    def detect_members(kind: Any, values: list[Any]) -> Any:
+    numeric_paths = []
+
+    def detect_members(kind: Any, values: list[Any], path: tuple[str, ...]) -> Any:
         if isinstance(kind, dict):
             objects = [value for value in values if isinstance(value, dict)]
             return kind | {
-                key: detect_members(kind[key], [item.get(key) for item in objects])
+                key: detect_members(
+                    kind[key], [o.get(key) for o in objects], (*path, key.casefold())
+                )
                 for key in kind
                 if mentions_name(sql, key)
             }
         if isinstance(kind, list):
             items = [item for value in values if isinstance(value, list) for item in value]
-            return [detect_members(element, items) for element in kind]
+            return [detect_members(element, items, path) for element in kind]
         is_nested = any(isinstance(value, dict | list) for value in values)
-        if is_nested or kind not in ("JSON", "UBIGINT", "VARCHAR"):
+        uses = {
+            read.use
+            for read in reads
+            if read.path == (path[-len(read.path) :] if read.column_index is None else path)
+        }
+        if is_nested or not uses or kind not in ("JSON", "UBIGINT", "VARCHAR"):
             return kind
+        if "value" not in uses and kind != "UBIGINT":  # An integer only gets a wider type.
+            return "VARCHAR" if "string" in uses else kind
         texts = pa.array([str(value) for value in values if value is not None], pa.string())
+        if has_implied_numbers([decode_strings(texts)]):
+            numeric_paths.append(path)
         return _detect_text_type(texts, kind == "VARCHAR").replace(NULL_TYPE, "VARCHAR")
 
     def skip_members(kind: Any) -> Any:
@@ -151,9 +174,9 @@ def list_structures(structure: str, strings: Sequence[pa.Array], sql: str) -> li
     decoder = json.JSONDecoder(parse_int=str, parse_float=str, parse_constant=str)
     with suppress(ValueError, RecursionError):  # DuckDB accepts more than standard JSON.
         texts = pa.chunked_array(strings, pa.large_string()).drop_null().unique().to_pylist()
-        detected = detect_members(sampled, list(map(decoder.decode, texts)))
+        detected = detect_members(sampled, list(map(decoder.decode, texts)), ())
     variants = (detected, skip_members(detected), sampled, skip_members(sampled))
-    return list(dict.fromkeys(map(json.dumps, variants)))
+    return list(dict.fromkeys(map(json.dumps, variants))), bool(numeric_paths)
 
 
 def has_new_members(sampled: str, detected: str, counts_absent: bool) -> bool:

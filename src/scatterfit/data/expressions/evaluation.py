@@ -253,6 +253,7 @@ class _Slice:
         self.arrays = dict(arrays)
         self._origins = evaluator.origins
         self._skips_rows = evaluator.skips_malformed_rows
+        self._is_provisional = evaluator.features.is_provisional
         self._is_exact = evaluator.features.version >= 4
         self.derived: dict[str, TypedArray] = {}
         self.row_indices = np.arange(rows.start, rows.stop + 1)
@@ -319,7 +320,12 @@ class _Slice:
                 is_nested = input_type.name.endswith("]") or input_type.name.startswith(
                     _OBJECT_TYPES
                 )
-                if is_nested or not (self._skips_rows and isinstance(error, InvalidValuesError)):
+                # Inspection revises the type of a member that has an invalid value.
+                is_row_error = input_type.name.startswith("STRUCT") and not self._is_provisional
+                is_row_error |= not is_nested
+                if not (
+                    is_row_error and self._skips_rows and isinstance(error, InvalidValuesError)
+                ):
                     raise ColumnTypeError(f"cannot convert column {name!r}: {error}") from None
                 self._remove_malformed_rows(name, error)
                 return self._convert_input(name, types, needs_time_zone)

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, InputType
 from scatterfit.config.sql.analysis import list_comparisons
+from scatterfit.config.sql.members import MemberRead
 from scatterfit.config.sql.orderings import list_orderings
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.config.sql.syntax import rewrite_for_version_2
@@ -38,6 +39,7 @@ from scatterfit.data.expressions.detection import (
     detect_structure,
     detect_type,
     flatten_strings,
+    has_implied_numbers,
     list_structures,
 )
 from scatterfit.data.expressions.empty_columns import (
@@ -46,6 +48,7 @@ from scatterfit.data.expressions.empty_columns import (
     rank_empty_types,
 )
 from scatterfit.data.expressions.evaluation import EvaluatedRows, Evaluator
+from scatterfit.data.expressions.member_types import inherit_members, trace_member_reads
 from scatterfit.data.expressions.queries import run_query, unify_types
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.schema import list_job_steps
@@ -110,7 +113,8 @@ def infer_types(
     expressions succeed on them if there are any such types."""
     steps = list_job_steps(config, has_label=True)
     column_types: dict[str, str] = {}
-    candidates = {}
+    candidates: dict[str, list[InputType]] = {}
+    step_candidates = {}
     sql = " ".join(step.expression.sql for step in steps)
     structures = _detect_structures(failures)
     for name in list_input_names(steps):
@@ -122,15 +126,22 @@ def infer_types(
                 replace(declared, name=declared.name.replace("TIMESTAMP", _INSTANT))
             ]
         else:
-            candidates[name] = _list_candidates(
-                column_types[name], samples, structures.get(name, ""), sql
-            )
+            structure = structures.get(name, "")
+            for step in (step for step in steps if name in step.direct_input_names):
+                if structure or name not in candidates:
+                    reads = list(trace_member_reads(step, name, steps))
+                    candidates[name] = _list_candidates(
+                        column_types[name], samples, structure, sql, reads
+                    )
+                step_candidates[step.key, name] = candidates[name]
     features = replace(features, column_types=column_types, expression_types={})
     empty_names = {n for n, kind in column_types.items() if kind.rstrip("[]") == NULL_TYPE}
     empty_names -= config.column_types.keys()
     for count, step in enumerate(steps, 1):
         options = {
-            name: _rank_string_type(candidates[name], name, step, failures)
+            name: _rank_string_type(
+                step_candidates.get((step.key, name), candidates[name]), name, step, failures
+            )
             for name in step.direct_input_names
         }
         if empty_names.intersection(options):
@@ -140,6 +151,8 @@ def infer_types(
             options |= rank_empty_types(step, options, empty_names, derived_types, float_names)
         if base and _has_one_reading(step, base):
             options = {k: [replace(t, implied_name="") for t in v] for k, v in options.items()}
+        if base and step in list_job_steps(base, has_label=False):
+            options = {k: _keep_string_members(v, k, step, base) for k, v in options.items()}
         inherited = _inherit_types(step, options, empty_names, config, base)
         trials = [
             replace(features, expression_types=features.expression_types | {step.key: types})
@@ -281,6 +294,23 @@ def _has_one_reading(step: Step, base: DataConfig) -> bool:
     return is_feature and not any(input_type.implied_name for input_type in types)
 
 
+def _keep_string_members(
+    candidates: list[InputType], name: str, step: Step, base: DataConfig
+) -> list[InputType]:
+    """Return the `candidates` of the JSON objects `name` with the string members of `base`."""
+    features = get_features(base)
+    base_name = features.get_input_types(step.key, step.input_names)[name].name
+    if not base_name.startswith("STRUCT") or not candidates[0].name.startswith("VARCHAR"):
+        return candidates
+    structure = features.object_structures.get(name, "")
+    return [
+        replace(other, name=inherit_members(base_name, other.name, structure, keeps_all=False))
+        if other.name.startswith("STRUCT")
+        else other
+        for other in candidates
+    ]
+
+
 def _inherit_types(
     step: Step,
     options: Mapping[str, list[InputType]],
@@ -297,7 +327,7 @@ def _inherit_types(
         return {}
     types = {}
     for name, candidates in options.items():
-        sampled = features.column_types[name] + features.object_structures.get(name, "")
+        sampled = features.column_types[name]
         is_open = name in config.column_types or (NULL_TYPE in sampled and name not in empty_names)
         # The width of a number changes no value, and rows outside the sample may need it.
         type_names = candidates[0].name, base_types[name].name
@@ -305,6 +335,12 @@ def _inherit_types(
             is_open |= unify_types(*type_names) != base_types[name].name
         matches = (other for other in candidates if is_open or other.name == base_types[name].name)
         types[name] = next(matches, base_types[name])
+        structure = features.object_structures.get(name, "")
+        struct = next((other for other in candidates if other.name.startswith("STRUCT")), None)
+        if struct and NULL_TYPE in structure and base_types[name].name.startswith("STRUCT"):
+            merged = inherit_members(base_types[name].name, struct.name, structure, keeps_all=True)
+            if merged != base_types[name].name:
+                types[name] = replace(struct, name=merged)
     return types
 
 
@@ -413,19 +449,26 @@ def _evaluate_sample(
 
 
 def _list_candidates(
-    type_name: str, samples: list[tuple[pa.Array, Origin]], structure: str, sql: str
+    type_name: str,
+    samples: list[tuple[pa.Array, Origin]],
+    structure: str,
+    sql: str,
+    reads: list[MemberRead],
 ) -> list[InputType]:
     """Return the types to try for a column whose samples have the type `type_name`."""
     origins = {origin for array, origin in samples if not pa.types.is_null(array.type)}
     arrays = [] if "BLOB" in type_name else [array for array, _ in samples]
     strings = [texts for array in arrays if (texts := flatten_strings(array)) is not None]
     names = [type_name.replace(NULL_TYPE, "VARCHAR")]
+    variants, has_numbers = (
+        list_structures(structure, strings, sql, reads) if structure else ([], False)
+    )
     if origins != {"declared"} or NULL_TYPE in type_name:
         suffix = "[]" * type_name.count("[]")
         names += [name + suffix for name in _ALTERNATIVE_TYPES]
         names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
         names += ["DOUBLE"] * (type_name == "VARCHAR")
-        for variant in list_structures(structure, strings, sql) if structure else ():
+        for variant in variants:
             names += [name + suffix for name in convert_structure(variant)]
     # Reading these strings as numbers changes them.
     pattern = r"^(\+\d+|0\d+|\d+\.\d*|-?\d{19,})$"
@@ -433,16 +476,14 @@ def _list_candidates(
     is_text = bool(origins) and origins <= TEXT_ORIGINS
     is_undeclared = origins != {"declared"} and type_name in ("VARCHAR", *_NUMBER_TYPES)
     implied_name = detect_implied_type(strings) if is_undeclared else ""
-    # A placeholder such as `-` may be in most rows.
     if not implied_name and origins != {"declared"} and type_name.rstrip("[]") == "VARCHAR":
-        is_numeric = detect_implied_type([texts.unique() for texts in strings]) == "DOUBLE"
-        implied_name = "DOUBLE" if is_numeric else ""
+        implied_name = "DOUBLE" if has_implied_numbers(strings) else ""
     return [
         InputType(
             name,
             is_text,
             is_verbatim and name.startswith("VARCHAR"),
-            "DOUBLE" if structure and name.startswith("STRUCT") else implied_name,
+            "DOUBLE" if has_numbers and name.startswith("STRUCT") else implied_name,
         )
         for name in dict.fromkeys(names)
     ]

@@ -1,0 +1,66 @@
+"""Finds the members of structs that a checked expression selects."""
+
+from collections.abc import Iterator
+from functools import lru_cache
+from typing import Literal, NamedTuple
+
+from scatterfit.config.sql.trees import Node, get_function_name, list_children, parse_tree
+
+MemberUse = Literal["value", "string", "cast"]
+"""Whether the expression needs the member's own type, a string, or accepts any type."""
+
+_EXTRACTING_OPERATIONS = (
+    *("ARRAY_EXTRACT", "ARRAY_SLICE", "STRUCT_EXTRACT", "array_extract", "list_element"),
+    *("list_extract", "struct_extract"),
+)
+_SELECTING_OPERATIONS = ("CASE_EXPR", "OPERATOR_COALESCE", "OPERATOR_TRY", "if", "nullif")
+_NULL_TESTS = ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL")
+_STRING_OPERATIONS = (
+    *("~~", "!~~", "~~*", "!~~*", "ends_with", "left", "lower", "ltrim", "regexp_extract"),
+    *("regexp_full_match", "regexp_matches", "regexp_replace", "replace", "right", "rtrim"),
+    *("split_part", "starts_with", "string_split", "strptime", "substr", "substring", "trim"),
+    *("try_strptime", "upper"),
+)
+_STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
+
+
+class MemberRead(NamedTuple):
+    """One selection of a member."""
+
+    column_index: int | None
+    """None if the struct is computed, or the parameter of a lambda."""
+    path: tuple[str, ...]
+    """The case-folded keys, without the indices of lists."""
+    use: MemberUse
+
+
+@lru_cache(maxsize=256)
+def list_member_reads(sql: str) -> list[MemberRead]:
+    """Return each selection of a member in `sql`."""
+    return [read for read in _iterate_reads(parse_tree(sql), (), "value") if read.path]
+
+
+def _iterate_reads(node: Node, path: tuple[str, ...], use: MemberUse) -> Iterator[MemberRead]:
+    name, children = get_function_name(node) or node["type"], list_children(node)
+    if node["class"] == "COLUMN_REF":
+        root, *keys = node["column_names"]
+        column_index = int(root[1:]) if root.startswith("c") else None
+        yield MemberRead(column_index, (*map(str.casefold, keys), *path), use)
+    elif name in _EXTRACTING_OPERATIONS:
+        literal = children[1].get("literal", {})
+        keys = [literal["text"].casefold()] if literal.get("kind") == "STRING" else []
+        yield from _iterate_reads(children.pop(0), (*keys, *path), use)
+    elif name in _SELECTING_OPERATIONS:
+        yield from (read for child in children for read in _iterate_reads(child, path, use))
+        return
+    else:
+        yield MemberRead(None, path, use)
+    for child in children:
+        yield from _iterate_reads(child, (), _get_operand_use(node, name))
+
+
+def _get_operand_use(node: Node, name: str) -> MemberUse:
+    type_name = node.get("type_expr", {}).get("type_name", "").lower()
+    if name in _STRING_OPERATIONS or type_name in _STRING_TYPE_NAMES:
+        return "string"
+    return "cast" if node["class"] == "CAST" or name in _NULL_TESTS else "value"
