@@ -134,12 +134,13 @@ def test_stale_run_is_refused_after_a_correction_of_weights(is_paused, monkeypat
     run_night(platform, 4, **keys)
     start_time = time.time()
     stale_run = submit_night(platform, 5, **keys)
+    asyncio.run(commit_rows(stale_run))
     write_day(4, 5)
     if is_paused:
         monkeypatch.setattr(preparation, "time", SimpleNamespace(time=lambda: start_time))
     asyncio.run(finish_run(submit_night(platform, 5, **keys)))
-    with pytest.raises(AssertionError, match="rows that this run lacks"):
-        asyncio.run(finish_run(stale_run))
+    (failure,) = asyncio.run(promote_run(stale_run, compare_stored_metrics, 0.0)).failures
+    assert "rows that this run lacks" in failure
 
 
 def test_later_hour_with_more_rows_of_the_same_day_is_refused():
