@@ -11,9 +11,12 @@ import pyarrow.parquet as pq
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 import scatterfit
+from scatterfit.config.faults import FaultRule
 from scatterfit.core.input_files import InputFile
+from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.errors import InvalidInputError, InvalidJobError, ScatterfitError
 from scatterfit.protocol.scoring import ScoringSpec, list_output
 from scatterfit.service.connection import Connection
@@ -21,6 +24,7 @@ from scatterfit.service.serving import score_planning
 from scatterfit.storage.interface import Location
 from tests import streams
 from tests.jobs import run_command, run_json_command
+from tests.released.sample_store import EMULATOR
 from tests.service.serving.logs import (
     BUCKET,
     export_model,
@@ -77,6 +81,31 @@ def test_command_scores_all_text_formats_into_a_directory_under_chaos(tmp_path):
         "9,000",
         "-",
     ]
+
+
+def test_url_has_each_row_once_under_chaos(tmp_path, model_directory):
+    rows = generate_rows(3000, 1)
+    rows.to_parquet("rows.parquet", row_group_size=500)
+    # The preset selects only the keys of runs, and only ANY matches the multipart upload of a part.
+    rules = (
+        FaultRule(fault="corrupt_upload", method="ANY", key="^chaos/part-"),
+        FaultRule(fault="reset", method="ANY", key="^chaos/part-", timing="after", count=2),
+    )
+    config = replace(EMULATOR, faults="chaos", rules=rules)
+    with open_local_emulator(tmp_path / "emulator", config) as platform:
+        arguments = model_directory, "rows.parquet", f"s3://{BUCKET}/chaos"
+        result = scatterfit.score(
+            *arguments, keep_columns=["id"], overrides={"workers.count": 2}, platform=platform
+        )
+        objects = read_objects(platform, "chaos")
+    assert (result.state, result.row_count) == ("succeeded", 3000)
+    names = list(json.loads(bytes(objects["_SUCCESS"]))["files"])
+    assert list(objects) == ["_RUN", "_SUCCESS", *names]
+    scores = pa.concat_tables(pq.read_table(pa.py_buffer(objects[name])) for name in names)
+    predictions = scatterfit.load_model(model_directory).predict(rows)
+    assert scores.to_pydict() == {"id": rows.id.tolist(), "prediction": predictions.tolist()}
+    entries = map(json.loads, (tmp_path / "emulator/store/faults.jsonl").read_text().splitlines())
+    assert {0, 1} <= {entry["rule_index"] for entry in entries if entry["event"] == "injected"}
 
 
 def test_sharded_heads_are_scored_from_urls_to_a_url(platform, monkeypatch):
