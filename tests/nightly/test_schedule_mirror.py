@@ -145,6 +145,29 @@ def test_restore_of_a_record_without_a_revision_is_no_edit():
     assert platform.list_times() == {"clicks": "03:00"}
 
 
+@pytest.mark.parametrize("is_mirrored", [False, True])
+@pytest.mark.parametrize("expected", [{}, {"clicks": "03:00"}])
+def test_backup_of_an_earlier_release_is_copied_over_the_bucket(expected, is_mirrored):
+    platform = SchedulePlatform(("first",))
+    platform.schedule_job()
+    remove_revision(platform)
+    location = get_schedule_location("first", "clicks")
+    backup = {location: platform.store.objects[location]}
+    platform.store.restore_bucket("first", backup)
+    platform.buckets = ("first", "second")
+    if is_mirrored:
+        platform.run_watchdog()
+    if expected:
+        platform.schedule_job(time_of_day="03:00")
+    else:
+        scatterfit.unschedule("clicks", platform=platform)
+    platform.store.objects.update(backup)
+    assert platform.list_times() == expected
+    platform.run_watchdog()
+    platform.store.restore_bucket("first", {})
+    assert platform.list_times() == expected
+
+
 def test_failed_write_of_the_mirror_says_that_the_change_is_in_effect(monkeypatch):
     platform = SchedulePlatform()
     platform.schedule_job()

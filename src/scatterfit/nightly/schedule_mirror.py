@@ -5,7 +5,7 @@ the higher revision counts. The watchdog synchronizes both copies, and then uses
 
 The first bucket also has a write-once receipt of each revision, which a late write cannot undo. An
 earlier release writes no revision, and deletes the record. Unlike a loss of the bucket, that leaves
-the receipts.
+the receipts. The receipt of revision 0 tells a restored record of such a release from a new edit.
 """
 
 import asyncio
@@ -96,10 +96,14 @@ async def _read_last_receipt(client: StoreClient, bucket: str, name: str) -> Cop
     return await read_intact_copy(client, Location(bucket, listing[-1].key), ScheduleRevision)
 
 
+def _get_receipt_location(bucket: str, name: str, revision: int) -> Location:
+    return Location(bucket, f"{RECEIPT_PREFIX}{name}/{revision:020}")
+
+
 async def _create_receipt(
     client: StoreClient, bucket: str, name: str, revision: int, data: Body
 ) -> None:
-    await client.create(Location(bucket, f"{RECEIPT_PREFIX}{name}/{revision:020}"), data)
+    await client.create(_get_receipt_location(bucket, name, revision), data)
 
 
 async def _find_current_copy(
@@ -114,7 +118,11 @@ async def _find_current_copy(
         return latest
     if first is None:
         return latest if await client.head(location) else None  # A corrupt record exists.
-    return latest if first.record.revision else first
+    if first.record.revision:
+        return latest
+    original_location = _get_receipt_location(bucket, name, 0)
+    original = await read_intact_copy(client, original_location, ScheduleRevision)
+    return latest if original and original.data == first.data else first
 
 
 async def read_latest_schedule(
@@ -146,6 +154,8 @@ async def write_revision(
         copies += (await _read_copies(client, locations)).values()
     if latest := _select_latest(copies):
         revision = max(revision, latest.record.revision + 1)
+    if original := next((copy for copy in copies if copy and not copy.record.revision), None):
+        await _create_receipt(client, buckets[0], name, 0, original.data)
     record = replace(schedule or ScheduleRevision(is_removed=True), revision=revision)
     data = encode_record(record)
     await client.put(locations[0], data)
