@@ -264,6 +264,19 @@ def test_date_stays_rolled_back_after_its_run_is_deleted(nights):
     assert nights.list_outcomes() == ["rolled_back"]
 
 
+@pytest.mark.parametrize("max_delay_seconds", [1, 86_400])
+def test_deleted_run_keeps_its_logged_refusal(nights, capsys, max_delay_seconds):
+    config = JOB["schedule"] | {"max_delay_seconds": max_delay_seconds}
+    scatterfit.schedule(JOB | {"schedule": config})
+    run = nights.train_day(2, 0.5)
+    assert nights.read_logged_outcomes(capsys) == ["refused"]
+    asyncio.run(nights.connection.client.delete([run.keys.index_marker, *run.keys.spec_copies]))
+    assert nights.list_outcomes() == ["refused"]
+    assert nights.read_logged_outcomes(capsys) == []
+    nights.train_day(2)
+    assert nights.list_outcomes() == ["promoted"]
+
+
 def test_early_run_with_a_later_marker_does_not_replace_the_submission(nights):
     nights.train_day(2, submit_time=NOW - 11 * 3600)
     with pytest.raises(InvalidInputError, match="no input file"):

@@ -156,10 +156,10 @@ async def describe_dates(
         if status is None or status.outcome == "awaiting_approval":
             submission = await _describe_submission(connection, job, date, now)
             status = submission if status is None or submission.reason else status
-        is_missing = status.outcome is None and date <= last_overdue_date
-        if is_missing and status.run_id is None:
+        if date not in statuses_by_date:
             status = await _find_logged_outcome(connection, job, date) or status
-        return replace(status, outcome=status.outcome or "missing") if is_missing else status
+        is_missing = status.outcome is None and date <= last_overdue_date
+        return replace(status, outcome="missing") if is_missing else status
 
     return await map_concurrently(describe_date, dates)
 
