@@ -4,6 +4,7 @@ import datetime
 import math
 import re
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import Annotated, Literal
 
 import msgspec
@@ -169,6 +170,12 @@ def has_date_range(pattern: str) -> bool:
     return any(match["range"] for match in _TEMPLATE.finditer(pattern))
 
 
+def has_only_past_dates(pattern: str) -> bool:
+    """Return whether each template of `pattern` ends before `{date}`."""
+    offsets = (m["last"] if m["range"] else m["first"] for m in _TEMPLATE.finditer(pattern))
+    return all(_parse_offset(offset) < datetime.timedelta() for offset in offsets)
+
+
 def generalize_templates(pattern: str) -> str:
     """Return a pattern with wildcards that selects what `pattern` selects on any date."""
     wildcards = _TEMPLATE.sub(lambda match: _DIRECTIVE.sub("\0", match["format"] or "\0"), pattern)
@@ -203,6 +210,22 @@ def expand_date_ranges(patterns: Iterable[str], date: datetime.date) -> tuple[st
             expand_date_templates(pattern, date, index) for index in range(_count_days(pattern))
         )
     )
+
+
+def names_instant(pattern: str, date: RunDate, instant: datetime.datetime) -> bool:
+    """Return whether `pattern` on `date` expands to the path of the period that has `instant`."""
+
+    def format_instant(match: re.Match[str]) -> str:
+        if match["format"]:
+            return instant.strftime(match["format"])
+        return format_date(instant if _has_hours(match, date) else instant.date())
+
+    return _TEMPLATE.sub(format_instant, pattern) in _expand_pattern(pattern, date)
+
+
+@lru_cache
+def _expand_pattern(pattern: str, date: RunDate) -> frozenset[str]:
+    return frozenset(expand_date_ranges([pattern], date))
 
 
 def _count_days(pattern: str) -> int:

@@ -103,6 +103,17 @@ def test_permanent_gap_is_awaited_only_until_a_run_accepts_it():
         scheduled.run_date(get_date(day))
 
 
+def test_runs_without_a_date_do_not_make_a_sparse_source_usual():
+    scheduled = ScheduledJob(has_registry=False, train="logs/dt={date-1}")
+    write_hours(range(0, 24 * 12, 24), "logs/dt=%Y-%m-%d/source=web/part")
+    write_hours(range(0, 24 * 12, 48), "logs/dt=%Y-%m-%d/source=small/part")
+    trial = scatterfit.load_job(scheduled.job, overrides={"data.train": f"logs/dt={get_date(0)}"})
+    for _ in range(6):
+        asyncio.run(submit_job(scheduled.connection, trial))
+    for day in (11, 12):
+        assert scheduled.run_date(get_date(day)).job.date == get_date(day)
+
+
 def test_waiting_can_be_turned_off():
     scheduled = ScheduledJob({"wait_for_partitions": False}, train="logs/dt={date-1}")
     write_hours(range(40))

@@ -11,14 +11,17 @@ import pytest
 
 from scatterfit import load_job
 from scatterfit.config.job import load_job_template
+from scatterfit.config.times import MICROSECONDS_PER_HOUR
+from scatterfit.core.input_files import InputFile
 from scatterfit.core.metrics import Metrics
+from scatterfit.data.order.path_times import assign_partitions
 from scatterfit.errors import InvalidInputError
 from scatterfit.nightly.registry import Registry, RegistryEntry, StoredPartitions
 from scatterfit.nightly.schedules import SubmissionKeys
-from scatterfit.nightly.stored_partitions import compute_selection_digest
+from scatterfit.nightly.stored_partitions import compute_selection_digest, get_date_time
 from scatterfit.service.scheduling import submission
 from tests.nightly.idle_nights import get_date
-from tests.service.scheduling.test_complete_input import RANGES, ScheduledJob
+from tests.service.scheduling.test_complete_input import RANGES, ScheduledJob, get_hour
 
 DAY_COUNT = 18
 FIRST_DAY = -10
@@ -26,10 +29,25 @@ HOURS = (3, 20)
 SELECTIONS = {"path": {"train": "logs/dt={date-1}"}, "range": RANGES}
 LAYOUTS = [("sparse", 0), ("weekends", 3), ("new", 2), ("lost hour", 2)]
 LAYOUTS += [(layout, change_day) for layout in ("ended", "outage") for change_day in (2, 10)]
+DAY_LAYOUT = "logs/dt=%Y-%m-%d/hour=%H/source={}/part"
+PERIOD_CASES = {
+    # The interval in hours, the paths, the layout, and the first simulated hour.
+    "day": (1, ["logs/dt={date-1h:%Y-%m-%d}"], DAY_LAYOUT, 64),
+    "two days": (1, ["logs/dt={date-25h:%Y-%m-%d}", "logs/dt={date-1h:%Y-%m-%d}"], DAY_LAYOUT, 64),
+    "range of hours": (1, ["logs/dt={date-3h..date-1h:%Y-%m-%d}"], DAY_LAYOUT, 66),
+    "three hours": (3, ["logs/dt={date-3h:%Y-%m-%d}"], DAY_LAYOUT, 63),
+    "month": (24, ["logs/{date-1:%Y/%m}"], "logs/%Y/%m/%d/source={}/part", 24 * 24),
+    "month of files": (24, ["logs/{date-1:%Y/%m}"], "logs/%Y/%m/{}/%Y%m%d", 24 * 24),
+    "export date": (24, ["logs/{date:%j}"], "logs/EXPORT/dt=%Y-%m-%d/source={}/part", 24 * 24),
+}
 
 
 class SubmittedError(Exception):
     """Ends a submission that does not wait."""
+
+
+async def reject_submission(*_):
+    raise SubmittedError
 
 
 def draw_partitions(layout, change_day, rng):
@@ -139,9 +157,6 @@ class SimulatedSchedule:
 @pytest.mark.parametrize("selection", SELECTIONS)
 @pytest.mark.parametrize(("layout", "change_day"), LAYOUTS)
 def test_date_waits_only_for_usual_partitions(layout, change_day, selection, monkeypatch):
-    async def reject_submission(*_):
-        raise SubmittedError
-
     monkeypatch.setattr(submission, "_store_submission", reject_submission)
     rng = random.Random(f"{change_day} {layout} {selection}")
     partitions = draw_partitions(layout, change_day, rng)
@@ -165,3 +180,74 @@ def test_date_waits_only_for_usual_partitions(layout, change_day, selection, mon
         else:  # After three missed dates, the operator uses `train --date`.
             for _ in range(rng.choice([1, 1, 1, 1, 2])):
                 schedule.record_run(day)
+
+
+@pytest.mark.parametrize(("skipped_count", "late_run_period"), [(0, 1), (0, 4), (6, 99)])
+@pytest.mark.parametrize("case", PERIOD_CASES)
+def test_date_waits_only_for_partitions_that_its_paths_can_list(
+    case, skipped_count, late_run_period, monkeypatch
+):
+    """The paths move to another day or month, with a complete baseline or after a few runs.
+
+    Every `late_run_period`-th run also lists the first partitions after its date.
+    """
+    interval, paths, layout, first_hour = PERIOD_CASES[case]
+    step = 24 if interval == 24 else 1
+    scheduled = ScheduledJob({"time": "00:20", "interval_hours": interval}, train=paths)
+
+    def get_file(hour, source):
+        export_name = f"{get_hour(hour + 24):%j}"
+        return Path(get_hour(hour).strftime(layout.format(source).replace("EXPORT", export_name)))
+
+    def write_file(path):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("label,user\n0,a\n1,b\n")
+
+    def is_waiting(date):
+        with pytest.raises((SubmittedError, InvalidInputError)) as error:
+            scheduled.submit_date(date)
+        return error.type is not SubmittedError
+
+    monkeypatch.setattr(submission, "_store_submission", reject_submission)
+    template = load_job_template(scheduled.job)
+    registry = Registry(scheduled.connection.client, scheduled.connection.buckets, "job")
+    partitions = []
+    for number, index in enumerate(range(skipped_count, 12), start=1):
+        hour = first_hour + index * interval
+        date = get_date(hour // 24) if interval == 24 else get_hour(hour)
+        for other in range(len(partitions) // 2 * step, hour, step):
+            for source in ("web", "app"):
+                partitions.append((other, source))
+                write_file(get_file(other, source))
+        late = get_file(hour - step, "app")
+        late.unlink()
+        assert is_waiting(date), f"{date} does not wait for {late}"
+        write_file(late)
+        assert not is_waiting(date), f"{date} waits although it is complete"
+        next_files = [get_file(hour, source) for source in ("web", "app")]
+        next_files *= number % late_run_period == 0
+        for path in next_files:
+            write_file(path)
+        job = load_job(template, date)
+        files = [
+            InputFile(str(file), 1)
+            for path in job.data.train
+            for file in Path(path).rglob("*")
+            if file.is_file()
+        ]
+        hours = {}
+        for part in assign_partitions(files):
+            start = (part.start_time - get_date_time(date)) // MICROSECONDS_PER_HOUR
+            hours.setdefault(part.series, []).append((start, start + step, step))
+        listing_time = template.schedule.get_due_time(date)
+        entry = RegistryEntry(
+            number=number,
+            date=job.date,
+            hour=job.hour,
+            run_id=f"job-20250101-{number:06}-0123abcd",
+            warm_start_run=None,
+            model_digest="",
+            metrics=Metrics(0, None, None, None, None),
+            partitions=StoredPartitions(compute_selection_digest(job), hours, listing_time),
+        )
+        asyncio.run(registry.create_entry(entry))

@@ -10,7 +10,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 from scatterfit.config.job import Job, list_input_patterns, list_patterns, load_job
-from scatterfit.config.nightly import RunDate
+from scatterfit.config.nightly import (
+    RunDate,
+    expand_date_ranges,
+    get_instant,
+    has_date_template,
+    has_only_past_dates,
+    names_instant,
+)
 from scatterfit.config.times import MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.input_files import InputFile
@@ -233,7 +240,7 @@ async def _read_baseline(connection: Connection, template: Job, job: Job) -> _Ba
             comparable_runs.append(run)
             start_delays.append((stored.listing_time or math.inf) - config.get_due_time(date))
     required: set[Partition] = set()
-    if len(runs) == RECENT_MODEL_COUNT and all_runs:
+    if len(all_runs) == RECENT_MODEL_COUNT:
         required = set.intersection(
             *({part.shift_time(time - run.time) for part in run.partitions} for run in all_runs)
         )
@@ -363,6 +370,8 @@ def _list_awaited_partitions(
         ended_series = list_ended_series(earlier[0], present, groups, interval)
     dated_series = list_series(job.data.path_templates)
     missing = list_missing_partitions(RunPartitions(time, present), earlier, dated_series)
+    if missing:
+        missing = _remove_unlisted_partitions(template, job, list_series, earlier[-1].time, missing)
     required = generalize_series(baseline.required)
     lengths = [offset // datetime.timedelta(microseconds=1) for offset in offsets]
     logged = present.union(generalize_series(history), *(run.partitions for run in earlier))
@@ -373,6 +382,33 @@ def _list_awaited_partitions(
     start_time = min(filter(None, ranges))[0] - MICROSECONDS_PER_DAY if ranges[0] else -math.inf
     missing = [p for p in missing if p.series not in ignored_series and p.end_time > start_time]
     return [part for part in missing if part in usual], required
+
+
+def _remove_unlisted_partitions(
+    template: Job,
+    job: Job,
+    list_series: Callable[[Iterable[str]], set[str]],
+    last_time: int,
+    missing: Sequence[Partition],
+) -> list[Partition]:
+    """Remove the partitions outside the periods of the paths, such as the day of an hourly job.
+
+    A path may have the date of an export and not that of its partitions. So a partition is removed
+    only if a path of the run at `last_time` named the partition with the same offset.
+    """
+    date = job.run_date
+    assert date is not None
+    time = get_date_time(date)
+    last_date = date - datetime.timedelta(microseconds=time - last_time)
+    patterns = list_input_patterns(template.data)
+    series = {pattern: list_series(expand_date_ranges([pattern], date)) for pattern in patterns}
+
+    def is_named(part: Partition, run_date: RunDate) -> bool:
+        instant = get_instant(run_date) + datetime.timedelta(microseconds=part.start_time - time)
+        own_patterns = [pattern for pattern in patterns if part.series in series[pattern]]
+        return any(names_instant(p, run_date, instant) for p in own_patterns or patterns)
+
+    return [part for part in missing if is_named(part, date) or not is_named(part, last_date)]
 
 
 def _get_path_group(job: Job, pattern: str) -> str:
@@ -417,10 +453,13 @@ def _create_due_filter(
     growing_series = list_series(
         set(list_input_patterns(job.data)) & set(list_input_patterns(template.data))
     )
+    is_date_incidental = _lists_date_incidentally(template, job)
 
     def is_due(part: Partition) -> bool:
         if job.hour is not None and part.duration > MICROSECONDS_PER_HOUR:
             return False
+        if is_date_incidental:
+            return part.end_time <= 0
         is_whole_date = job.hour is not None or part.duration > MICROSECONDS_PER_HOUR
         if is_whole_date and part.start_time == 0 and part.series in named_series:
             return True  # The job names the partition of the date itself.
@@ -431,6 +470,21 @@ def _create_due_filter(
         return part.end_time <= (0 if part.series in growing_series else due_offset)
 
     return is_due
+
+
+def _lists_date_incidentally(template: Job, job: Job) -> bool:
+    """Return whether all templates are before `{date}`, but the period of a path can include it.
+
+    An example is `{date-1h:%Y-%m-%d}`. Like a path without a template, it grows after the date.
+    """
+    assert job.run_date is not None and job.schedule is not None
+    dates = [
+        job.run_date - count * job.schedule.interval for count in range(RECENT_MODEL_COUNT + 1)
+    ]
+    patterns = list(filter(has_date_template, list_input_patterns(template.data)))
+    return all(map(has_only_past_dates, patterns)) and any(
+        names_instant(pattern, date, get_instant(date)) for pattern in patterns for date in dates
+    )
 
 
 def _select_files(
