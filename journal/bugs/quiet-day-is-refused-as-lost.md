@@ -14,12 +14,17 @@ intervals before and after it, from the files that `data.train_range` excludes. 
 and the join runs again. The interval is accepted if it has a third of the matches that its rows would have at the neighbors' rate.
 Matches count instead of events, so that an outage of both streams, which leaves unrelated rows and events, is still refused.
 
+The first version scaled the sample's records, whereas the day's own rows are counted without duplicates. With 8 records for each id, a day that had
+lost 95% of its clicks looked quiet, and was trained. Now only the distinct ids of the sample count, which is a lower bound.
+
 **Cost:** None for a job that is accepted at once. The others take a sample of two more days and a second join.
 
 **Still open:**
 
 - If the paths or the filter select the day, as with `dt={date}`, the job has no other rows. A quiet day then equals a day on which both
   streams were cut off, and differs from a day with lost events only by a rate that nothing states.
+- With a filter, the matches of the selected rows are compared with the events of all rows. If the logs end with the day, its own rows after the
+  cutoff count as the next interval, whose rate is the lower one. Both only refuse too much.
 - A join that is too large for the client is refused by the workers, which cannot take the sample. Taking it in advance would
   cost every large job a further sample.
 
