@@ -20,4 +20,9 @@ train without its source. A partition that 7 runs have had by chance is awaited,
 **Cost:** A new schedule no longer awaits a source that had a gap in the week before its first run, such as one without weekends.
 An attempt that would wait lists the dated paths of up to 27 more dates.
 
+**Considered, not implemented:** Awaiting such a source on its own days, as 785eb06d did in its first nights, if its gaps recur weekly or
+daily. The time after the first week of logs would have to repeat that week, and a country with rows on half of the days does so for 7
+days with probability 1/128: one of 30 such countries in 21% of the schedules (computed). An hourly job would need two days of earlier
+paths instead of 27 dates. The gain ends with the first weekend, since a source that one of the last 7 runs lacked is never awaited.
+
 **Test:** `test_sparse_partitions.py`, with one expected failure, and `test_simulated_weeks.py` in `tests/service/scheduling/`.
