@@ -97,6 +97,8 @@ def test_url_has_each_row_once_under_chaos(tmp_path, model_directory):
         result = scatterfit.score(
             *arguments, keep_columns=["id"], overrides={"workers.count": 2}, platform=platform
         )
+    # `read_objects` verifies no checksum, so it must not meet the preset's `corrupt_body`.
+    with open_local_emulator(tmp_path / "emulator", EMULATOR) as platform:
         objects = read_objects(platform, "chaos")
     assert (result.state, result.row_count) == ("succeeded", 3000)
     names = list(json.loads(bytes(objects["_SUCCESS"]))["files"])
