@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import pandas as pd
@@ -141,6 +142,20 @@ def test_stale_run_is_refused_after_a_correction_of_weights(is_paused, monkeypat
     asyncio.run(finish_run(submit_night(platform, 5, **keys)))
     (failure,) = asyncio.run(promote_run(stale_run, compare_stored_metrics, 0.0)).failures
     assert "rows that this run lacks" in failure
+
+
+def test_stale_run_is_refused_if_the_date_was_repeated_without_one_of_its_files():
+    platform = IdlePlatform()
+    for day in range(5):
+        write_rows(f"logs/{day}", draw_times(day))
+    run_night(platform, 4, **RANGE)
+    write_rows("logs/wrong", draw_times(4, 20, seed=1))
+    stale_run = submit_night(platform, 5, **RANGE)
+    asyncio.run(commit_rows(stale_run))
+    Path("logs/wrong").unlink()
+    run_night(platform, 5, **RANGE)
+    (failure,) = asyncio.run(promote_run(stale_run, compare_stored_metrics, 0.0)).failures
+    assert failure == "model 2 has trained 2025-01-06 again, on corrected logs"
 
 
 def test_later_hour_with_more_rows_of_the_same_day_is_refused():

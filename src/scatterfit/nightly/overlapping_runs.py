@@ -66,6 +66,9 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
                     f"model {entry.number} was promoted after this run chose its base, and has "
                     f"replaced that base or trained on rows that this run lacks: train {date} again"
                 ]
+            is_repeated = await asyncio.to_thread(_is_later_repetition, other, spec)
+            if is_repeated and not await _has_all_rows(model, run):
+                return [f"model {entry.number} has trained {date} again, on corrected logs"]
             if (ancestor_id := other.job.warm_start_run) is None:
                 break
     return []
