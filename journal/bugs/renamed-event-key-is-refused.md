@@ -6,8 +6,11 @@
 
 **Cause:** `create_stream_config` passed on only the name of the key.
 
-**Fix:** A table of events with a filter or a derived column gets all optional columns, except a time that is not derived.
+**Status:** open. Give the files one name for that column.
 
-**Cost:** An input of a derived time may now be absent if it is listed. Such events are treated like any others without a time.
+**Tried and undone:** A table of events with a filter or a derived column got all optional columns, except a time that is not derived. But a
+column that was optional for the rows could also be the input of the events' time. A file of events without it then lost all its clicks
+silently, where it had been refused. A safe rule must refuse a file that lacks every input of the time or of the filter.
 
-**Test:** `test_a_renamed_column_of_events_is_read_with_coalesce` in `tests/data/join/test_join_refusals.py`.
+**Test:** `test_a_renamed_column_of_events_is_read_with_coalesce` in `tests/data/join/test_join_refusals.py` is expected to fail.
+`test_a_file_of_events_needs_the_input_of_its_time_although_rows_may_lack_it` guards against the undone rule.

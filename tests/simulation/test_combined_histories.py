@@ -13,3 +13,8 @@ def test_all_draws_together_violate_no_promise(seed):
 @pytest.mark.parametrize("seed", [66000637, 66008796])
 def test_stall_is_reported_on_time_after_a_restart_or_without_the_clock(seed):
     check_seed(seed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watchdog restarts it first")
+def test_stall_is_reported_on_time_after_an_outage_and_a_restart_by_the_watchdog():
+    check_seed(68003618)

@@ -132,8 +132,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     crosses: Annotated[tuple[ColumnNames, ...], msgspec.Meta(max_length=MAX_FIELD_COUNT)] = ()
     """Lists of columns. Each list adds a feature: the combination of those columns' values."""
     optional_columns: ColumnNames = ()
-    """The columns that count as missing in a file that lacks them, including the key of events and
-    the inputs of their expressions."""
+    """The columns that count as missing in a file that lacks them, including the key of events."""
     segments: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_SEGMENT_COLUMN_COUNT)] = ()
     """The columns whose most frequent values each get holdout metrics of their own."""
     numeric_field_count: FieldCount = CRITEO_FIELD_COUNTS[0]
@@ -240,14 +239,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         keys = msgspec.structs.asdict(self.events[name])
         del keys["window_seconds"]
         keys["table_schemas"] = self.table_schemas
-        # The stored time is required, also if the rows may lack a column of that name.
-        has_expressions = keys["derived"] or keys["filter"]
-        keys["optional_columns"] = tuple(
-            column
-            for column in dict.fromkeys(self.optional_columns)
-            if column == keys["key"]
-            or (has_expressions and (column != keys["time"] or column in keys["derived"]))
-        )
+        keys["optional_columns"] = tuple({keys["key"]}.intersection(self.optional_columns))
         return DataConfig(train=keys.pop("input"), row_id=keys.pop("key"), **keys)
 
     @property

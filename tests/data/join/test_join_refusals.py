@@ -135,6 +135,19 @@ def test_a_json_file_of_events_may_lack_an_optional_key():
     assert join_events(optional_columns=["id"]).unmatched_event_count == 1
 
 
+def test_a_file_of_events_needs_the_input_of_its_time_although_rows_may_lack_it():
+    rows = pa.table({"id": IDS, "time": TIMES, "serial": IDS, "site": IDS % 7})
+    write_streams(StreamSettings(0, len(IDS)), {"rows": rows})
+    events = pa.table({"id": IDS, "other": pa.array(TIMES + 10**6, pa.timestamp("us"))})
+    Path("clicked").mkdir()
+    pq.write_table(events[::2], "clicked/0.parquet")
+    pq.write_table(events[1::4].drop_columns("other"), "clicked/1.parquet")
+    table = create_data_table("", ["clicked"])["events"]["clicked"] | {"derived": {"time": "other"}}
+    with pytest.raises(InvalidInputError, match=r"1\.parquet.*'other'"):
+        join_streams(["clicked"], optional_columns=["other"], events={"clicked": table})
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="only the key can be optional")
 @pytest.mark.parametrize(("name", "new_name"), [("id", "old"), ("time", "old"), ("time", "time")])
 def test_a_renamed_column_of_events_is_read_with_coalesce(name, new_name):
     rows = pa.table({"id": IDS, "time": TIMES, "serial": IDS, "site": IDS % 7})
