@@ -6,7 +6,7 @@
 
 **Cause:** The retention lists the active runs once, before it writes its expiries, and `resume` wrote no pin.
 
-**Fix:** `resume` pins a run that has `registry.keep_count`, as a rollback does. So either the retention spares the run, or `resume` is refused.
+**Fix:** `resume` pins a run that has a registry, as a rollback does. So either the retention spares the run, or `resume` is refused.
 Before its first checkpoint, the run also pins its base. If that was deleted while the run was cancelled, `resume` says so instead of stalling.
 
 **Test:** `test_run_that_is_resumed_during_a_deletion_is_kept_or_refused` in `tests/nightly/test_retention.py`.

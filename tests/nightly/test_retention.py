@@ -43,7 +43,7 @@ def delete_runs(deployment, keep_count=2):
 
 
 async def start_cancelled_run(deployment, run_id, **tables):
-    tables["registry"] = {"keep_count": 2}
+    tables["registry"] = {}
     run = await start_idle_run(deployment.store, run_id, buckets=deployment.buckets, **tables)
     await cancel_run(RecordingLauncher(), run)
     await prune_run(RecordingLauncher(), run)

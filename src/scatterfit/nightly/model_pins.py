@@ -52,7 +52,7 @@ async def pin_resumed_run(run: Run) -> None:
     Raises `InvalidJobError` if the run has expired, or a base that it still needs.
     """
     job, buckets = run.spec.job, run.spec.buckets
-    if job.registry and job.registry.keep_count:
+    if job.registry:  # A later run of the job may have `keep_count`.
         registry = Registry(run.client, buckets, job.name)
         await pin_model(run.client, buckets[0], registry, run.spec.run_id)
         if job.warm_start_run and not run.is_finished() and not await run.find_latest_checkpoint():
