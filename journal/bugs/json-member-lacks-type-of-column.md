@@ -12,10 +12,21 @@ quotes of all. `views[1].at < event_time` compared times of several zones as str
 DuckDB's types are tried last. An ordering of string members is refused if numbers give another result, as for columns. Typing the unnamed members too
 was rejected, because an invalid time in one would then fail the run.
 
+**Regressions:** A model that tested this fix found three.
+
+- Any word in any expression narrowed a member, so one `0000-00-00` outside the sample failed a run despite `TRY_CAST`. Now `list_member_reads` finds the
+  members that a step selects without a cast, and `trace_member_reads` adds those that later steps select of its result. An invalid value in one of them makes its row
+  malformed. A member under a common function of strings stays a string, so the others keep their types.
+- One null member in a base's objects let a warm start retype all members, and the AUC of a chain of 785eb06d fell from 0.724 to 0.580 (measured).
+  Now `inherit_members` opens only the null member, and not for a time type, because an ancestor may have trained its times as strings.
+  If the rows contradict a numeric member, the VARCHAR and JSON members still keep their types.
+- Every struct counted as numeric for the check of orderings, which refused `list_sort` of words. Now most strings of a selected member must be numbers.
+
 **Test:** `tests/data/expressions/test_member_types.py`.
 
-**Cost:** Inference parses the sampled objects in Python, and an ordering of string members is evaluated twice more. Neither was measured. A named
-member with times in the sample refuses a later value that is no time. A chain keeps the types of its features, unless a member had only nulls.
+**Cost:** Inference parses the sampled objects in Python, and an ordering of string members is evaluated twice more. Neither was measured. Each step
+parses them again. A chain keeps the types of its features, unless a member had only nulls.
 
 **Still open:** With a word such as `-` among the numbers, an ordering inside a lambda or after a function that computes a string is
-[not checked](greatest-orders-numbers-as-text.md).
+[not checked](greatest-orders-numbers-as-text.md). If a function of strings that `config/sql/members.py` does not list, such as `strpos`, reads a member with
+times, all times of that object compare as strings in that expression. That case of `test_times_in_an_object_compare_as_instants` is expected to fail.

@@ -178,3 +178,13 @@ def test_empty_column_beside_an_integer_accepts_a_later_fraction():
     job = create_job("logs", ["x"], derived={"x": "coalesce(deal, 0)"})
     scatterfit.train_reference(job, "model")
     assert len(scatterfit.load_model("model").predict([{"id": 1, "deal": 9.5}])) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=scatterfit.InvalidInputError, reason="no sampled value is a string"
+)
+def test_empty_column_beside_integers_accepts_a_later_string():
+    write_table(generate_table(0)[:ROW_COUNT], "logs/0.csv")
+    job = create_job("logs", ["x"], derived={"x": "coalesce(coupon, id)"})
+    scatterfit.train_reference(job, "model")
+    assert len(scatterfit.load_model("model").predict([{"id": 1, "coupon": "9f1c-7"}])) == 1

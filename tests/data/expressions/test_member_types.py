@@ -81,6 +81,14 @@ def test_number_among_the_strings_of_a_member_adds_no_quotes(condition):
         ("item['at'] < '2026-03-01 02:30:00'", 150),
         ("item['at'] LIKE '%+09:00'", 100),
         ("item['day'] LIKE '2026-%' AND item['at'] < time", 150),
+        ("left(item['day'], 4) = '2026' AND item['day'] > '2026-01-01' AND item['at'] < time", 150),
+        pytest.param(
+            "strpos(item['day'], '2026') = 1 AND item['at'] < time",
+            150,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="all members fall back to strings"
+            ),
+        ),
     ],
 )
 def test_times_in_an_object_compare_as_instants(condition, expected):

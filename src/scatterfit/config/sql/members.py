@@ -6,8 +6,8 @@ from typing import Literal, NamedTuple
 
 from scatterfit.config.sql.trees import Node, get_function_name, list_children, parse_tree
 
-MemberUse = Literal["value", "string", "cast"]
-"""Whether the expression needs the member's own type, a string, or accepts any type."""
+MemberUse = Literal["value", "string", "string_cast", "cast"]
+"""A function of strings needs a "string". A cast or a null test accepts any type."""
 
 _EXTRACTING_OPERATIONS = (
     *("ARRAY_EXTRACT", "ARRAY_SLICE", "STRUCT_EXTRACT", "array_extract", "list_element"),
@@ -56,11 +56,13 @@ def _iterate_reads(node: Node, path: tuple[str, ...], use: MemberUse) -> Iterato
     else:
         yield MemberRead(None, path, use)
     for child in children:
-        yield from _iterate_reads(child, (), _get_operand_use(node, name))
+        yield from _iterate_reads(child, (), _get_operand_use(node, name, child is children[0]))
 
 
-def _get_operand_use(node: Node, name: str) -> MemberUse:
+def _get_operand_use(node: Node, name: str, is_first: bool) -> MemberUse:
     type_name = node.get("type_expr", {}).get("type_name", "").lower()
-    if name in _STRING_OPERATIONS or type_name in _STRING_TYPE_NAMES:
+    if name in _STRING_OPERATIONS and is_first:
         return "string"
+    if type_name in _STRING_TYPE_NAMES:
+        return "string_cast"
     return "cast" if node["class"] == "CAST" or name in _NULL_TESTS else "value"

@@ -154,10 +154,12 @@ def list_structures(
         if is_nested or not uses or kind not in ("JSON", "UBIGINT", "VARCHAR"):
             return kind
         if "value" not in uses and kind != "UBIGINT":  # An integer only gets a wider type.
-            return "VARCHAR" if "string" in uses else kind
+            return kind if uses == {"cast"} else "VARCHAR"
         texts = pa.array([str(value) for value in values if value is not None], pa.string())
         if has_implied_numbers([decode_strings(texts)]):
             numeric_paths.append(path)
+        if "string" in uses and kind != "UBIGINT":
+            return "VARCHAR"
         return _detect_text_type(texts, kind == "VARCHAR").replace(NULL_TYPE, "VARCHAR")
 
     def skip_members(kind: Any) -> Any:
