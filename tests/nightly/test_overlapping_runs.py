@@ -144,6 +144,18 @@ def test_stale_run_is_refused_after_a_correction_of_weights(is_paused, monkeypat
     assert "rows that this run lacks" in failure
 
 
+def test_stale_run_is_refused_after_a_correction_that_no_checksum_has():
+    platform = IdlePlatform()
+    for day in range(5):
+        write_rows(f"logs/{day}", draw_times(day))
+    run_night(platform, 4, **RANGE)
+    stale_run = submit_night(platform, 5, **RANGE)
+    asyncio.run(commit_rows(stale_run))
+    pd.read_parquet("logs/4").assign(other=1).to_parquet("logs/4")
+    run_night(platform, 5, **RANGE)
+    assert not asyncio.run(promote_run(stale_run, compare_stored_metrics, 0.0)).is_promoted
+
+
 def test_stale_run_is_refused_if_the_date_was_repeated_without_one_of_its_files():
     platform = IdlePlatform()
     for day in range(5):

@@ -99,7 +99,7 @@ async def _has_all_rows(run: Run, other: Run) -> bool:
     """Return whether `run` itself has trained each head on the rows that `other` has added.
 
     The base of `run` does not count: it has those rows only if `other` has corrected them. Equal
-    counts show neither the weights nor the joined labels.
+    counts suffice only for the later listing, since they omit weights and the values of labels.
     """
     if not await asyncio.to_thread(_has_all_events, run.spec, other.spec):
         return False
@@ -109,7 +109,7 @@ async def _has_all_rows(run: Run, other: Run) -> bool:
         counts is not None
         and own_counts is not None
         and len(run.spec.job.data.label_names) == 1  # Only one head's rows are counted.
-        and (other.spec.job.data.weight is None or _is_listed_later(run.spec, other.spec))
+        and _is_listed_later(run.spec, other.spec)
         and all(own_counts.hours.get(hour) == count for hour, count in counts.hours.items())
     ):
         return True
