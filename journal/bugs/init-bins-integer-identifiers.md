@@ -7,10 +7,9 @@ of 0.848.
 
 **Cause:** Every decimal and every text with a point counted as a fraction.
 
-**Fix:** A decimal of scale 0 is an integer. So is a text column whose sampled values are whole and include a missing
-one, which is when pandas writes integers as floats. A Parquet column that declares a float stays numeric, unless its
-name ends in the word `id`.
+**Fix:** A decimal of scale 0 is an integer.
 
-**Test:** `test_roles_of_integers_do_not_depend_on_their_stored_type` in `tests/service/test_init.py`.
+**Still open:** A float stays numeric, unless its name ends in the word `id`. Taking whole text values beside a missing one for integers was
+undone: it made a quantity such as `dwell_ms` categorical, with an AUC of 0.518 instead of 0.810. The values cannot tell the two apart.
 
-**Cost:** A whole quantity with missing values and an unknown name is now proposed as categorical, like any integer.
+**Test:** `test_roles_of_integers_do_not_depend_on_their_stored_type` in `tests/service/test_init.py`, whose text case is expected to fail.

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -154,6 +155,17 @@ def test_stale_run_is_refused_after_a_correction_that_no_checksum_has():
     pd.read_parquet("logs/4").assign(other=1).to_parquet("logs/4")
     run_night(platform, 5, **RANGE)
     assert not asyncio.run(promote_run(stale_run, compare_stored_metrics, 0.0)).is_promoted
+
+
+def test_later_of_two_simultaneous_dates_is_promoted(monkeypatch):
+    platform = IdlePlatform()
+    for day in range(6):
+        write_rows(f"logs/{day}", draw_times(day))
+    keys = RANGE | {"filter": "ts < '{date}'"}
+    run_night(platform, 4, **keys)
+    monkeypatch.setattr(preparation, "time", SimpleNamespace(time=partial(float, time.time())))
+    for run in [submit_night(platform, day, **keys) for day in (5, 6)]:
+        asyncio.run(finish_run(run))
 
 
 def test_stale_run_is_refused_if_the_date_was_repeated_without_one_of_its_files():

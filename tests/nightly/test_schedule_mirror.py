@@ -168,6 +168,20 @@ def test_backup_of_an_earlier_release_is_copied_over_the_bucket(expected, is_mir
     assert platform.list_times() == expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore writes the same bytes")
+def test_earlier_release_schedules_the_original_job_again():
+    platform = SchedulePlatform(("first",))
+    platform.schedule_job()
+    remove_revision(platform)
+    location = get_schedule_location("first", "clicks")
+    original = {location: platform.store.objects[location]}
+    platform.store.restore_bucket("first", original)
+    expected = platform.list_times()
+    platform.schedule_job(time_of_day="03:00")
+    platform.store.objects.update(original)
+    assert platform.list_times() == expected
+
+
 def test_failed_write_of_the_mirror_says_that_the_change_is_in_effect(monkeypatch):
     platform = SchedulePlatform()
     platform.schedule_job()

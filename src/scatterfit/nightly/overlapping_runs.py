@@ -124,8 +124,13 @@ def _has_all_events(spec: RunSpec, other: RunSpec) -> bool:
 
 
 def _is_listed_later(spec: RunSpec, other: RunSpec) -> bool:
-    """`listing_time` precedes a run's listing, and `submit_time` follows it."""
-    return (spec.listing_time or 0) > other.submit_time
+    """`listing_time` precedes a run's listing, and `submit_time` follows it.
+
+    Of two simultaneous submissions, that of the later date counts as later.
+    """
+    if has_same_date(spec.job, other.job):
+        return (spec.listing_time or 0) > other.submit_time
+    return spec.submit_time > (other.listing_time or other.submit_time)
 
 
 def _list_event_files(spec: RunSpec) -> set[tuple[str, str]]:

@@ -61,7 +61,7 @@ def format_first_job(
     if versions := [name for name in names if _is_version(fields[name])]:
         data["spellings"] = dict.fromkeys(versions, "distinct")
     shared_names = set(fields).intersection(
-        *(_collect_fields(name, other) for name, other in schemas.items() if other)
+        *(_collect_fields(name, other) for name, other in schemas.items() if any(other.names))
     )
     if optional_names := [name for name in chain(*features.values()) if name not in shared_names]:
         data["optional_columns"] = optional_names

@@ -219,3 +219,22 @@ def test_warm_start_keeps_the_member_types_of_the_base(member, expected, coupon,
     items = [item, item | {"sku": 7, "coupon": coupon, "size": other_size}] * 25
     config = inspect_feature(expression, items, base)
     assert evaluate_feature(config, [item]) == ([expected], [])
+
+
+@pytest.mark.parametrize(
+    "expression", ["coalesce(item['day'], 'unknown')", "if(ad < 9, item['day'], 'unknown')"]
+)
+def test_default_word_of_a_date_member_is_valid_in_later_rows(expression):
+    rows = [{"label": i % 2, "ad": 1, "item": {"day": f"2026-01-0{1 + i % 4}"}} for i in range(200)]
+    Path("rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    data = {"train": "rows.jsonl", "categorical": ["day"], "derived": {"day": expression}}
+    scatterfit.train_reference({"data": data}, "model")
+    rows = [{"ad": 9, "item": {"day": day}} for day in (None, "unknown")]
+    first, second = scatterfit.load_model("model").predict(rows)
+    assert first == second
+
+
+def test_column_that_needs_another_type_fits_beside_an_object_and_other_columns():
+    objects = [{"born": "1980-01-01", "id": "a"}] * ROW_COUNT
+    condition = "left(zip, 1) = '1' AND item['born'] > '1970-01-01' AND country = 'us' AND rank > 1"
+    assert count_selected_rows(objects, condition, zip=12345, country="us", rank=2) == ROW_COUNT

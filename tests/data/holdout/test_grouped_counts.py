@@ -48,3 +48,11 @@ def test_days_with_both_classes_of_every_group_are_not_split():
         {"data": data | {"weight": "count", "weight_kind": "count"}}
     )
     assert result.metrics.auc > 0.62
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="held-out groups are never trained")
+def test_holdout_of_a_single_feature_has_trained_values():
+    rows = generate_impressions(200_000, 1, 1)[["ad", "label", "count"]]
+    data = {"train": rows.groupby(["ad", "label"], as_index=False).sum(), "categorical": ["ad"]}
+    data |= {"holdout_fraction": 0.2, "weight": "count", "weight_kind": "count"}
+    assert scatterfit.train_reference({"data": data}).metrics.auc > 0.55

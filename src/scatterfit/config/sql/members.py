@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import product
 from typing import Literal, NamedTuple
 
 from scatterfit.config.sql.trees import Node, get_function_name, list_children, parse_tree
@@ -51,7 +52,11 @@ def _iterate_reads(node: Node, path: tuple[str, ...], use: MemberUse) -> Iterato
         keys = [literal["text"].casefold()] if literal.get("kind") == "STRING" else []
         yield from _iterate_reads(children.pop(0), (*keys, *path), use)
     elif name in _SELECTING_OPERATIONS:
-        yield from (read for child in children for read in _iterate_reads(child, path, use))
+        # The engine casts a default such as 'unknown' only for a row that needs it.
+        literals = (child.get("literal", {}) for child in children if name != "nullif")
+        has_word = any(x.get("kind") == "STRING" and not x["text"][:1].isdigit() for x in literals)
+        for child, child_use in product(children, (use, "string") if has_word else (use,)):
+            yield from _iterate_reads(child, path, child_use)
         return
     else:
         yield MemberRead(None, path, use)

@@ -465,9 +465,10 @@ def _list_candidates(
     )
     if origins != {"declared"} or NULL_TYPE in type_name:
         suffix = "[]" * type_name.count("[]")
-        names += [name + suffix for name in _ALTERNATIVE_TYPES]
-        names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
-        names += ["DOUBLE"] * (type_name == "VARCHAR")
+        if not structure:  # An object is no number, Boolean or time.
+            names += [name + suffix for name in _ALTERNATIVE_TYPES]
+            names += [f"{name}[]" for name in _ALTERNATIVE_TYPES if type_name == NULL_TYPE]
+            names += ["DOUBLE"] * (type_name == "VARCHAR")
         for variant in variants:
             names += [name + suffix for name in convert_structure(variant)]
     # Reading these strings as numbers changes them.

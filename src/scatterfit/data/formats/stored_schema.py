@@ -120,10 +120,7 @@ def _infer_delimited_schema(text: bytes, label: str) -> pa.Schema:
 
 
 def _infer_text_type(texts: Sequence[str]) -> pa.DataType:
-    words = {text.strip().lower() for text in texts}
-    values = words - _NULL_WORDS
-    if values != words:  # pandas writes the integers of a column with a missing value as floats.
-        values = {value.removesuffix(".0") for value in values}
+    values = {text.strip().lower() for text in texts} - _NULL_WORDS
     if _has_serialized_lists(pa.array([text.encode(errors="replace") for text in texts])):
         return SERIALIZED_LIST_TYPE
     matches = (pattern for pattern in _TEXT_TYPES if values and all(map(pattern.fullmatch, values)))
