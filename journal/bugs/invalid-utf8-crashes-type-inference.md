@@ -8,4 +8,6 @@
 
 **Fix:** The detection ignores such values, and the conversion reports their rows as malformed.
 
+Inside a struct or a JSON object of the sample, such a value still refuses the job instead of counting as a malformed row.
+
 **Test:** `tests/data/expressions/test_invalid_text.py`.

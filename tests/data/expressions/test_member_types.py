@@ -238,3 +238,43 @@ def test_column_that_needs_another_type_fits_beside_an_object_and_other_columns(
     objects = [{"born": "1980-01-01", "id": "a"}] * ROW_COUNT
     condition = "left(zip, 1) = '1' AND item['born'] > '1970-01-01' AND country = 'us' AND rank > 1"
     assert count_selected_rows(objects, condition, zip=12345, country="us", rank=2) == ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "substr(copy, 12, 2) = '10'",
+        "split_part(viewed_at::VARCHAR, 'T', 2) LIKE '10%'",
+        "concat(item['at'], '') LIKE '%T10%'",
+        "item['at'] || '' LIKE '%T10%'",
+        "viewed_at IS NOT NULL AND copy < '2026-01-01 11:00:00'",
+    ],
+)
+def test_time_member_has_the_type_that_the_readers_of_its_derived_column_need(condition):
+    times = (f"2026-01-01T{10 + index % 3}:00:00" for index in range(ROW_COUNT))
+    rows = [{"label": i % 2, "ad": 1, "item": {"at": time}} for i, time in enumerate(times)]
+    Path("rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    derived = {"viewed_at": "item['at']", "copy": "viewed_at"} if "item" not in condition else {}
+    data = {"train": "rows.jsonl", "categorical": ["ad", *derived], "filter": condition}
+    result = scatterfit.train_reference({"data": data | {"derived": derived}})
+    assert result.row_count == ROW_COUNT // 3
+
+
+def test_warm_start_is_refused_if_an_invalid_date_would_change_the_other_dates():
+    items = [{"day": "2026-3-1"}, {"day": "2026-3-2"}] * 25
+    base = inspect_feature("items[-1].day", items)
+    with pytest.raises(InvalidInputError, match="loses its weights"):
+        inspect_feature("items[-1].day", [*items, {"day": "0000-00-00"}], base)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the base's type lacks the member")
+def test_warm_start_selects_a_new_member_of_an_inherited_object():
+    def inspect_members(item, base, **derived):
+        write_items("rows.jsonl", [item] * 50)
+        data = {"item": "list_filter(items, lambda x: x.sku >= 0)[1]"} | derived
+        job = create_job("rows.jsonl", derived, derived=data)
+        return asyncio.run(inspect_inputs(job, None, base)).train.config
+
+    base = inspect_members({"sku": 1}, None, sku="item['sku']")
+    config = inspect_members({"sku": 1, "brand": "a"}, base, sku="item['sku']", b="item['brand']")
+    assert "b" in config.derived

@@ -7,8 +7,9 @@ from typing import Literal, NamedTuple
 
 from scatterfit.config.sql.trees import Node, get_function_name, list_children, parse_tree
 
-MemberUse = Literal["value", "string", "string_cast", "cast"]
-"""A function of strings needs a "string". A cast or a null test accepts any type."""
+MemberUse = Literal["result", "value", "string", "string_cast", "cast"]
+"""A function of strings needs a "string". A cast or a null test accepts any type. The readers of
+the expression decide about its "result"."""
 
 _EXTRACTING_OPERATIONS = (
     *("ARRAY_EXTRACT", "ARRAY_SLICE", "STRUCT_EXTRACT", "array_extract", "list_element"),
@@ -22,6 +23,7 @@ _STRING_OPERATIONS = (
     *("split_part", "starts_with", "string_split", "strptime", "substr", "substring", "trim"),
     *("try_strptime", "upper"),
 )
+_CONCATENATIONS = ("||", "array_to_string", "concat", "concat_ws")
 _STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
 
 
@@ -37,8 +39,9 @@ class MemberRead(NamedTuple):
 
 @lru_cache(maxsize=256)
 def list_member_reads(sql: str) -> list[MemberRead]:
-    """Return each selection of a member in `sql`."""
-    return [read for read in _iterate_reads(parse_tree(sql), (), "value") if read.path]
+    """Return each selection of a member in `sql`, and with an empty path each whole column."""
+    reads = _iterate_reads(parse_tree(sql), (), "result")
+    return [read for read in reads if read.path or read.column_index is not None]
 
 
 def _iterate_reads(node: Node, path: tuple[str, ...], use: MemberUse) -> Iterator[MemberRead]:
@@ -62,6 +65,8 @@ def _iterate_reads(node: Node, path: tuple[str, ...], use: MemberUse) -> Iterato
         yield MemberRead(None, path, use)
     for child in children:
         yield from _iterate_reads(child, (), _get_operand_use(node, name, child is children[0]))
+        if name in _CONCATENATIONS:  # It would write a time in another notation.
+            yield from _iterate_reads(child, (), "string")
 
 
 def _get_operand_use(node: Node, name: str, is_first: bool) -> MemberUse:

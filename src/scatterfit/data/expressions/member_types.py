@@ -14,14 +14,18 @@ from scatterfit.data.expressions.queries import parse_type
 
 def trace_member_reads(step: Step, name: str, steps: Sequence[Step]) -> Iterator[MemberRead]:
     """Yield what `step` may select of its column `name`, and what `steps` select of its result."""
-    for read in list_member_reads(step.expression.sql):
-        if read.column_index is None or step.expression.column_names[read.column_index] == name:
-            yield read
+    later_reads: list[MemberRead] = []
     for other in steps:
         if step.name and step.name in other.derived_names:
             column = other.expression.column_names[other.derived_names.index(step.name)]
-            reads = trace_member_reads(other, column, steps)
-            yield from (read._replace(column_index=None) for read in reads)
+            later_reads += trace_member_reads(other, column, steps)
+    is_string = any(not r.path and r.use in ("string", "string_cast") for r in later_reads)
+    for read in list_member_reads(step.expression.sql):
+        if read.column_index is None or step.expression.column_names[read.column_index] == name:
+            yield read._replace(use="value") if read.use == "result" else read
+            if read.use == "result" and is_string:
+                yield read._replace(use="string")
+    yield from (read._replace(column_index=None) for read in later_reads if read.path)
 
 
 def inherit_members(base_name: str, type_name: str, structure: str, keeps_all: bool) -> str:
