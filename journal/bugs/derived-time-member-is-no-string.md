@@ -9,7 +9,8 @@ its `T`, so a filter silently kept other rows.
 
 **Fix:** A member that is an expression's result stays a string if a later expression needs one. So does an operand of a concatenation.
 
-In a warm start, one invalid date also turned a member with dates such as `2026-3-1` into strings, which have other hashes. That is now
-refused, like any other change of a feature's values.
+That list of string uses did not converge: slices, lambdas and `contains` still failed, and in a warm start one invalid date turned dates
+such as `2026-3-1` into strings with other hashes. So the rule was reversed. A time stays a string, as at 785eb06d, unless it is ordered or
+its own expression fails on strings. The first version also visited each operand of `||` twice, so 13 columns took over 45 s.
 
 **Test:** `test_time_member_has_the_type_that_the_readers_of_its_derived_column_need` in `tests/data/expressions/test_member_types.py`.

@@ -15,7 +15,7 @@ chain as evidence. That record lists a corrected file as trained, since its rows
 An ancestor that was promoted again is recognized by the specs.
 
 A later check found two more cases. Equal counts accepted a stale run after a correction of only the weights, which no checksum has. It has only the
-sign of a label too, so they count only for the run that has listed later. And a client that paused after reading its clock seemed to have listed first, so
+sign of a label too, so they count only for the same files, or for the run that has listed later. And a client that paused after reading its clock seemed to have listed first, so
 a listing is now later only if it began after the other run's start. That relies on the clients' clocks, like the order of run ids.
 For different dates, that rule refused a catch-up of two dates at once, so the later date only must not have started before the other's listing.
 A stale run was also accepted for having more rows than a repetition of its date, from which a wrong file had been deleted. It now needs the same rows.

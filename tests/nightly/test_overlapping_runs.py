@@ -168,6 +168,17 @@ def test_later_of_two_simultaneous_dates_is_promoted(monkeypatch):
         asyncio.run(finish_run(run))
 
 
+def test_night_is_promoted_after_a_backfill_of_the_previous_date_on_the_same_files():
+    platform = IdlePlatform()
+    for day in range(6):
+        write_rows(f"logs/{day}", draw_times(day))
+    keys = RANGE | {"filter": "ts < '{date}'"}
+    run_night(platform, 4, **keys)
+    run = submit_night(platform, 6, **keys)
+    run_night(platform, 5, **keys)
+    asyncio.run(finish_run(run))
+
+
 def test_stale_run_is_refused_if_the_date_was_repeated_without_one_of_its_files():
     platform = IdlePlatform()
     for day in range(5):

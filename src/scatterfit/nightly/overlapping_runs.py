@@ -99,21 +99,22 @@ async def _has_all_rows(run: Run, other: Run) -> bool:
     """Return whether `run` itself has trained each head on the rows that `other` has added.
 
     The base of `run` does not count: it has those rows only if `other` has corrected them. Equal
-    counts suffice only for the later listing, since they omit weights and the values of labels.
+    counts omit weights and the values of labels, so they need the same files or the later listing.
     """
     if not await asyncio.to_thread(_has_all_events, run.spec, other.spec):
         return False
     counts = await read_row_counts(other)
     own_counts = await read_row_counts(run)
+    records = await read_own_record(run), await read_own_record(other)
+    own_versions, versions = ({file.version for file in record.files} for record in records)
     if (
         counts is not None
         and own_counts is not None
         and len(run.spec.job.data.label_names) == 1  # Only one head's rows are counted.
-        and _is_listed_later(run.spec, other.spec)
+        and (versions <= own_versions or _is_listed_later(run.spec, other.spec))
         and all(own_counts.hours.get(hour) == count for hour, count in counts.hours.items())
     ):
         return True
-    records = await read_own_record(run), await read_own_record(other)
     row_times = await asyncio.to_thread(_list_row_times, other.spec, counts)
     return await asyncio.to_thread(_has_all_files, *records, row_times)
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 import scatterfit
 from scatterfit.config.features import InputType
+from scatterfit.config.sql.members import list_member_reads
 from scatterfit.data.expressions.evaluation import Evaluator
 from scatterfit.data.schema import list_job_steps
 from scatterfit.errors import InvalidInputError
@@ -82,8 +83,9 @@ def test_number_among_the_strings_of_a_member_adds_no_quotes(condition):
         ("item['at'] LIKE '%+09:00'", 100),
         ("item['day'] LIKE '2026-%' AND item['at'] < time", 150),
         ("left(item['day'], 4) = '2026' AND item['day'] > '2026-01-01' AND item['at'] < time", 150),
+        ("strpos(item['day'], '2026') = 1 AND item['at'] < time", 150),
         pytest.param(
-            "strpos(item['day'], '2026') = 1 AND item['at'] < time",
+            "strpos(item['day'], '2026') = 1 AND item['day'] > '2026-01-01' AND item['at'] < time",
             150,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="all members fall back to strings"
@@ -247,6 +249,9 @@ def test_column_that_needs_another_type_fits_beside_an_object_and_other_columns(
         "split_part(viewed_at::VARCHAR, 'T', 2) LIKE '10%'",
         "concat(item['at'], '') LIKE '%T10%'",
         "item['at'] || '' LIKE '%T10%'",
+        "array_to_string([x.at for x in [item]], ',') LIKE '%T10%'",
+        "viewed_at[12:13] = '10' AND contains(copy, 'T') AND copy <> ''",
+        "hour(item['at']) = 10",
         "viewed_at IS NOT NULL AND copy < '2026-01-01 11:00:00'",
     ],
 )
@@ -260,11 +265,11 @@ def test_time_member_has_the_type_that_the_readers_of_its_derived_column_need(co
     assert result.row_count == ROW_COUNT // 3
 
 
-def test_warm_start_is_refused_if_an_invalid_date_would_change_the_other_dates():
+def test_invalid_date_in_a_warm_start_changes_no_other_date():
     items = [{"day": "2026-3-1"}, {"day": "2026-3-2"}] * 25
     base = inspect_feature("items[-1].day", items)
-    with pytest.raises(InvalidInputError, match="loses its weights"):
-        inspect_feature("items[-1].day", [*items, {"day": "0000-00-00"}], base)
+    config = inspect_feature("items[-1].day", [*items, {"day": "0000-00-00"}], base)
+    assert evaluate_feature(config, items) == evaluate_feature(base, items)
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the base's type lacks the member")
@@ -278,3 +283,8 @@ def test_warm_start_selects_a_new_member_of_an_inherited_object():
     base = inspect_members({"sku": 1}, None, sku="item['sku']")
     config = inspect_members({"sku": 1, "brand": "a"}, base, sku="item['sku']", b="item['brand']")
     assert "b" in config.derived
+
+
+def test_reads_of_a_long_concatenation_are_listed_once():
+    sql = " || ".join(f"coalesce(c{index}['a'], 'none')" for index in range(40))
+    assert len(list_member_reads(sql)) == 2 * 40

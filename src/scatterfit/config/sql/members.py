@@ -2,14 +2,13 @@
 
 from collections.abc import Iterator
 from functools import lru_cache
-from itertools import product
 from typing import Literal, NamedTuple
 
 from scatterfit.config.sql.trees import Node, get_function_name, list_children, parse_tree
 
-MemberUse = Literal["result", "value", "string", "string_cast", "cast"]
+MemberUse = Literal["result", "value", "ordering", "string", "string_cast", "cast"]
 """A function of strings needs a "string". A cast or a null test accepts any type. The readers of
-the expression decide about its "result"."""
+the expression decide about its "result". An operand of `<` or `greatest` is an "ordering" too."""
 
 _EXTRACTING_OPERATIONS = (
     *("ARRAY_EXTRACT", "ARRAY_SLICE", "STRUCT_EXTRACT", "array_extract", "list_element"),
@@ -23,6 +22,9 @@ _STRING_OPERATIONS = (
     *("split_part", "starts_with", "string_split", "strptime", "substr", "substring", "trim"),
     *("try_strptime", "upper"),
 )
+_EXTREME_FUNCTIONS = ("greatest", "least", "list_max", "list_min")
+_ELEMENT_OPERATIONS = ("ARRAY_CONSTRUCTOR", "LAMBDA", "list_", "struct_pack")
+"""The prefixes of the operations whose result has the values of their operands."""
 _CONCATENATIONS = ("||", "array_to_string", "concat", "concat_ws")
 _STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
 
@@ -40,33 +42,37 @@ class MemberRead(NamedTuple):
 @lru_cache(maxsize=256)
 def list_member_reads(sql: str) -> list[MemberRead]:
     """Return each selection of a member in `sql`, and with an empty path each whole column."""
-    reads = _iterate_reads(parse_tree(sql), (), "result")
+    reads = dict.fromkeys(_iterate_reads(parse_tree(sql), (), {"result"}))
     return [read for read in reads if read.path or read.column_index is not None]
 
 
-def _iterate_reads(node: Node, path: tuple[str, ...], use: MemberUse) -> Iterator[MemberRead]:
+def _iterate_reads(node: Node, path: tuple[str, ...], uses: set[MemberUse]) -> Iterator[MemberRead]:
     name, children = get_function_name(node) or node["type"], list_children(node)
     if node["class"] == "COLUMN_REF":
         root, *keys = node["column_names"]
         column_index = int(root[1:]) if root.startswith("c") else None
-        yield MemberRead(column_index, (*map(str.casefold, keys), *path), use)
+        yield from (MemberRead(column_index, (*map(str.casefold, keys), *path), u) for u in uses)
     elif name in _EXTRACTING_OPERATIONS:
         literal = children[1].get("literal", {})
         keys = [literal["text"].casefold()] if literal.get("kind") == "STRING" else []
-        yield from _iterate_reads(children.pop(0), (*keys, *path), use)
+        yield from _iterate_reads(children.pop(0), (*keys, *path), uses)
     elif name in _SELECTING_OPERATIONS:
         # The engine casts a default such as 'unknown' only for a row that needs it.
         literals = (child.get("literal", {}) for child in children if name != "nullif")
-        has_word = any(x.get("kind") == "STRING" and not x["text"][:1].isdigit() for x in literals)
-        for child, child_use in product(children, (use, "string") if has_word else (use,)):
-            yield from _iterate_reads(child, path, child_use)
+        if any(x.get("kind") == "STRING" and not x["text"][:1].isdigit() for x in literals):
+            uses = {*uses, "string"}
+        yield from (read for child in children for read in _iterate_reads(child, path, uses))
         return
     else:
-        yield MemberRead(None, path, use)
+        yield from (MemberRead(None, path, use) for use in uses)
     for child in children:
-        yield from _iterate_reads(child, (), _get_operand_use(node, name, child is children[0]))
+        child_uses = {_get_operand_use(node, name, child is children[0])}
         if name in _CONCATENATIONS:  # It would write a time in another notation.
-            yield from _iterate_reads(child, (), "string")
+            child_uses.add("string")
+        is_ordering = "THAN" in name or "BETWEEN" in name or name in _EXTREME_FUNCTIONS
+        if is_ordering or ("ordering" in uses and name.startswith(_ELEMENT_OPERATIONS)):
+            child_uses.add("ordering")
+        yield from _iterate_reads(child, (), child_uses)
 
 
 def _get_operand_use(node: Node, name: str, is_first: bool) -> MemberUse:

@@ -127,24 +127,27 @@ def list_structures(
     In the first, each member that `reads` select without a cast has the type that its values would
     have as a column. The second keeps the members that `sql` does not name as JSON, because a
     struct cannot hold all objects.
-    The other two have DuckDB's types, such as strings for times.
+    The next two have DuckDB's types. A time that no expression orders is a string, except in the
+    last variant, which functions of times need.
     """
 
     numeric_paths = []
 
-    def detect_members(kind: Any, values: list[Any], path: tuple[str, ...]) -> Any:
+    def detect_members(
+        kind: Any, values: list[Any], path: tuple[str, ...], has_all_times: bool
+    ) -> Any:
         if isinstance(kind, dict):
             objects = [value for value in values if isinstance(value, dict)]
             return kind | {
                 key: detect_members(
-                    kind[key], [o.get(key) for o in objects], (*path, key.casefold())
+                    kind[key], [o.get(key) for o in objects], (*path, key.casefold()), has_all_times
                 )
                 for key in kind
                 if mentions_name(sql, key)
             }
         if isinstance(kind, list):
             items = [item for value in values if isinstance(value, list) for item in value]
-            return [detect_members(element, items, path) for element in kind]
+            return [detect_members(element, items, path, has_all_times) for element in kind]
         is_nested = any(isinstance(value, dict | list) for value in values)
         uses = {
             read.use
@@ -160,7 +163,9 @@ def list_structures(
             numeric_paths.append(path)
         if "string" in uses and kind != "UBIGINT":
             return "VARCHAR"
-        return _detect_text_type(texts, kind == "VARCHAR").replace(NULL_TYPE, "VARCHAR")
+        name = _detect_text_type(texts, kind == "VARCHAR").replace(NULL_TYPE, "VARCHAR")
+        is_unordered_time = name in _TIME_PATTERNS and "ordering" not in uses
+        return "VARCHAR" if is_unordered_time and not has_all_times else name
 
     def skip_members(kind: Any) -> Any:
         if not isinstance(kind, dict):
@@ -172,12 +177,13 @@ def list_structures(
             if (is_named := mentions_name(sql, key)) or (key and counts[key.casefold()] == 1)
         }
 
-    sampled = detected = json.loads(structure)
+    sampled = detected = timed = json.loads(structure)
     decoder = json.JSONDecoder(parse_int=str, parse_float=str, parse_constant=str)
     with suppress(ValueError, RecursionError):  # DuckDB accepts more than standard JSON.
         texts = pa.chunked_array(strings, pa.large_string()).drop_null().unique().to_pylist()
-        detected = detect_members(sampled, list(map(decoder.decode, texts)), ())
-    variants = (detected, skip_members(detected), sampled, skip_members(sampled))
+        objects = list(map(decoder.decode, texts))
+        detected, timed = (detect_members(sampled, objects, (), flag) for flag in (False, True))
+    variants = (detected, skip_members(detected), sampled, skip_members(sampled), timed)
     return list(dict.fromkeys(map(json.dumps, variants))), bool(numeric_paths)
 
 

@@ -5,7 +5,6 @@ in an expression that fails with it. `readings.py` refuses a comparison that dep
 In a warm start, a feature keeps the types of the base, because they decide its values.
 """
 
-import datetime
 import math
 import re
 from collections.abc import Callable, Collection, Mapping
@@ -66,7 +65,6 @@ Sample = Mapping[str, tuple[pa.Array, Origin]]
 
 _INSTANT = "TIMESTAMP WITH TIME ZONE"
 _WIDTH = re.compile(r"\bU?(TINY|SMALL|BIG|HUGE)?INT(EGER)?\b|(?<=DECIMAL\()\d+")
-_PADDED_DATE = re.compile(r" *\d{4}-\d\d-\d\d")
 _JSON_OPERATION = re.compile("json|->", re.IGNORECASE)
 _NUMBER_TYPE = re.compile(r"\w*INT(EGER)?|DECIMAL\(\d+,\d+\)|FLOAT|DOUBLE")
 _NUMBER_TYPES = ("BIGINT", "HUGEINT", "DOUBLE")
@@ -425,8 +423,6 @@ def _has_other_text(value: object, other: object) -> bool:
     """Numbers have one hash in every type, but a string that was built from them does not."""
     if isinstance(value, list) and isinstance(other, list):
         return any(map(_has_other_text, value, other))
-    if isinstance(value, datetime.date) and isinstance(other, str):
-        return not _PADDED_DATE.match(other)  # Only that notation has the hash of its time.
     return isinstance(value, str) and isinstance(other, str) and value != other
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
-from scatterfit.config.sql.members import MemberRead, list_member_reads
+from scatterfit.config.sql.members import MemberRead, MemberUse, list_member_reads
 from scatterfit.config.sql.program import Step
 from scatterfit.data.expressions.queries import parse_type
 
@@ -19,12 +19,14 @@ def trace_member_reads(step: Step, name: str, steps: Sequence[Step]) -> Iterator
         if step.name and step.name in other.derived_names:
             column = other.expression.column_names[other.derived_names.index(step.name)]
             later_reads += trace_member_reads(other, column, steps)
-    is_string = any(not r.path and r.use in ("string", "string_cast") for r in later_reads)
+    later_uses = {read.use for read in later_reads if not read.path}
+    result_uses: list[MemberUse] = ["value"]
+    result_uses += ["string"] if later_uses & {"string", "string_cast"} else []
+    result_uses += ["ordering"] if "ordering" in later_uses else []
     for read in list_member_reads(step.expression.sql):
         if read.column_index is None or step.expression.column_names[read.column_index] == name:
-            yield read._replace(use="value") if read.use == "result" else read
-            if read.use == "result" and is_string:
-                yield read._replace(use="string")
+            uses = result_uses if read.use == "result" else [read.use]
+            yield from (read._replace(use=use) for use in uses)
     yield from (read._replace(column_index=None) for read in later_reads if read.path)
 
 
