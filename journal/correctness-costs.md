@@ -88,3 +88,65 @@ In each run, `train` gave the digest and the row count of `reference`. On `small
 The fortnight job on 1 billion rows and 24 workers of 1,769 MB took 273 to 280 s at commit 22f6b05c instead of 254 to 262 s, and its median bill rose by 6%. The digest is the same.
 Most of that probably comes from a larger memory reserve for merges, which makes these workers [read their rows twice](where-the-time-goes.md#all-runs). The join takes 2 s longer, and
 its commit 1 s. The full-size job was not run again.
+
+## 09748849 against 785eb06d
+
+This repeats the previous section with the later fixes, except for the fortnight job on 1 billion rows. The commits ran alternately, three times each,
+with compiled kernels and no warm-up run. The virtual machine had 32 cores (AMD EPYC, Zen 3) and ran nothing else. Its CPUs waited at most 0.5 s for the host in each run.
+The five inputs of the commands ran at once on 4 or 5 cores each, and the job beside them on 8. Both commits read the same files, which 785eb06d generated:
+the job's with a new seed, and those of the commands with their fixed seeds. Every run is listed, in order. A ratio is the median of 09748849 divided by that of 785eb06d.
+
+The job above on 16 million rows. Times and log losses are measured, and bills are computed from measured usage at list prices:
+
+| Logs | Commit | Command, s | Workers, s | Bill, $0.001 | Log loss |
+| --- | --- | --- | --- | --- | --- |
+| Text | 785eb06d | 45.9, 51.3, 49.9 | 33.8, 38.0, 36.9 | 1.94, 2.03, 2.01 | 0.134930 |
+| Text | 09748849 | 48.2, 47.1, 53.4 | 36.2, 35.4, 39.8 | 1.94, 1.95, 2.13 | 0.134930 |
+| Gzip | 785eb06d | 28.4, 24.7, 26.6 | 18.8, 18.3, 19.9 | 2.19, 2.16, 2.30 | 0.134936 |
+| Gzip | 09748849 | 30.7, 27.1, 29.3 | 20.3, 20.2, 21.5 | 2.32, 2.32, 2.41 | 0.134936 |
+| Parquet | 785eb06d | 28.6, 23.9, 24.9 | 19.4, 18.6, 19.6 | 1.90, 1.85, 1.92 | 0.134944 |
+| Parquet | 09748849 | 31.1, 25.9, 28.0 | 21.2, 20.0, 21.7 | 2.00, 1.92, 2.04 | 0.134944 |
+
+The median of the total command time rose by 8%, and that of the total bill by 4%. The ranges of both totals overlap between the commits.
+The ratios of the command time are 0.97 for text, 1.10 for gzip and 1.12 for Parquet.
+
+`python -m benchmarks.commands DIRECTORY INPUT`, with `--commands` naming all but `plan_again` and `predict`, in seconds (measured):
+
+| Input | Command | CLI, 785eb06d | CLI, 09748849 | Ratio | API, 785eb06d | API, 09748849 | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `small` | `plan` | 1.46, 1.73, 1.49 | 1.67, 1.62, 1.92 | 1.12 | 0.54, 0.61, 0.71 | 0.60, 0.69, 0.76 | 1.13 |
+| `small` | `reference` | 2.14, 2.47, 2.39 | 2.15, 2.15, 2.48 | 0.90 | 0.75, 0.82, 0.84 | 0.81, 0.84, 0.78 | 0.99 |
+| `small` | `train` | 5.53, 5.55, 6.19 | 6.45, 6.38, 6.47 | 1.16 | 4.64, 4.60, 4.61 | 4.83, 5.09, 5.24 | 1.10 |
+| `small` | `train` with a registry | 13.02, 13.22, 13.09 | 13.44, 13.15, 13.89 | 1.03 | 13.82, 13.63, 14.03 | 15.97, 15.98, 15.90 | 1.16 |
+| `small` | `status` | 1.54, 1.45, 1.51 | 1.84, 1.57, 1.57 | 1.04 | 1.01, 0.95, 0.93 | 1.07, 1.07, 1.01 | 1.13 |
+| `small` | `list` | 1.65, 1.74, 1.65 | 1.94, 2.04, 1.77 | 1.18 | 1.21, 1.24, 1.19 | 1.26, 1.28, 1.30 | 1.06 |
+| `small` | `logs` | 1.34, 1.42, 1.33 | 1.56, 1.46, 1.72 | 1.16 | 0.91, 1.01, 0.99 | 1.01, 1.01, 0.98 | 1.02 |
+| `small` | `verify` | 1.83, 1.85, 1.97 | 2.05, 2.04, 1.97 | 1.10 | 1.43, 1.41, 1.37 | 1.50, 1.42, 1.50 | 1.06 |
+| `small` | `report` | 1.92, 1.79, 1.90 | 1.91, 1.90, 2.00 | 1.01 | 1.34, 1.30, 1.33 | 1.42, 1.34, 1.39 | 1.05 |
+| `small` | `export` | 1.73, 1.72, 1.64 | 1.80, 1.79, 1.84 | 1.05 | 0.81, 0.86, 0.86 | 0.84, 0.88, 0.85 | 0.99 |
+| `small` | `prune` | 1.58, 1.63, 1.59 | 1.61, 1.59, 1.82 | 1.01 | 1.16, 1.12, 1.16 | 1.25, 1.18, 1.18 | 1.02 |
+| `wide` | `plan` | 3.79, 4.90, 4.36 | 5.24, 5.47, 6.10 | 1.25 | 2.73, 3.16, 2.83 | 3.99, 3.85, 4.33 | 1.41 |
+| `wide` | `reference` | 4.71, 5.19, 4.94 | 6.07, 6.09, 7.12 | 1.23 | 3.57, 4.27, 4.28 | 4.93, 4.87, 5.86 | 1.15 |
+| `wide` | `train` | 9.52, 9.60, 9.70 | 11.56, 10.83, 11.64 | 1.20 | 8.91, 7.96, 8.78 | 10.65, 9.26, 9.52 | 1.08 |
+| `wide` | `train` with a registry | 16.26, 16.90, 16.93 | 19.05, 18.80, 19.19 | 1.13 | 16.24, 16.17, 16.45 | 18.25, 19.67, 18.82 | 1.16 |
+| `wide` | `status` | 1.49, 1.46, 1.38 | 1.52, 1.52, 1.53 | 1.04 | 0.91, 0.93, 0.95 | 0.97, 0.94, 0.97 | 1.04 |
+| `wide` | `list` | 1.79, 1.76, 1.81 | 2.03, 1.97, 1.67 | 1.10 | 1.20, 1.32, 1.28 | 1.37, 1.24, 1.38 | 1.07 |
+| `wide` | `logs` | 1.37, 1.27, 1.54 | 1.61, 1.51, 1.33 | 1.10 | 0.96, 0.89, 0.89 | 1.05, 0.99, 0.90 | 1.11 |
+| `wide` | `verify` | 1.77, 1.77, 1.86 | 1.96, 1.95, 1.88 | 1.10 | 1.39, 1.43, 1.46 | 1.47, 1.55, 1.42 | 1.03 |
+| `wide` | `report` | 1.79, 1.72, 1.86 | 1.99, 1.90, 1.88 | 1.06 | 1.42, 1.27, 1.31 | 1.41, 1.38, 1.33 | 1.05 |
+| `wide` | `export` | 1.62, 1.54, 1.76 | 2.08, 2.05, 1.67 | 1.27 | 0.93, 0.93, 0.96 | 1.12, 1.03, 0.89 | 1.11 |
+| `wide` | `prune` | 1.54, 1.49, 1.59 | 1.85, 1.70, 1.53 | 1.10 | 1.14, 1.15, 1.20 | 1.28, 1.22, 1.17 | 1.06 |
+| `main` | `plan` | 4.85, 5.32, 5.11 | 5.68, 5.27, 5.44 | 1.06 | 3.52, 3.92, 3.89 | 3.96, 3.69, 4.52 | 1.02 |
+| `fortnight` | `plan` | 14.76, 16.48, 17.27 | 16.68, 15.15, 18.33 | 1.01 | 14.30, 15.28, 13.87 | 14.93, 13.65, 14.77 | 1.03 |
+| `many_files` | `plan` | 17.50, 19.61, 19.46 | 19.61, 18.03, 21.27 | 1.01 | 17.67, 17.49, 17.07 | 18.66, 18.25, 19.74 | 1.07 |
+
+These medians rose by over 15%. The commits in between were not timed one by one.
+
+- On `wide`, `plan` and `reference` through both interfaces, `train` through the CLI, and `train` with a registry through the API take 0.7 to 2.6 s longer.
+  The likely cause of about 1 s is 17ba77fc, which [runs tuning trials on smaller samples](bugs/noise-fields-give-worse-than-constant.md). In one stack-sampling profile
+  of each commit on 2 cores of a shared machine, `plan` took 3.4 s instead of 2.2 s, of which 0.8 s were in tuning (measured).
+- On `small`, `train` with a registry through the API takes 2.2 s longer, as it did at 3a5233e9, and `train` through the CLI 0.9 s. The causes were not looked for.
+- Through the CLI, `list` and `logs` on `small` take 0.3 s and 0.2 s longer, and `export` on `wide` 0.4 s. On the other input they rose by 5% to 10%, so a part of that may be noise.
+
+In a separate, untimed run of each commit on `small` and `wide`, `train` gave the digest and the row count of `reference`. On `small`, both commits have one digest.
+On `wide`, the log loss fell from 0.451262 to 0.442584 (measured).
