@@ -23,4 +23,7 @@ A stale run was also accepted for having more rows than a repetition of its date
 **Cost:** A run is also refused if its base was replaced by a run on unchanged rows, or if any file of events arrived between its
 listing and the other run's. Both need two concurrent runs, and training the date again resolves them.
 
+**Still open,** as at 785eb06d: if the correction is in the job, such as another `data.weight`, the stale run has the same rows and is promoted.
+No fix was tried, and one test is expected to fail.
+
 **Test:** `tests/nightly/test_overlapping_runs.py`.

@@ -179,6 +179,21 @@ def test_night_is_promoted_after_a_backfill_of_the_previous_date_on_the_same_fil
     asyncio.run(finish_run(run))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gate compares only the rows")
+def test_stale_run_is_refused_after_a_correction_of_the_job():
+    platform = IdlePlatform()
+    for day in range(5):
+        write_rows(f"logs/{day}", draw_times(day))
+    run_night(platform, 4, **RANGE)
+    stale_run = submit_night(platform, 5, **RANGE)
+    asyncio.run(commit_rows(stale_run))
+    corrected = submit_night(platform, 5, **RANGE, weight="w", derived={"w": "1 + user % 2"})
+    asyncio.run(commit_rows(corrected))
+    if not asyncio.run(promote_run(corrected, compare_stored_metrics, 0.0)).is_promoted:
+        pytest.fail("the corrected run was refused")
+    assert not asyncio.run(promote_run(stale_run, compare_stored_metrics, 0.0)).is_promoted
+
+
 def test_stale_run_is_refused_if_the_date_was_repeated_without_one_of_its_files():
     platform = IdlePlatform()
     for day in range(5):

@@ -288,3 +288,28 @@ def test_warm_start_selects_a_new_member_of_an_inherited_object():
 def test_reads_of_a_long_concatenation_are_listed_once():
     sql = " || ".join(f"coalesce(c{index}['a'], 'none')" for index in range(40))
     assert len(list_member_reads(sql)) == 2 * 40
+
+
+TIMES_FIRST = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it became a time")
+
+
+@pytest.mark.parametrize(
+    ("expression", "condition"),
+    [
+        ("list_max([x.at for x in [item]])", "viewed::VARCHAR LIKE '%T10%'"),
+        ("greatest(item['at'], '2020-01-01')", "substr(viewed, 12, 2) = '10'"),
+        ("'x' || list_max([x.at for x in [item]])", "viewed LIKE '%T10%'"),
+        ("item['at']", "viewed[12:13] BETWEEN '09' AND '10'"),
+        ("list_max([x.at for x in [item]])", "viewed < '2026-01-01 11:00:00'"),
+        pytest.param(
+            "item['at']", "viewed >= '2026-01' AND contains(viewed, 'T10')", marks=TIMES_FIRST
+        ),
+    ],
+)
+def test_ordered_time_member_stays_a_string_if_its_result_is_read_as_one(expression, condition):
+    times = (f"2026-01-01T{10 + index % 3}:00:00" for index in range(ROW_COUNT))
+    rows = [{"label": i % 2, "ad": 1, "item": {"at": time}} for i, time in enumerate(times)]
+    Path("rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    data = {"train": "rows.jsonl", "categorical": ["ad"], "derived": {"viewed": expression}}
+    data["filter"] = condition
+    assert scatterfit.train_reference({"data": data}).row_count == ROW_COUNT // 3

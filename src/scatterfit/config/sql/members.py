@@ -6,9 +6,10 @@ from typing import Literal, NamedTuple
 
 from scatterfit.config.sql.trees import Node, get_function_name, list_children, parse_tree
 
-MemberUse = Literal["result", "value", "ordering", "string", "string_cast", "cast"]
+MemberUse = Literal["result", "value", "ordering", "extreme", "string", "string_cast", "cast"]
 """A function of strings needs a "string". A cast or a null test accepts any type. The readers of
-the expression decide about its "result". An operand of `<` or `greatest` is an "ordering" too."""
+the expression decide about its "result". An operand of `<` or `greatest` is an "ordering" too,
+or an "extreme" if the result is the greatest or least operand."""
 
 _EXTRACTING_OPERATIONS = (
     *("ARRAY_EXTRACT", "ARRAY_SLICE", "STRUCT_EXTRACT", "array_extract", "list_element"),
@@ -55,6 +56,8 @@ def _iterate_reads(node: Node, path: tuple[str, ...], uses: set[MemberUse]) -> I
     elif name in _EXTRACTING_OPERATIONS:
         literal = children[1].get("literal", {})
         keys = [literal["text"].casefold()] if literal.get("kind") == "STRING" else []
+        if name == "ARRAY_SLICE" and not path:  # The order of a substring is not that of a time.
+            uses = uses.difference(("ordering", "extreme")) or {"value"}
         yield from _iterate_reads(children.pop(0), (*keys, *path), uses)
     elif name in _SELECTING_OPERATIONS:
         # The engine casts a default such as 'unknown' only for a row that needs it.
@@ -69,9 +72,12 @@ def _iterate_reads(node: Node, path: tuple[str, ...], uses: set[MemberUse]) -> I
         child_uses = {_get_operand_use(node, name, child is children[0])}
         if name in _CONCATENATIONS:  # It would write a time in another notation.
             child_uses.add("string")
-        is_ordering = "THAN" in name or "BETWEEN" in name or name in _EXTREME_FUNCTIONS
-        if is_ordering or ("ordering" in uses and name.startswith(_ELEMENT_OPERATIONS)):
+        if "THAN" in name or "BETWEEN" in name:
             child_uses.add("ordering")
+        elif name in _EXTREME_FUNCTIONS and uses.isdisjoint(("string", "string_cast")):
+            child_uses.add("extreme" if uses & {"result", "extreme"} else "ordering")
+        elif name.startswith(_ELEMENT_OPERATIONS):
+            child_uses.update(use for use in uses if use in ("ordering", "extreme"))
         yield from _iterate_reads(child, (), child_uses)
 
 
