@@ -23,7 +23,18 @@ A stale run was also accepted for having more rows than a repetition of its date
 **Cost:** A run is also refused if its base was replaced by a run on unchanged rows, or if any file of events arrived between its
 listing and the other run's. Both need two concurrent runs, and training the date again resolves them.
 
-**Still open,** as at 785eb06d: if the correction is in the job, such as another `data.weight`, the stale run has the same rows and is promoted.
-No fix was tried, and one test is expected to fail.
+A model that reviewed those fixes named three more cases. Each repeated, and the release has the first too:
+
+| Case | Fix |
+| --- | --- |
+| The correction is in the job, such as another `data.weight`, label, filter, path list or seed, so the stale run has all rows | The gate compares the resolved `[data]`, `[model]` and `[training]` and the base with those of a model of the same date whose submission began later. Paths count only if the files differ, and `[workers]`, `[limits]` and the bounds of `[registry]` never do |
+| Retention had deleted an ancestor of the incumbent, and the error was taken for a lost incumbent. A catch-up that lacked that ancestor's day was promoted | Retention keeps the models that an active run has not seen, until one has a later date than the run. A deleted or damaged ancestor is a refusal |
+| Of two overlapping submissions, the later date counted as the later listing although it lacked corrected weights or late events | It counts only if it has each file of the other that its own paths select |
+
+A digest of the submitted job in the spec was considered for the first. Earlier specs would lack it, it would differ for a default that
+is written out, and the refusal could not name the keys.
+
+**Cost of those:** A run that was stalled while retention deleted such an ancestor is refused even if it has all its rows. A corrected job
+that finishes second is still refused if it selects fewer rows than a first model that it has not seen, as in the release.
 
 **Test:** `tests/nightly/test_overlapping_runs.py`.

@@ -38,6 +38,13 @@ class SchedulePlatform(IdlePlatform):
         job = create_job() | {"name": name, "schedule": {"time": time_of_day}}
         scatterfit.schedule(job, first_date=first_date, platform=self)
 
+    def change_schedule(self, time_of_day):
+        """Edit the schedule of `clicks`, or remove it if `time_of_day` is None."""
+        if time_of_day:
+            self.schedule_job(time_of_day=time_of_day)
+        else:
+            scatterfit.unschedule("clicks", platform=self)
+
     def list_times(self):
         return {status.name: status.time for status in scatterfit.list_schedules(platform=self)}
 
@@ -92,10 +99,7 @@ def test_late_writes_do_not_undo_a_later_change(expected, bucket_count):
     platform = SchedulePlatform(("first", "second")[:bucket_count])
     platform.schedule_job()
     late_objects = dict(platform.store.objects)
-    if expected:
-        platform.schedule_job(time_of_day="03:00")
-    else:
-        scatterfit.unschedule("clicks", platform=platform)
+    platform.change_schedule(expected.get("clicks"))
     platform.store.objects.update(late_objects)
     assert platform.list_times() == expected
     assert platform.run_watchdog() == list(expected)
@@ -157,10 +161,7 @@ def test_backup_of_an_earlier_release_is_copied_over_the_bucket(expected, is_mir
     platform.buckets = ("first", "second")
     if is_mirrored:
         platform.run_watchdog()
-    if expected:
-        platform.schedule_job(time_of_day="03:00")
-    else:
-        scatterfit.unschedule("clicks", platform=platform)
+    platform.change_schedule(expected.get("clicks"))
     platform.store.objects.update(backup)
     assert platform.list_times() == expected
     platform.run_watchdog()

@@ -173,7 +173,7 @@ class ChainMatcher:
 
     def expire_unlisted_files(self, chain: Chain, holdout: Iterable[InputFile]) -> Chain:
         """Bound the size of a result of `update_record`, as `registry.keep_count` demands."""
-        find_pattern = _create_source_finder(map(generalize_pattern, self._patterns), self._files)
+        find_pattern = create_source_finder(map(generalize_pattern, self._patterns), self._files)
         # Otherwise a fixed holdout among the logs could be taken for an expired file.
         files = [*self._files, *(file for file in holdout if find_pattern(normpath(file.name)))]
         times = merge_intervals(*(get_file_times(self._config, f) for f in files if f.size))
@@ -222,12 +222,12 @@ class ChainMatcher:
 
     @cached_property
     def _find_series(self) -> Callable[[str], str | None]:
-        """Like the result of `_create_source_finder`, for the job's paths on any date."""
+        """Like the result of `create_source_finder`, for the job's paths on any date."""
         templates = self._config.path_templates
         patterns = (
             generalize_templates(templates[p][0]) if p in templates else p for p in self._patterns
         )
-        return _create_source_finder(dict.fromkeys(patterns), self._files)
+        return create_source_finder(dict.fromkeys(patterns), self._files)
 
     def _match_replacements(self, patterns: Sequence[str]) -> None:
         config = self._config
@@ -235,7 +235,7 @@ class ChainMatcher:
         added = [i for i, file in enumerate(files) if file.size and i not in self.matches]
         if not (added or self._restored_indices):
             return
-        find_source = _create_source_finder(patterns, files)
+        find_source = create_source_finder(patterns, files)
         # Such a job names its whole log, which may have been moved or converted.
         is_whole_log = config.train_range and set(patterns).isdisjoint(
             list_patterns(config.holdout)
@@ -384,7 +384,7 @@ def _list_replaced_rows(files: list[TrainedFile], kind: TimeKind | None) -> tupl
     return merge_rows(frozenset(parts))
 
 
-def _create_source_finder(
+def create_source_finder(
     patterns: Iterable[str], files: Sequence[InputFile]
 ) -> Callable[[str], str | None]:
     """Return a function that gives the pattern which selects a normalized name, if there is one."""

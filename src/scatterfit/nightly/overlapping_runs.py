@@ -1,14 +1,16 @@
-"""Keeps a run from dropping the rows of a model that was promoted while it trained."""
+"""Keeps a run from dropping the rows or the job of a model that was promoted while it trained."""
 
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import chain
+from os.path import normpath
 
 import msgspec
 
-from scatterfit.config.job import has_same_date, list_patterns
-from scatterfit.config.nightly import format_date
+from scatterfit.config.job import has_same_date, list_input_patterns, list_patterns
+from scatterfit.config.nightly import RunDate, format_date, get_instant
 from scatterfit.core.row_counts import RowCounts
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
@@ -28,7 +30,9 @@ from scatterfit.nightly.chain import (
     get_version,
 )
 from scatterfit.nightly.chain_counts import convert_hours
+from scatterfit.nightly.chain_matching import create_source_finder
 from scatterfit.nightly.chain_storage import read_own_record, read_row_counts
+from scatterfit.nightly.changed_settings import list_changed_keys
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_model, open_promoted_model
@@ -45,33 +49,60 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
     if spec.last_model_number in (None, last_number):
         return []
     ancestor_id = None
-    date = spec.job.run_date and format_date(spec.job.run_date)
-    with suppress(CorruptObjectError, InvalidJobError):  # The comparison reports a lost incumbent.
-        async for entry in registry.iterate_lineage(last_number):
-            run_id = registry.get_run_id(entry)
-            if run_id == spec.job.warm_start_run or await _was_in_lineage(registry, entry, spec):
-                break
-            if run_id is None or ancestor_id not in (None, run_id):
-                continue  # A later entry has replaced this model.
+    assert spec.job.run_date
+    async for entry in registry.iterate_lineage(last_number):
+        run_id = registry.get_run_id(entry)
+        if run_id == spec.job.warm_start_run or await _was_in_lineage(registry, entry, spec):
+            break
+        if run_id is None or ancestor_id not in (None, run_id):
+            continue  # A later entry has replaced this model.
+        if spec.job.warm_start_run is None and _has_other_date(entry, spec.job.run_date):
+            break
+        try:
             model = await open_promoted_model(run.client, spec.buckets, run_id)
-            other = model.spec
-            if spec.job.warm_start_run is None and not has_same_date(spec.job, other.job):
-                break
-            if not (
-                await asyncio.to_thread(_is_later_repetition, spec, other)
-                or await _has_all_rows(run, model)
-                or await _is_ancestor(other, run)
-            ):
-                return [
-                    f"model {entry.number} was promoted after this run chose its base, and has "
-                    f"replaced that base or trained on rows that this run lacks: train {date} again"
-                ]
-            is_repeated = await asyncio.to_thread(_is_later_repetition, other, spec)
-            if is_repeated and not await _has_all_rows(model, run):
-                return [f"model {entry.number} has trained {date} again, on corrected logs"]
-            if (ancestor_id := other.job.warm_start_run) is None:
-                break
+            if spec.job.warm_start_run is None and not has_same_date(spec.job, model.spec.job):
+                break  # The entry is damaged.
+            conflict = await _describe_conflict(run, model)
+        except (CorruptObjectError, InvalidJobError) as error:
+            if ancestor_id is None:
+                break  # The comparison reports a lost incumbent.
+            conflict = (
+                f"was promoted after this run chose its base, and its rows are unknown: {error}. "
+                f"Train {format_date(spec.job.run_date)} again"
+            )
+        if conflict:
+            return [f"model {entry.number} {conflict}"]
+        if (ancestor_id := model.spec.job.warm_start_run) is None:
+            break
     return []
+
+
+def _has_other_date(entry: RegistryEntry | DamagedEntry, date: RunDate) -> bool:
+    return isinstance(entry, RegistryEntry) and get_instant(entry.run_date) != get_instant(date)
+
+
+async def _describe_conflict(run: Run, model: Run) -> str | None:
+    """Return why `run` must not replace `model`, which its submission has not seen."""
+    spec, other = run.spec, model.spec
+    date = spec.job.run_date and format_date(spec.job.run_date)
+    if not (
+        await asyncio.to_thread(_is_later_repetition, spec, other)
+        or await _has_all_rows(run, model)
+        or await _is_ancestor(other, run)
+    ):
+        return (
+            "was promoted after this run chose its base, and has replaced that base or trained on "
+            f"rows that this run lacks: train {date} again"
+        )
+    is_repeated = await asyncio.to_thread(_is_later_repetition, other, spec)
+    if is_repeated and not await _has_all_rows(model, run):
+        return f"has trained {date} again, on corrected logs"
+    # A submission reads its job before `listing_time`, so the later job also counts in an overlap.
+    has_later_job = (other.listing_time or 0) > (spec.listing_time or spec.submit_time)
+    if has_later_job and has_same_date(spec.job, other.job):
+        keys = await asyncio.to_thread(list_changed_keys, spec, other)
+        return f"has trained {date} again, with other values of {', '.join(keys)}" if keys else None
+    return None
 
 
 async def _was_in_lineage(
@@ -111,8 +142,11 @@ async def _has_all_rows(run: Run, other: Run) -> bool:
         counts is not None
         and own_counts is not None
         and len(run.spec.job.data.label_names) == 1  # Only one head's rows are counted.
-        and (versions <= own_versions or _is_listed_later(run.spec, other.spec))
         and all(own_counts.hours.get(hour) == count for hour, count in counts.hours.items())
+        and (
+            versions <= own_versions
+            or await asyncio.to_thread(_is_listed_later, run.spec, other.spec)
+        )
     ):
         return True
     row_times = await asyncio.to_thread(_list_row_times, other.spec, counts)
@@ -127,11 +161,26 @@ def _has_all_events(spec: RunSpec, other: RunSpec) -> bool:
 def _is_listed_later(spec: RunSpec, other: RunSpec) -> bool:
     """`listing_time` precedes a run's listing, and `submit_time` follows it.
 
-    Of two simultaneous submissions, that of the later date counts as later.
+    Two simultaneous submissions have no order. `spec`, whose date is not the earlier one, then
+    counts as later only if the dates differ and it has each file of `other` that its paths select.
     """
-    if has_same_date(spec.job, other.job):
-        return (spec.listing_time or 0) > other.submit_time
-    return spec.submit_time > (other.listing_time or other.submit_time)
+    if (spec.listing_time or 0) > other.submit_time:
+        return True
+    is_simultaneous = spec.submit_time > (other.listing_time or other.submit_time)
+    return is_simultaneous and not (has_same_date(spec.job, other.job) or _lacks_files(spec, other))
+
+
+def _lacks_files(spec: RunSpec, other: RunSpec) -> bool:
+    """Return whether the paths of `spec` select a training or event file that only `other` has."""
+    inputs, other_inputs = (msgspec.json.decode(s.inputs, type=Inputs) for s in (spec, other))
+    files = inputs.list_files()
+    versions = set(map(get_version, files))
+    find_source = create_source_finder(list_input_patterns(spec.job.data), files)
+    streams = other_inputs.join.events.values() if other_inputs.join else ()
+    return any(
+        get_version(file) not in versions and find_source(normpath(file.name))
+        for file in chain(other_inputs.train.files, *(stream.files for stream in streams))
+    )
 
 
 def _list_event_files(spec: RunSpec) -> set[tuple[str, str]]:

@@ -76,6 +76,8 @@ async def delete_expired_runs(
     if not (kept_ids := await _list_kept_runs(registry, last_number, keep_count)):
         return
     base_ids |= await _list_served_bases(registry, last_number)
+    own_specs = [spec for spec in specs if spec and spec.job.name == name]
+    unseen_ids = await _list_unseen_runs(registry, last_number, own_specs)
 
     async def delete_if_expired(run_id: str) -> None:
         spec = await _read_spec(client, buckets, run_id)
@@ -89,6 +91,7 @@ async def delete_expired_runs(
         *kept_ids,
         *active_ids,
         *base_ids,
+        *unseen_ids,
         caller_run_id,
     }
     # The ids of one job's runs sort by their time of submission.
@@ -168,6 +171,28 @@ async def _list_served_bases(registry: Registry, last_number: int) -> set[str | 
                 break
             entries.append(entry)
     return {entry.warm_start_run for entry in entries}
+
+
+async def _list_unseen_runs(
+    registry: Registry, last_number: int, active_specs: Sequence[RunSpec]
+) -> set[str | None]:
+    """Return the models that the gate of an active run reads, as its submission has not seen them.
+
+    The gate refuses a run without reading a model of a later date, so such a run retains none.
+    """
+    run_ids: set[str | None] = set()
+    promoted_ids = registry.list_marked_run_ids()
+    for spec in active_specs:
+        date = spec.job.run_date
+        if date is None or spec.last_model_number is None or spec.run_id in promoted_ids:
+            continue
+        async for entry in registry.iterate_lineage(last_number):
+            if entry.number <= spec.last_model_number or (
+                isinstance(entry, RegistryEntry) and get_instant(entry.run_date) > get_instant(date)
+            ):
+                break
+            run_ids.add(registry.get_run_id(entry))
+    return run_ids
 
 
 async def _list_stored_runs(client: StoreClient, buckets: Sequence[str], name: str) -> set[str]:
