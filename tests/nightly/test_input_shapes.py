@@ -127,10 +127,7 @@ def test_warm_start_on_a_fifth_of_a_weekly_export_is_refused():
         assert ["min_row_ratio" in failure for failure in failures] == [True] * week
 
 
-@pytest.mark.parametrize(
-    "is_approved",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("is_approved", [True, False])
 def test_quiet_interval_of_dated_paths_passes_on_its_second_day(is_approved):
     platform = IdlePlatform()
     job = create_job(categorical=["user", "ad"], **SHAPES["six-hourly path"][1])
@@ -144,6 +141,60 @@ def test_quiet_interval_of_dated_paths_passes_on_its_second_day(is_approved):
             run = asyncio.run(Connection(platform).open_run(run_id))
             asyncio.run(run.find_latest_commit())
             asyncio.run(promote_manually(run, asyncio.run(read_promotion(run)), 0.0))
+    assert failures == ()
+
+
+def write_cycle_interval(start_hour, share=1.0, file_format="parquet"):
+    """The first of a day's four intervals has a fifth of the rows of another."""
+    row_count = round(share * (20_000 if start_hour % 24 else 4000))
+    seconds = np.linspace(3600 * start_hour, 3600 * (start_hour + 6), row_count, endpoint=False)
+    instants = get_hour(0).replace(tzinfo=None) + pd.to_timedelta(seconds.round(), "s")
+    users = np.random.default_rng(start_hour).integers(10**9, size=row_count)
+    rows = pd.DataFrame({"label": users % 3 == 0, "user": users, "ts": instants})
+    path = Path("logs", get_hour(start_hour).strftime(LAYOUT), "part")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    getattr(rows, f"to_{file_format}")(path, index=False)
+
+
+def create_cycle_job(shape="six-hourly path"):
+    job = create_job(keep_count=1, **SHAPES[shape][1])
+    return job | {"schedule": {"time": "00:00", "interval_hours": 6}}
+
+
+@pytest.mark.parametrize("earlier_format", ["parquet", "csv"])
+@pytest.mark.parametrize("first_hour", [72, 84])
+def test_earlier_logs_are_the_baseline_of_a_first_day(first_hour, earlier_format):
+    """One earlier quiet interval has lost rows, and one is missing."""
+    platform = IdlePlatform()
+    job = create_cycle_job()
+    for start_hour in range(0, first_hour, 6):
+        if start_hour != 30:
+            write_cycle_interval(start_hour, 0.2 if start_hour == 48 else 1, earlier_format)
+    for start_hour in range(first_hour, first_hour + 30, 6):
+        for share in (0.2, 1)[start_hour == first_hour :]:
+            write_cycle_interval(start_hour, share)
+            failures = asyncio.run(list_failures(platform, job, get_hour(start_hour + 6)))
+            assert ["min_row_ratio" in text for text in failures] == [True] * (share < 1), (
+                start_hour
+            )
+
+
+def test_lasting_loss_after_the_first_run_does_not_become_the_baseline():
+    platform = IdlePlatform()
+    for start_hour in range(6, 60, 6):
+        write_cycle_interval(start_hour, 1 if start_hour == 6 else 0.2)
+        date = get_hour(start_hour + 6)
+        failures = asyncio.run(list_failures(platform, create_cycle_job(), date))
+        assert bool(failures) == (start_hour > 6), start_hour
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter's dates have no listing")
+def test_quiet_interval_of_a_dated_filter_passes_on_its_second_day():
+    platform = IdlePlatform()
+    job = create_cycle_job("six-hourly filter")
+    for start_hour in range(12, 54, 6):
+        write_cycle_interval(start_hour)
+        failures = asyncio.run(list_failures(platform, job, get_hour(start_hour + 6)))
     assert failures == ()
 
 

@@ -10,7 +10,7 @@ from statistics import median_low
 
 import msgspec
 
-from scatterfit.config.job import list_patterns
+from scatterfit.config.job import Job, list_patterns
 from scatterfit.config.nightly import RegistryConfig, get_instant
 from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.concurrency import gather
@@ -116,6 +116,8 @@ async def list_input_failures(
     failures = None
     if is_hourly := run.spec.job.hour is not None:
         failures = await _compare_with_earlier_days(config, run, own, registry, last_number)
+    if failures is None and (usual_count := await _estimate_from_traffic_ratios(run, own, entries)):
+        failures = list_hourly_row_failures(config, own.row_count, usual_count)
     if failures is None:
         failures = list_row_failures(config, own, promoted, is_hourly)
     for entry in reversed(entries):
@@ -144,7 +146,7 @@ async def _compare_with_earlier_days(
             row_count = sum(c.row_count for hour, c in counts.hours.items() if hour >= first_hour)
             row_count += count_lagging_rows(hours, counts.hours, int(first_hour))
             return list_hourly_row_failures(config, row_count, usual_count)
-    entries = await _list_entries_of_hour(run, registry, last_number)
+    entries = await list_entries_of_hour(job, registry, last_number)
     # A run from scratch may have read other hours too, so the chain's counts take precedence.
     if counts and not bounds and not any(entry.warm_start_run for entry in entries):
         hours = (await read_chain(run)).counts.hours
@@ -167,19 +169,33 @@ def _estimate_from_own_hours(
     return estimate_usual_row_count(chain, (end - 1e6 * interval_seconds, end))
 
 
-async def _list_entries_of_hour(
-    run: Run, registry: Registry, last_number: int
+async def _estimate_from_traffic_ratios(
+    run: Run, own: TrainingInput, entries: Sequence[RegistryEntry]
+) -> float:
+    """Return the fewest rows that a model's rows and the logs' daily cycle predict, or else 0."""
+    ratios = run.spec.traffic_ratios
+    estimates = [
+        ratios[entry.number] * row_count
+        for entry in entries
+        if entry.number in ratios
+        for row_count in scale_row_counts(own, await _read_row_inputs(run, [entry]))
+    ]
+    return min(estimates, default=0.0)
+
+
+async def list_entries_of_hour(
+    job: Job, registry: Registry, last_number: int
 ) -> list[RegistryEntry]:
-    """Return the lineage's entries for the hour of `run` on the last days."""
-    assert run.spec.job.run_date is not None
-    instant = get_instant(run.spec.job.run_date)
+    """Return the lineage's entries for the hour of `job` on the last days."""
+    assert job.run_date is not None
+    instant = get_instant(job.run_date)
     entries = []
     async for entry in registry.iterate_lineage(last_number):
         if isinstance(entry, RegistryEntry):
             age = instant - get_instant(entry.run_date)
             if age > datetime.timedelta(COMPARED_DAY_COUNT):
                 break
-            if age.days > 0 and entry.hour == run.spec.job.hour:
+            if age.days > 0 and entry.hour == job.hour:
                 entries.append(entry)
     return entries
 

@@ -37,6 +37,9 @@ class RunSpec(msgspec.Struct, frozen=True, kw_only=True):
     """When the submission began to list the input. Specs of earlier releases lack it."""
     last_model_number: int | None = None
     """That of the registry before the submission chose its base."""
+    traffic_ratios: dict[int, float] = {}
+    """By model number, the bytes of this run's interval over those of that model's interval on the
+    days before. Only for an hourly job with dated paths, until its hour has a model."""
     larger_memory_sizes_mb: tuple[int, ...] = ()
     """What the run may raise a planned `workers.memory_mb` to, in ascending order."""
     scoring: ScoringSpec | None = None

@@ -28,6 +28,7 @@ from scatterfit.service.submission.defaults import (
 )
 from scatterfit.service.submission.freezing import freeze_job
 from scatterfit.service.submission.start import create_run_id, create_spec, start_run
+from scatterfit.service.submission.traffic_ratios import measure_traffic_ratios
 from scatterfit.service.submission.uploads import upload_inputs
 
 
@@ -61,6 +62,9 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)
     bucket_count = count_striped_buckets(job.training.shard_count, len(connection.buckets))
+    traffic_ratios = {}
+    if last_model_number:
+        traffic_ratios = await measure_traffic_ratios(connection, job, last_model_number)
     while True:
         run_id = create_run_id(job)
         keys = KeyLayout(run_id, connection.buckets[:bucket_count])
@@ -81,5 +85,6 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
         striped_bucket_count=bucket_count,
         listing_time=listing_time,
         last_model_number=last_model_number,
+        traffic_ratios=traffic_ratios,
         larger_memory_sizes_mb=larger_sizes,
     )
