@@ -109,12 +109,17 @@ every row, so the shared rows are exact there. The record has the last 32 days, 
 | Option | Result |
 | --- | --- |
 | A sample for each hour | 24 times the size for the same evidence on a day, and paths without hours need the day anyway. Not built |
-| A sample of times only | Survives a change of features, but times in seconds are all taken in a busy hour. Not built |
+| A sample of times only | Survives a change of features, but times in seconds are all taken in a busy hour. So it is only the second sample, see below |
 | Each file of a moved day judged alone | One in 12 files of 1% of a day has no sampled row (computed), and would be trained again. Replaced before it was committed |
 | **A sample of values for each day, with each hash at most twice** | The duplicates show whether equal rows occur by chance. If over 2% do, or if the job has weights, equal rows prove nothing |
 
 A copy needs 8 shared rows, and half of the smaller side. That evidence only makes `registry.late_rows` decide. Sampling costs the
 tasks 6 ns a row in batches of 65,536 rows, and 14 to 16 ns in batches of 4,096 (measured, three runs each on a loaded machine).
+
+With `data.time`, a second sample has the hashes of the times alone. It counts only if under 2% of them are equal. Two sources can have the same
+times, so it marks a copy only where trained rows are missing: beside a deletion, or under a new path on a day without a sample of values. It
+adds up to 140 KB to the record (computed), and costs the tasks 70 to 77 ns a row in batches of 65,536 rows, and 37 to 39 ns in batches of 4,096
+(measured, three runs each on another loaded machine). The first sample has the same sort.
 
 ## Figures
 

@@ -1,5 +1,6 @@
 """With `registry.keep_count`, a chain's record stops growing, and no row is trained twice."""
 
+import re
 from functools import partial
 from shutil import copyfile
 
@@ -35,7 +36,9 @@ def run_night(platform, monkeypatch):
 @pytest.mark.parametrize("data", JOBS)
 def test_record_stops_growing_and_expired_rows_still_count(run_night, platform, data):
     nights = [run_night(day, **data) for day in range(1, 12)]
-    sizes = [len(encode_record(read_record(platform, night))) for night in nights[5:]]
+    records = [encode_record(read_record(platform, night)) for night in nights[5:]]
+    # The number of a hash's digits is random.
+    sizes = [len(re.sub(rb"[0-9]{10,16}", b"0" * 16, record)) for record in records]
     assert max(sizes) - min(sizes) < 60  # The counts of one hour.
     assert run_night(12, train=f"logs/dt={get_date(1)}", time=None).base_run_id is None
     scatterfit.rollback("job", platform=platform)

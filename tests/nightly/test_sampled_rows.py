@@ -114,13 +114,45 @@ def test_late_file_with_the_row_count_of_a_deleted_day_is_trained(run_night):
     assert late_rows <= get_rows(run_night(2, train=["logs", "partner"], late_rows="skip"))
 
 
-WITHOUT_SAMPLE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a change of the features discards the samples"
-)
+def expect_failure_without_times(request, run_night):
+    if "time" not in run_night.keywords:
+        reason = "without data.time, only the values of the same features identify a row"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
-@WITHOUT_SAMPLE
-def test_late_file_beside_a_deleted_day_of_other_features_is_trained(run_night):
+def change_users(path):
+    rows = pd.read_parquet(path)
+    rows.assign(user=rows.user + 1).to_parquet(path)
+
+
+@pytest.mark.parametrize("kept_count", [1000, 3500])
+def test_moved_rows_with_changed_values_are_not_trained_again(run_night, kept_count, request):
+    expect_failure_without_times(request, run_night)
+    get_path(0, "part").unlink()
+    write_parts("archive", Random(0).sample(sorted(DAYS[0]), kept_count), 1)
+    change_users(f"archive/dt={get_date(0)}/copy-0")
+    assert get_rows(run_night(2, train=["logs", "archive"], late_rows="skip")) == DAYS[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late file looks the same")
+def test_moved_rows_with_changed_times_and_deletions_are_not_trained_again(run_night):
+    """The record cannot tell this from a late file of 3,500 rows beside a deleted day."""
+    get_path(0, "part").unlink()
+    write_parts("archive", {time + 1 for time in Random(0).sample(sorted(DAYS[0]), 3500)}, 1)
+    assert get_rows(run_night(2, train=["logs", "archive"], late_rows="skip")) == DAYS[1]
+
+
+@pytest.mark.parametrize("run_night", [{"time": "ts"}], indirect=True)
+def test_late_source_with_the_same_times_is_new_beside_a_small_deletion(run_night):
+    write_rows(get_path(0, "part"), Random(0).sample(sorted(DAYS[0]), 4900))
+    write_parts("partner", times := set(Random(1).sample(sorted(DAYS[0]), 3500)), 1)
+    change_users(f"partner/dt={get_date(0)}/copy-0")
+    night = run_night(2, train=["logs", "partner"], late_rows="skip")
+    assert get_rows(night) == times | DAYS[1]
+
+
+def test_late_file_beside_a_deleted_day_of_other_features_is_trained(run_night, request):
+    expect_failure_without_times(request, run_night)
     run_night = partial(run_night, categorical=["user", "ts"], late_rows="skip")
     run_night(2)
     get_path(0, "part").unlink()
@@ -129,14 +161,20 @@ def test_late_file_beside_a_deleted_day_of_other_features_is_trained(run_night):
     assert late_rows <= get_rows(run_night(3, train=["logs", "partner"]))
 
 
-@WITHOUT_SAMPLE
-def test_first_copy_with_further_rows_of_other_features_is_not_trained_again():
-    data = RANGE | {"time": "ts", "late_rows": "skip"}
-    run_night = partial(idle_nights.run_night, IdlePlatform(), **data)
+@pytest.mark.parametrize("is_copy", [False, True])
+@pytest.mark.parametrize("keys", [{"time": "ts"}, {}], ids=["column", "paths"])
+def test_first_copy_with_further_rows_of_other_features_is_not_trained_again(
+    keys, is_copy, request
+):
+    run_night = partial(idle_nights.run_night, IdlePlatform(), **RANGE | keys, late_rows="skip")
+    if is_copy:
+        expect_failure_without_times(request, run_night)
     for day in range(3):
         write_rows(get_path(day, "part"), draw_times(day, 400))
     run_night(1, train="logs/dt={date-1}")
     run_night(2, train="logs/dt={date-1}", categorical=["user", "ts"])
-    write_parts("archive", draw_times(0, 400) | draw_times(0, 300, seed=1), 1)
+    times = draw_times(0, 400, seed=0 if is_copy else 2)
+    write_parts("archive", times | draw_times(0, 300, seed=1), 1)
     train = ["logs/dt={date-1}", "archive/dt={date-3}"]
-    assert not get_rows(run_night(3, train=train, categorical=["user", "ts"])) & draw_times(0, 400)
+    rows = get_rows(run_night(3, train=train, categorical=["user", "ts"]))
+    assert rows & times == (set() if is_copy else times)

@@ -54,6 +54,8 @@ class RowCounts(msgspec.Struct, frozen=True):
     """By file index."""
     samples: dict[int, HashSample] = {}
     """By days since 1970. Day 0 has the rows of files without instants."""
+    time_samples: dict[int, HashSample] = {}
+    """Like `samples`, but of the hashes of the times alone."""
 
 
 def sum_counts(counts: Iterable[RowCount]) -> RowCount:

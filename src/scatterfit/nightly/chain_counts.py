@@ -36,6 +36,8 @@ class ChainCounts(msgspec.Struct, frozen=True):
     """The times whose value checksums come from other features or bins, and cannot be compared."""
     samples: dict[int, HashSample] = {}
     """By day, of the rows that were hashed as `value_digest` describes."""
+    time_samples: dict[int, HashSample] = {}
+    """By day, of the rows' times, which no change of the features or their values alters."""
 
     def adopt_value_digest(self, digest: str) -> "ChainCounts":
         """Prepare for the counts of a run that hashes its features as `digest` describes."""
@@ -56,9 +58,13 @@ class ChainCounts(msgspec.Struct, frozen=True):
             dropped_times = [(-MAX_TIME, min(hours) * MICROSECONDS_PER_HOUR)]
             uncounted_times = merge_intervals(uncounted_times, dropped_times)
         files = (*self.files, *counts.files.values())[-MAX_KEY_COUNT:]
-        samples = merge_samples([self.samples, counts.samples])
         return replace(
-            self, hours=hours, files=files, uncounted_times=uncounted_times, samples=samples
+            self,
+            hours=hours,
+            files=files,
+            uncounted_times=uncounted_times,
+            samples=merge_samples([self.samples, counts.samples]),
+            time_samples=merge_samples([self.time_samples, counts.time_samples]),
         )
 
     def remove_old_counts(self, end_time: float, file_count: int) -> "ChainCounts":
@@ -76,13 +82,14 @@ class ChainCounts(msgspec.Struct, frozen=True):
             uncounted_times=uncounted_times,
             rehashed_times=subtract_intervals(self.rehashed_times, tuple(dropped_times)),
             samples={day: part for day, part in self.samples.items() if 24 * day >= first_hour},
+            time_samples={d: part for d, part in self.time_samples.items() if 24 * d >= first_hour},
         )
 
-    def get_complete_sample(self, day: int) -> HashSample | None:
+    def get_complete_sample(self, day: int, is_of_times: bool = False) -> HashSample | None:
         """Return the sample of `day` if it was drawn from all counted rows of that day."""
         hours = range(24 * day, 24 * (day + 1))
         row_count = sum(self.hours.get(hour, RowCount()).row_count for hour in hours)
-        sample = self.samples.get(day)
+        sample = (self.time_samples if is_of_times else self.samples).get(day)
         return sample if sample and sample.row_count >= row_count else None
 
 

@@ -49,12 +49,14 @@ def count_rows(batch: RowBatch, features: FeatureSpec) -> RowCounts:
     counts = map(RowCount._make, (sums.T % np.uint64(CHECKSUM_MODULUS)).tolist())
     by_hour = {hour: c for hour, c in zip(hours.tolist(), counts, strict=True) if c.row_count}
     days = sorted({hour // 24 for hour in by_hour})[-MAX_SAMPLED_DAY_COUNT:]
-    if hours[0] // 24 == hours[-1] // 24:
-        return RowCounts(by_hour, samples={days[0]: _sample_hashes(value_hashes)})
-    row_days = row_hours // 24
-    return RowCounts(
-        by_hour, samples={d: _sample_hashes(value_hashes[row_days == d]) for d in days}
+    is_one_day = hours[0] // 24 == hours[-1] // 24
+    day_rows = {day: slice(None) if is_one_day else row_hours // 24 == day for day in days}
+    instant_hashes = _mix_bits(times.view(np.uint64)) & np.uint64(CHECKSUM_MODULUS - 1)
+    samples, time_samples = (
+        {day: _sample_hashes(hashes[selection]) for day, selection in day_rows.items()}
+        for hashes in (value_hashes, instant_hashes)
     )
+    return RowCounts(by_hour, samples=samples, time_samples=time_samples)
 
 
 def count_untimed_rows(batch: RowBatch, features: FeatureSpec) -> RowCounts:
@@ -135,6 +137,7 @@ class _RowCountsMember(ProfileMember[RowCounts]):
             merge_counts(value.hours for value in values),
             merge_counts(value.files for value in values),
             merge_samples(value.samples for value in values),
+            merge_samples(value.time_samples for value in values),
         )
 
 
