@@ -34,16 +34,20 @@ def test_new_source_is_awaited_on_the_second_night():
     )
 
 
-def list_run_days(day_count):
-    """Schedule logs that begin with the first night. 30 countries have rows on half of the days."""
+def draw_countries(day_count):
+    """Return each day's countries: one with rows on all days, and 30 with rows on half of them."""
     random = Random(0)
+    return [{0} | {i for i in range(1, 31) if random.random() < 0.5} for _ in range(day_count)]
+
+
+def list_run_days(day_count):
+    """Schedule logs that begin with the first night."""
     scheduled = ScheduledJob(train="logs/dt={date-1}")
     run_days = []
-    for day in range(day_count):
-        for index in range(31):
-            if index == 0 or random.random() < 0.5:
-                path = f"logs/dt={get_date(day)}/country=c{index}/part"
-                write_rows(path, draw_times(day, 5 if index else 200, index))
+    for day, countries in enumerate(draw_countries(day_count)):
+        for index in sorted(countries):
+            path = f"logs/dt={get_date(day)}/country=c{index}/part"
+            write_rows(path, draw_times(day, 5 if index else 200, index))
         with suppress(MissingPartitionsError):
             scheduled.run_date(get_date(day + 1))
             run_days.append(day)
@@ -51,7 +55,15 @@ def list_run_days(day_count):
 
 
 def test_wait_for_sparse_partitions_ends_without_earlier_logs():
-    assert len(list_run_days(20)) > 1
+    """A country of all earlier runs is awaited until two dates have lacked it."""
+    countries = draw_countries(20)
+    run_days = list_run_days(20)
+    assert len(run_days) >= 5
+    for count, day in enumerate(run_days[1:], start=1):
+        usual = set.intersection(*(countries[earlier] for earlier in run_days[:count]))
+        missed = countries[run_days[count - 1] + 1 : day]
+        for index in usual - countries[day]:
+            assert sum(index not in present for present in missed) >= 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one day shows no gap of a series")
