@@ -20,8 +20,5 @@ A script that makes eight HEAD requests and exits reproduces it, with six copies
 
 The handler needs no knowledge of obstore, and also covers a credential refresh that is in progress. It returns at once in the usual case, and waits 5 s at most.
 
-A wrong guess was that cancelled requests need a second mechanism, because their Rust tasks end after the event loop has closed. The measurement shows no abort and no message from them.
-
-A model once saw "Event loop is closed" printed by `iterate_versions`, which closes one event loop for each step. The likely cause is a
-cancelled hedge whose result is delivered just as its loop closes, which loses nothing. It did not recur in 7,832 loops that each ended
-with a cancelled request (measured), so nothing was changed.
+Cancelled requests caused no abort. They do need a second mechanism against a [printed traceback](bugs/late-result-prints-traceback.md),
+which an earlier experiment missed: it did not occur in 7,832 loops that each ended with one cancelled request (measured).

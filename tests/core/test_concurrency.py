@@ -1,6 +1,8 @@
 import subprocess
 import sys
 
+import pytest
+
 # It holds obstore's thread in the call that delivers a result, as a loaded machine does, and makes
 # the interpreter's shutdown long enough for that thread to request the GIL again.
 SLOW_DELIVERY_SCRIPT = """
@@ -25,6 +27,31 @@ async def write_object():
 
 obstore.finalizer = SlowFinalizer()
 run_coroutine(write_object())
+"""
+
+# It holds obstore's thread after its check for a cancellation, until the loop is closed.
+LATE_DELIVERY_SCRIPT = """
+import asyncio, threading, time
+import obstore.store, uvloop
+from scatterfit.core import concurrency
+
+async def cancel_request():
+    loop = asyncio.get_running_loop()
+    deliver = loop.call_soon_threadsafe
+    delivery_started = threading.Event()
+
+    def deliver_late(*arguments, **options):
+        delivery_started.set()
+        while not loop.is_closed():
+            time.sleep(0.01)
+        deliver(*arguments, **options)
+
+    loop.call_soon_threadsafe = deliver_late
+    request = obstore.put_async(obstore.store.MemoryStore(), "key", b"")
+    assert delivery_started.wait(100)
+    request.cancel()
+
+concurrency.{call}
 """
 
 # Each allocation of the exit handler in turn starts a collection that frees a `threading.local`.
@@ -53,5 +80,14 @@ def test_garbage_collection_does_not_deadlock_the_exit_handler():
 
 def test_program_exits_normally_while_a_store_thread_delivers_a_result():
     command = [sys.executable, "-c", SLOW_DELIVERY_SCRIPT]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert (process.returncode, process.stderr) == (0, "")
+
+
+@pytest.mark.parametrize(
+    "call", ["run_coroutine(cancel_request())", "run_in_new_loop(cancel_request(), uvloop.Loop)"]
+)
+def test_result_that_arrives_after_the_loop_is_closed_prints_nothing(call):
+    command = [sys.executable, "-c", LATE_DELIVERY_SCRIPT.format(call=call)]
     process = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert (process.returncode, process.stderr) == (0, "")

@@ -7,6 +7,7 @@ memory addresses.
 import asyncio
 import atexit
 import concurrent.futures
+import functools
 import gc
 import os
 import sys
@@ -148,6 +149,32 @@ async def run_in_daemon_thread(function: Callable[..., Result], *arguments: obje
     return await asyncio.wrap_future(start_daemon_thread(function, *arguments))
 
 
+def run_in_new_loop(
+    coroutine: Coroutine[Any, Any, Result], loop_type: type = asyncio.SelectorEventLoop
+) -> Result:
+    """Like `asyncio.run`, but a callback that a thread sends after the loop's end is discarded.
+
+    obstore's threads check that a request is not cancelled, and then deliver its result. If the
+    loop is closed in between, they print a traceback. See journal/exit-abort.md.
+    """
+    with asyncio.Runner(loop_factory=_create_discarding_loop_type(loop_type)) as runner:
+        return runner.run(coroutine)
+
+
+@functools.cache
+def _create_discarding_loop_type(loop_type: type) -> type:
+    class DiscardingLoop(loop_type):  # type: ignore[misc]
+        def call_soon_threadsafe(self, *arguments: Any, **options: Any) -> Any:
+            try:
+                return super().call_soon_threadsafe(*arguments, **options)
+            except RuntimeError:
+                if self.is_closed():
+                    return None
+                raise
+
+    return DiscardingLoop
+
+
 def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
     """Like `asyncio.run`, but also where a loop is already running, as in a notebook."""
     try:
@@ -156,7 +183,7 @@ def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
         pass
     else:
         return _run_in_thread(coroutine)
-    return asyncio.run(coroutine)
+    return run_in_new_loop(coroutine)
 
 
 def _run_in_thread(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -169,7 +196,7 @@ def _run_in_thread(coroutine: Coroutine[Any, Any, Result]) -> Result:
         return await task
 
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        outcome = executor.submit(asyncio.run, run_until_interrupted())
+        outcome = executor.submit(run_in_new_loop, run_until_interrupted())
         try:
             return outcome.result()
         finally:

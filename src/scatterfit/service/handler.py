@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 import uvloop
 
+from scatterfit.core.concurrency import run_in_new_loop
 from scatterfit.models.families.pytorch.user_code import has_imported_builder
 from scatterfit.service.runtime_restart import read_interpreter_age, restart_runtime
 from scatterfit.worker import handler
@@ -38,12 +39,14 @@ def handle_event(payload: dict[str, Any], context: Any) -> str:
         from scatterfit.service.events import ServiceEvent, handle_action
 
         event = msgspec.convert(payload, ServiceEvent)
-        return uvloop.run(handle_action(event.open_connection(), event.action, get_gb_seconds))
+        action = handle_action(event.open_connection(), event.action, get_gb_seconds)
+        return run_in_new_loop(action, uvloop.Loop)
     result = handler.handle_event(payload, context, start_seconds)
     if invocation["worker_index"] == 0 and result.is_run_complete:
         # The watchdog would request the promotion too, but only at its next period.
         from scatterfit.service.events import ServiceEvent, request_promotion
 
         connection = msgspec.convert(payload, ServiceEvent).open_connection()
-        uvloop.run(request_promotion(connection, invocation["run_id"], time.time()))
+        promotion = request_promotion(connection, invocation["run_id"], time.time())
+        run_in_new_loop(promotion, uvloop.Loop)
     return result.report.exit_reason

@@ -17,7 +17,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 import uvloop
 
-from scatterfit.core.concurrency import ThreadBridge
+from scatterfit.core.concurrency import ThreadBridge, run_in_new_loop
 from scatterfit.core.memory import retain_freed_memory, trim_heap
 from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary
@@ -53,7 +53,7 @@ def handle_event(payload: dict[str, Any], context: Any, start_seconds: float = 0
     if next(_invocation_indices) > 0:
         release_previous_invocation()
     retain_freed_memory()
-    result = uvloop.run(serve_event(event, context, start_seconds))
+    result = run_in_new_loop(serve_event(event, context, start_seconds), uvloop.Loop)
     if result.report.error:
         # A thread may be stuck or hold a replica, so the platform must not reuse this process.
         # `sys.exit` would join that thread, and Lambda would bill the wait until the timeout.

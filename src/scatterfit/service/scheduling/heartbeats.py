@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from scatterfit.core.concurrency import start_daemon_thread
+from scatterfit.core.concurrency import run_in_new_loop, start_daemon_thread
 from scatterfit.errors import StoreError
 from scatterfit.protocol.backups import read_intact_copy
 from scatterfit.protocol.records import encode_record
@@ -61,7 +61,7 @@ async def write_heartbeats(connection: Connection, location: Location) -> AsyncI
                 return
             stop_event.wait(HEARTBEAT_INTERVAL_SECONDS)
 
-    writer = start_daemon_thread(asyncio.run, write_until_stopped())
+    writer = start_daemon_thread(run_in_new_loop, write_until_stopped())
     try:
         yield
     finally:

@@ -7,7 +7,12 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from scatterfit.core.concurrency import ThreadBridge, map_concurrently, start_daemon_thread
+from scatterfit.core.concurrency import (
+    ThreadBridge,
+    map_concurrently,
+    run_in_new_loop,
+    start_daemon_thread,
+)
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.output_paths import parse_output_url
 from scatterfit.data.sources.listing import list_local_files
@@ -108,7 +113,7 @@ def _run_event_loop() -> Iterator[ThreadBridge]:
             opened.set_result(bridge)
             await asyncio.wrap_future(closed)
 
-    start_daemon_thread(asyncio.run, hold_bridge())
+    start_daemon_thread(run_in_new_loop, hold_bridge())
     try:
         yield opened.result()
     finally:
