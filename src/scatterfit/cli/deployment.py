@@ -13,6 +13,7 @@ import scatterfit
 from scatterfit.cli.application import SetOption, app, parse_overrides
 from scatterfit.cli.plan import print_diagnosis
 from scatterfit.config.job import Job, convert_table, load_job_template
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.config.platform import PlatformConfig
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.aws.settings import DEFAULT_BUCKET_COUNT, DEFAULT_NAME, Deployment
@@ -125,6 +126,7 @@ def deploy_stack(
         _print_template(deployment, jobs)
     else:
         print(f"deploying stack {name} to {region}, which takes some minutes", file=sys.stderr)
+        output = expand_local_path(output)
         platform = scatterfit.deploy(deployment, output, jobs)
         print(f"export {PLATFORM_VARIABLE}={shlex.quote(str(output.absolute()))}")
         _check_platform(platform, jobs)

@@ -12,6 +12,7 @@ import scatterfit
 from scatterfit.cli.application import app
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.job import load_table
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.errors import InvalidJobError
 from scatterfit.platforms.local.servers import prepare_function_directory, serve_emulator
 from scatterfit.platforms.selection import (
@@ -153,7 +154,8 @@ def run_emulator(
         print(f"export {PLATFORM_VARIABLE}={shlex.quote(str(path))}", flush=True)
 
     config = load_table(config_path, EmulatorConfig) if config_path else EmulatorConfig()
-    external_path = platform_path or Path(os.environ.get(PLATFORM_VARIABLE, ""))
+    directory = expand_local_path(directory)
+    external_path = expand_local_path(platform_path or os.environ.get(PLATFORM_VARIABLE, ""))
     external = load_external_store(external_path) if external_path.is_file() else None
     if platform_path is None or external is not None:
         if listen_address or worker_core_count:
@@ -184,4 +186,4 @@ def run_emulator(
         dispatch_port=dispatch_port,
         link_port=link_port,
     )
-    serve_machine(machine, lambda: announce_platform(platform_path.absolute()))
+    serve_machine(machine, lambda: announce_platform(external_path.absolute()))

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig, TunedSettings
 from scatterfit.config.model_types import (
     BUILT_IN_TYPES,
@@ -224,7 +225,7 @@ def convert_table(values: dict[str, Any], table_type: type[TableType], source: s
 
 def load_table(path: Path, table_type: type[TableType]) -> TableType:
     """Read and validate a TOML file."""
-    return convert_table(_read_toml(path), table_type, str(path))
+    return convert_table(_read_toml(expand_local_path(path)), table_type, str(path))
 
 
 def _read_toml(path: Path) -> dict[str, Any]:
@@ -322,9 +323,10 @@ def load_job_template(
     Templates are validated for `date`, and are not expanded.
     """
     if isinstance(source, Path | str):
-        name = str(Path(source))
-        tables = _read_toml(Path(source))
-        directory = Path(source).absolute().parent
+        path = expand_local_path(source)
+        name = str(path)
+        tables = _read_toml(path)
+        directory = path.absolute().parent
     else:
         name = "job"
         tables = _convert_to_tables(source, name)
@@ -385,7 +387,7 @@ def load_job_template(
         return tuple(
             pattern
             if pattern.startswith(("s3://", "iceberg://"))
-            else str(directory / Path(pattern).expanduser())
+            else str(directory / expand_local_path(pattern))
             for pattern in list_patterns(patterns)
         )
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.job import Job, load_table
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.config.platform import FunctionConfig, PlatformConfig
 from scatterfit.errors import InvalidJobError
 from scatterfit.planner.environment import Environment
@@ -87,7 +88,11 @@ def find_platform(source: PlatformSource, job: Job | None) -> Platform | Platfor
         return PlatformConfig(store=job.store, function=job.function or FunctionConfig())
     if job is not None and job.function is not None and job.store is None:
         raise InvalidJobError("the job has a [function] table, which needs a [store] table")
-    if not source and (source := os.environ.get(PLATFORM_VARIABLE)) and not Path(source).exists():
+    if (
+        not source
+        and (source := os.environ.get(PLATFORM_VARIABLE))
+        and not expand_local_path(source).exists()
+    ):
         raise InvalidJobError(
             f"{PLATFORM_VARIABLE} names {source}, which does not exist: start its emulator again, "
             "or unset the variable"

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.core.output_paths import OutputPath, parse_output_url
 from scatterfit.errors import InvalidJobError, StoreError, StoreUnavailableError
 from scatterfit.models.serving.export_files import (
@@ -21,7 +22,7 @@ from scatterfit.service.export_upload import ExportUpload, locate_export_file
 def check_local_output(output_directory: OutputPath | None) -> None:
     """Like `check_store_output`, for whatever can be refused before the platform is opened."""
     if output_directory is not None and not parse_output_url(output_directory):
-        check_export_directory(output_directory)
+        check_export_directory(expand_local_path(output_directory))
 
 
 async def check_store_output(
@@ -53,7 +54,7 @@ async def open_output(
 ) -> AsyncIterator[Path]:
     """Yield the directory to export to. For a URL, `connection` uploads it afterwards."""
     if not (url := parse_output_url(output_directory)):
-        yield Path(output_directory)
+        yield expand_local_path(output_directory)
         return
     assert connection is not None
     await check_store_output(connection, output_directory)

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from isal import igzip
 from msgspec.structs import replace
 
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.output_paths import parse_output_url
 from scatterfit.errors import InvalidJobError, ScatterfitError
@@ -72,7 +73,8 @@ def generate_logs(
     if holdout_row_count is None:
         holdout_row_count = min(max(row_count // 10, 1), MAX_DEFAULT_HOLDOUT_ROW_COUNT)
     check_range("holdout_row_count", holdout_row_count, 1, MAX_ROW_COUNT)
-    train, holdout, job = (Path(directory, name) for name in ("train", "holdout", "job.toml"))
+    directory = expand_local_path(directory)
+    train, holdout, job = (directory / name for name in ("train", "holdout", "job.toml"))
     for path in (train, holdout, job):
         if os.path.lexists(path):
             raise InvalidJobError(f"{path} already exists; remove it or choose another directory")

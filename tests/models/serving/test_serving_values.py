@@ -9,6 +9,7 @@ import pytest
 
 import scatterfit
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.service.submission import freezing
 
 VALUES = {"position": 1, "floor": 0.5, "is_top": True, "slot": "banner"}
 ADS = [1, 2, 3]
@@ -89,3 +90,34 @@ def test_derived_column_is_refused_with_its_inputs():
         train_model(
             categorical=["next"], derived={"next": "position + 1"}, serving_values={"next": 1}
         )
+
+
+@pytest.mark.parametrize(
+    ("name", "data"),
+    [
+        ("floor", {"numeric": ["floor"]}),
+        ("slot", {"categorical": ["ad", "is_top", "slot"]}),
+        ("position", {"numeric": ["next"], "derived": {"next": "position + 1"}}),
+        ("page.rank", {"numeric": ["page.rank"]}),
+    ],
+)
+def test_submission_refuses_exactly_the_values_that_the_export_would(name, data, monkeypatch):
+    data = {"categorical": ["ad", "is_top"], **data}
+    refusals = []
+    for value in ("abc", "1,5", "[1,2]", 0.5, 2, True, "NA", ""):
+        values = {"is_top": True, name: value}
+        with monkeypatch.context() as patch:
+            patch.setattr(freezing, "_check_serving_values", lambda job: None, raising=False)
+            model = train_model(**data, serving_values=values)  # As an earlier release did.
+        job = {"data": {"train": "logs.parquet", **data, "serving_values": values}}
+        job["training"] = {"tune": False}
+        try:
+            model.predict({"ad": ADS})
+        except InvalidInputError:
+            refusals.append(value)
+            with pytest.raises(InvalidJobError, match=f"data.serving_values.{name} is") as error:
+                scatterfit.plan(job)
+            assert "partition" not in str(error.value)
+        else:
+            scatterfit.plan(job)
+    assert refusals

@@ -88,6 +88,15 @@ def test_deploy_writes_the_platform_file_and_schedules_jobs(
     assert [job.data.train for job in scheduled] == [(JOB["data"]["train"],)]
 
 
+def test_deploy_expands_the_home_directory_of_the_platform_file(stubber, tmp_path, monkeypatch):
+    (tmp_path / "home").mkdir()
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    expect_states(stubber, None)
+    expect_change_set(stubber, "CREATE")
+    expect_states(stubber, "CREATE_COMPLETE")
+    assert scatterfit.deploy(DEPLOYMENT, "~/aws.toml") == load_platform(tmp_path / "home/aws.toml")
+
+
 def test_unchanged_stack_is_not_an_error(stubber):
     expect_states(stubber, "CREATE_COMPLETE")
     expect_change_set(stubber, "UPDATE", "The submitted information didn't contain changes.")

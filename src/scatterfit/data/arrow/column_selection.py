@@ -154,8 +154,10 @@ class ColumnSelector:
 
     def describe_column(self, name: str) -> str:
         """Return what an error message calls the column `name`."""
-        is_constant = isinstance(self.sources.get(name), str)
-        return f"the partition directory {name!r}" if is_constant else f"column {name!r}"
+        source = self.sources.get(name)
+        is_partition = isinstance(source, str)
+        is_partition &= source != get_serving_values(self._config).get(name)
+        return f"the partition directory {name!r}" if is_partition else f"column {name!r}"
 
     def _iterate_readings(
         self, name: str, kind: pa.DataType, field_name: str | None, path: FieldPath = ()

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, Protocol, get_args
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig, Quoting
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns, get_features
@@ -152,7 +153,7 @@ def _resolve_pattern(name: PathLike) -> str:
     scheme, slash, rest = os.fspath(name).partition("/")
     if slash and scheme in URL_SCHEMES:
         return f"{scheme}//{rest.lstrip('/')}"  # `pathlib` reduces the two slashes to one.
-    return str(Path(name).absolute())
+    return str(expand_local_path(name).absolute())
 
 
 def _expand_pattern(pattern: str, table_schemas: dict[str, bytes]) -> list[InputFile]:

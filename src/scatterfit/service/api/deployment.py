@@ -14,6 +14,7 @@ from scatterfit.config.job import (
     list_input_patterns,
     load_job_template,
 )
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.config.platform import PlatformConfig
 from scatterfit.data.sources.selection import translate_import_errors
 from scatterfit.data.sources.table_formats import ICEBERG
@@ -37,7 +38,7 @@ def deploy(
     deployment = convert_table(msgspec.to_builtins(deployment), Deployment, "deploy")
     loaded_jobs = [load_job_template(job) for job in jobs]
     deployment = add_scheduled_jobs(deployment, loaded_jobs)
-    platform = apply_deployment(deployment, platform_path)
+    platform = apply_deployment(deployment, expand_local_path(platform_path))
     for job in loaded_jobs:
         schedule(job, platform=platform)
     return platform

@@ -4,11 +4,11 @@ import os
 import time
 from collections import Counter
 from importlib.resources import files
-from pathlib import Path
 from xml.etree.ElementTree import Element, tostring
 
 import msgspec
 
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.core.labels import tabulate_labels
 from scatterfit.core.output_paths import parse_output_url
 from scatterfit.core.segments import tabulate_segments
@@ -41,7 +41,7 @@ def write_report(
             if url:
                 await connection.client.put(Location(*url), page)
             else:
-                Path(output_path).write_bytes(page)
+                expand_local_path(output_path).write_bytes(page)
 
     operate_on_run(run_id, platform, write_page)
 

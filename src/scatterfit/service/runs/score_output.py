@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
 from scatterfit.core.directory_locks import lock_directory
@@ -114,7 +115,7 @@ async def finish_output(run: Run, scoring: ScoringSpec, directory: OutputPath | 
     if locate_output(scoring.output):
         await _check_complete_output(client, scoring, run.spec.run_id)
         return
-    path = Path(directory or scoring.output)
+    path = expand_local_path(directory or scoring.output)
     with translate_output_errors(path):
         path.mkdir(parents=True, exist_ok=True)
         with lock_directory(path):

@@ -6,6 +6,7 @@ from dataclasses import replace
 from functools import partial
 from typing import TYPE_CHECKING
 
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.models.serving import export
 from scatterfit.models.serving.export import TrainedModel, check_trust
 from scatterfit.models.serving.serving_input import (
@@ -37,7 +38,7 @@ def load_model(
             model, _ = access.load_export(name)
         check_trust(model.description.model, name, trust_code)
     else:
-        model = export.load_model(path, trust_code=trust_code)
+        model = export.load_model(expand_local_path(path), trust_code=trust_code)
     return replace(model, open_files=partial(_open_files, platform))
 
 

@@ -63,12 +63,21 @@ async def freeze_job(job: Job, connection: Connection | None) -> FrozenJob:
     selection = await select_inputs(job, client)
     frozen = await _freeze_warm_start(job, selection, connection) if connection else None
     frozen = frozen or FrozenJob(*await _inspect_job(job, client, selection, None))
+    if job.data.serving_values:
+        await asyncio.to_thread(_check_serving_values, frozen.job)
     duration = measure_new_duration(frozen.base_chain or Chain(), frozen.inputs)
     train = frozen.inputs.train
     has_row_counts = bool(job.registry or job.warm_start_run or job.data.train_range)
     train = replace(train, has_row_counts=has_row_counts and _has_one_time_kind(train.files))
     inputs = replace(frozen.inputs, train=train, new_duration=duration)
     return frozen._replace(inputs=add_serving_day(inputs, frozen.job))
+
+
+def _check_serving_values(job: Job) -> None:
+    wait_for_imports()
+    from scatterfit.models.serving.serving_values import check_serving_values  # Loads Numba.
+
+    check_serving_values(job.data, job.model)
 
 
 def _has_one_time_kind(files: Sequence[InputFile]) -> bool:

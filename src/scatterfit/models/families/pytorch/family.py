@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from scatterfit.config.local_paths import expand_local_path
 from scatterfit.config.model import (
     ModelConfig,
     PinnedModule,
@@ -159,7 +160,8 @@ class TorchFamily(NetworkFamily):
 
     def prepare_model_table(self, model: ModelConfig, directory: Path) -> ModelConfig:
         _get_builder_path(model)
-        return replace(model, import_directory=str(directory / (model.import_directory or "")))
+        import_directory = directory / expand_local_path(model.import_directory or "")
+        return replace(model, import_directory=str(import_directory))
 
     def inherit_settings(self, model: ModelConfig, base: ModelConfig) -> ModelConfig:
         pinned = base.get_pinned()
