@@ -398,15 +398,20 @@ def check_trust(model: ModelConfig, file: PathLike, trust_code: bool) -> None:
 
 
 def _read_export(file: Path) -> TrainedModel:
-    """Another export may replace `file` at any time, and then deletes the shards of this one."""
+    """Another export may replace `file` at any time, and then deletes the shards of this one.
+
+    A further export may restore both, so a missing shard is an error only in a second attempt.
+    """
+    incomplete_shards = None
     while True:
         description, tensors = _read_tensor_file(file)
         shards = description.table_shards
         try:
             table = map_table(file.parent, shards) if shards else None
         except FileNotFoundError:
-            if _read_tensor_file(file)[0].table_shards == shards:
+            if shards == incomplete_shards:
                 raise
+            incomplete_shards = shards
         else:
             trained = TrainedModel(description, tensors, table)
             check_parameters(trained)

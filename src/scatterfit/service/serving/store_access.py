@@ -59,15 +59,18 @@ class StoreAccess:
     def load_export(self, name: str) -> tuple[TrainedModel, InputFile]:
         """Download the export `name`, and return it with its tensor file.
 
-        This starts again if another export replaces it meanwhile.
+        This starts again if another export replaces it meanwhile. A further export may restore it
+        with the same ETag, so an error counts only in the second attempt at one tensor file.
         """
+        failed_file = None
         while True:
             file = self.find_tensor_file(name)
             try:
                 return load_stored_export(self.list_export(file).files, self.source), file
             except InvalidInputError:
-                if self.find_tensor_file(name) == file:
+                if file == failed_file:
                     raise
+                failed_file = file
 
     def _find_export_files(self, name: str, file_names: Sequence[str]) -> list[InputFile]:
         async def find_export_file(file_name: str) -> InputFile:
