@@ -32,9 +32,16 @@ proceeds with a note, and has only the first fix, as has a store without `Revoca
 
 A model measured 13% to 20% more on one small run.
 
-**Still open:** After a restart, MinIO omits the earlier uploads from the listing of a bucket, and lists them only by their whole key, which
-has the id of the earlier run. So a completion that is delayed across a cancellation, that restart and the next run still arrives.
-`test_upload_that_the_listing_omits_adds_no_part` is expected to fail.
+**Third fix:** After a restart, MinIO omits the earlier uploads from the listing of a bucket, and lists them only by their whole key, which
+has the id of the earlier run. So a completion that was delayed across a cancellation, that restart and the next run still arrived.
+Now a worker writes an empty marker with the part's name to the store, after it has created the upload and before it reads `_RUN`. The next owner
+lists the markers of its URL, and then the uploads of each such key. Each attempt has its own marker, so a duplicate that succeeds deletes no marker of a paused worker.
+That costs one more PUT and one DELETE for each part, and two more listings for each run (from the code). A killed worker leaves an empty marker until
+the next `score` or `resume` at its URL. `test_upload_from_before_a_restart_of_minio_adds_no_part` restarts a real MinIO during the pause.
+
+**Still open:** The markers are in the first bucket of the earlier run's store, so a run of another store does not find them after such a restart.
+The two runs share only the URL's prefix, which the user has emptied. MinIO then offers no request that reveals the upload without its key, and a run must
+write nowhere else in that bucket. `verify` reports the part. That case of `test_upload_that_the_listing_omits_adds_no_part` is expected to fail.
 
 **Test:** `tests/service/serving/test_late_score_parts.py` pauses a writer after each check of the owner, on the emulator and on MinIO, and
 lets it delete nothing. It replaces an expected failure that repeated a plain create, which no worker sends there any more.

@@ -50,7 +50,8 @@ class FileUploader(Protocol):
     async def upload_object(self, location: Location, size: int, read_range: RangeReader) -> None:
         """Write `size` bytes unconditionally. A failure can leave an incomplete upload."""
 
-    async def list_incomplete_uploads(self, bucket: str) -> list[IncompleteUpload]: ...
+    async def list_incomplete_uploads(self, bucket: str, key: str = "") -> list[IncompleteUpload]:
+        """Return those of `key`, or all. Only a `RevocableWriter` is asked for one key."""
 
     async def abort_upload(self, upload: IncompleteUpload) -> None: ...
 

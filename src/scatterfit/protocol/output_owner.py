@@ -2,8 +2,10 @@
 
 A user may empty the prefix at any time and give it to another run, so every write checks the owner.
 A part is checked within its multipart upload, which the next owner aborts, so none arrives late.
+A marker in the store names the key of that upload, because MinIO may list it only by its key.
 """
 
+import uuid
 from contextlib import suppress
 
 import msgspec
@@ -56,7 +58,12 @@ async def reserve_output(client: StoreClient, scoring: ScoringSpec, run_id: str)
 
 
 async def create_output_file(
-    client: StoreClient, scoring: ScoringSpec, run_id: str, name: str, content: Buffer
+    client: StoreClient,
+    scoring: ScoringSpec,
+    run_id: str,
+    name: str,
+    content: Buffer,
+    store_bucket: str,
 ) -> None:
     """Create a part or the index, or raise `InvalidJobError` and leave nothing in the output."""
     await reserve_output(client, scoring, run_id)
@@ -67,7 +74,7 @@ async def create_output_file(
             await client.delete([location])
 
     if name != SUCCESS_NAME and parse_output_url(scoring.output):
-        await _upload_part(client, scoring, run_id, location, content)
+        await _upload_part(client, scoring, run_id, name, content, store_bucket)
     elif not await client.create(location, content) and name == SUCCESS_NAME:
         index = await wait_briefly(lambda: read_own_index(client, scoring, run_id))
         if index is None:
@@ -83,9 +90,20 @@ async def create_output_file(
 
 
 async def _upload_part(
-    client: StoreClient, scoring: ScoringSpec, run_id: str, location: Location, content: Buffer
+    client: StoreClient,
+    scoring: ScoringSpec,
+    run_id: str,
+    name: str,
+    content: Buffer,
+    store_bucket: str,
 ) -> None:
+    location = scoring.locate_file(name)
+    marker_prefix = scoring.locate_upload_markers(store_bucket).key
+    markers: list[Location] = []
+
     async def is_owner() -> bool:
+        markers.append(Location(store_bucket, f"{marker_prefix}{name}/{uuid.uuid4().hex}"))
+        await client.put(markers[-1], b"")  # First, so that a later owner finds it.
         owner = await client.get_confirmed(scoring.locate_file(OWNER_NAME), range(MAX_OWNER_SIZE))
         return bytes(owner or b"") == run_id.encode()
 
@@ -97,6 +115,9 @@ async def _upload_part(
 
     if not await wait_briefly(upload_once):
         raise StoreUnavailableError(f"every multipart upload of {location.key} was aborted")
+    if len(markers) == 1:  # Otherwise the completion of another attempt may be in flight.
+        with suppress(StoreError):
+            await client.delete(markers)
 
 
 async def _check_indexed_parts(client: StoreClient, scoring: ScoringSpec, run_id: str) -> None:

@@ -4,8 +4,10 @@ from collections.abc import Iterable, Sequence
 from itertools import accumulate
 
 import msgspec
+import xxhash
 
 from scatterfit.core.input_files import FileRange, InputFile
+from scatterfit.protocol.keys import UPLOAD_MARKER_PREFIX
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location, ObjectInfo, confirm_listings
 
@@ -35,6 +37,14 @@ class ScoringSpec(msgspec.Struct, frozen=True, kw_only=True):
 
     def locate_file(self, name: str) -> Location:
         return Location(self.prefix.bucket, self.prefix.key + name)
+
+    def locate_upload_markers(self, store_bucket: str) -> Location:
+        """Return the prefix of the keys `PART/TOKEN`, which name the parts with open uploads.
+
+        All runs of a store that write to one URL share it.
+        """
+        digest = xxhash.xxh3_128_hexdigest("/".join(self.prefix).encode())
+        return Location(store_bucket, f"{UPLOAD_MARKER_PREFIX}{digest}/")
 
     def list_ranges(self, files: Sequence[InputFile], shard_index: int) -> list[FileRange]:
         """Return the non-empty ranges of one shard."""

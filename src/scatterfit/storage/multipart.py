@@ -68,10 +68,14 @@ class Uploader:
         except _UploadAbortedError:  # Another writer of the key may be the only cause.
             await self._upload_parts(location, size, read_range)
 
-    async def list_incomplete_uploads(self, bucket: str) -> list[IncompleteUpload]:
-        """List the whole bucket, because MinIO matches a prefix only if it is a whole key."""
+    async def list_incomplete_uploads(self, bucket: str, key: str = "") -> list[IncompleteUpload]:
+        """List the bucket or one `key`, because MinIO matches a prefix only if it is a whole key.
+
+        After a restart, MinIO lists its earlier uploads only by their keys.
+        """
         uploads: list[IncompleteUpload] = []
         parameters = {"EncodingType": "url"}  # XML forbids some characters of keys.
+        parameters |= {"Prefix": key} if key else {}
         while True:
             page = await self._send_request("list_multipart_uploads", bucket, **parameters)
             decode = unquote_plus if page.get("EncodingType") == "url" else str

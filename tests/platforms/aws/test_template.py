@@ -139,6 +139,7 @@ def test_schedule_sends_the_event_of_the_watchdog():
         ("{}-7/runs/a/rounds/1", {*WRITE_ACTIONS, "DeleteObject"}),
         ("{}-0/active/a/0", {*WRITE_ACTIONS, "DeleteObject"}),
         ("{}-0/index/a", {*WRITE_ACTIONS, "DeleteObject"}),
+        ("{}-0/score-uploads/a/b/c", {*WRITE_ACTIONS, "DeleteObject"}),
         ("{}-7/models/a/versions/1", WRITE_ACTIONS),
         ("{}-0/registry/a/1.json", WRITE_ACTIONS),
     ],

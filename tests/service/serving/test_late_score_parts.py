@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+from contextlib import ExitStack, contextmanager
 from random import Random
 
 import pytest
@@ -12,10 +13,12 @@ from scatterfit.config.platform import PlatformConfig
 from scatterfit.errors import InvalidJobError, StoreError
 from scatterfit.protocol.output_owner import create_output_file, reserve_output
 from scatterfit.protocol.scoring import ScoringSpec, format_part_name, list_output
+from scatterfit.service.api import finishing
 from scatterfit.service.connection import Connection
 from scatterfit.service.runs import score_output
 from scatterfit.storage.interface import Location
 from scatterfit.storage.multipart import Uploader
+from tests import minio
 from tests.minio import start_minio
 from tests.service.serving.logs import generate_rows
 
@@ -44,7 +47,8 @@ def describe_output(connection, name):
 
 async def write_part_with_pause(platform, scoring, read_index, run_during_pause):
     """Pause after one response to a GET. A worker that is then killed deletes nothing."""
-    client = Connection(platform).client
+    connection = Connection(platform)
+    client = connection.client
     await reserve_output(client, scoring, "old")
     get_object, indices = client.get_confirmed, itertools.count()
 
@@ -58,7 +62,7 @@ async def write_part_with_pause(platform, scoring, read_index, run_during_pause)
         return True
 
     client.get_confirmed, client.delete = get_and_pause, omit_deletion
-    await create_output_file(client, scoring, "old", PART_NAME, CONTENT)
+    await create_output_file(client, scoring, "old", PART_NAME, CONTENT, connection.buckets[0])
 
 
 async def empty_output(client, scoring):
@@ -79,18 +83,62 @@ def test_pause_after_any_check_of_the_owner_adds_no_part(store_platform, read_in
     assert list_files_after_pause(store_platform, f"paused-{read_index}", read_index) == ["_RUN"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a listed upload is aborted")
-def test_upload_that_the_listing_omits_adds_no_part(platform, monkeypatch):
-    """As after a restart of MinIO."""
-    monkeypatch.setattr(Uploader, "list_incomplete_uploads", lambda *_: asyncio.sleep(0, []))
-    assert list_files_after_pause(platform, "unlisted", 1) == ["_RUN"]
+OTHER_STORE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the markers are in the earlier run's store"
+)
 
 
-def list_files_after_pause(store_platform, name, read_index):
+@pytest.mark.parametrize("store_index", [0, pytest.param(1, marks=OTHER_STORE)])
+def test_upload_that_the_listing_omits_adds_no_part(platform, monkeypatch, store_index):
+    """As after a restart of MinIO, an upload is listed only by its whole key."""
+
+    async def list_by_key(uploader, bucket, key=""):
+        uploads = await list_uploads(uploader, bucket)
+        return [upload for upload in uploads if upload.location.key == key]
+
+    list_uploads = Uploader.list_incomplete_uploads
+    monkeypatch.setattr(Uploader, "list_incomplete_uploads", list_by_key)
+    names = list_files_after_pause(platform, f"unlisted-{store_index}", 1, store_index=store_index)
+    assert names == ["_RUN"]
+
+
+def test_upload_from_before_a_restart_of_minio_adds_no_part(tmp_path, monkeypatch):
+    credentials = minio.generate_credentials()
+    monkeypatch.setattr(minio, "generate_credentials", lambda: credentials)
+    run_minio = contextmanager(minio.run_minio)
+    with minio.reserve_port("127.0.0.1") as port, ExitStack() as stack:
+        address = f"127.0.0.1:{port}"
+        config, _ = stack.enter_context(run_minio(tmp_path, ["scores"], address))
+
+        def restart_minio():
+            stack.close()
+            stack.enter_context(run_minio(tmp_path, [], address))
+
+        platform = PlatformConfig(store=config, credentials=credentials)
+        assert list_files_after_pause(platform, "restarted", 1, restart_minio) == ["_RUN"]
+
+
+def test_complete_output_leaves_no_upload_marker(platform, model_directory, monkeypatch):
+    """The workers delete their markers, also if the client aborts nothing."""
+    monkeypatch.setattr(finishing, "abort_part_uploads", lambda *_: asyncio.sleep(0))
+    generate_rows(500).to_parquet("rows.parquet")
+    connection = Connection(platform)
+    scoring = describe_output(connection, "whole")
+    scatterfit.score(model_directory, "rows.parquet", scoring.output, platform=platform)
+    prefix = scoring.locate_upload_markers(connection.buckets[0])
+    assert not asyncio.run(connection.client.list_objects(prefix))
+
+
+def list_files_after_pause(
+    store_platform, name, read_index, inject_fault=lambda: None, store_index=0
+):
+    """The store of the next run begins at the bucket `store_index`."""
     connection = Connection(store_platform)
     scoring = describe_output(connection, name)
+    connection.buckets = connection.buckets[store_index:]
 
     async def replace_owner():
+        inject_fault()
         await empty_output(connection.client, scoring)
         await score_output.acquire_output(connection, scoring, "new")
 

@@ -12,7 +12,7 @@ Json = dict[str, Any]
 
 MAX_POLICY_LENGTH = 10_240
 MAX_LOG_GROUP_ARN_LENGTH = 90
-DELETABLE_PREFIXES = ("active/", "index/")
+DELETABLE_PREFIXES = ("active/", "index/", "score-uploads/")
 """Of the first bucket, besides the striped ones. The role can never delete a registry's entry."""
 
 

@@ -6,6 +6,8 @@ import os
 import tempfile
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -81,9 +83,17 @@ async def abort_part_uploads(connection: Connection, scoring: ScoringSpec) -> No
         return
     uploader = connection.platform.create_uploader(connection.client)
     bucket, key_prefix = scoring.locate_file(PART_NAME_PREFIX)
-    uploads = await uploader.list_incomplete_uploads(bucket)
+    marker_prefix = scoring.locate_upload_markers(connection.buckets[0])
+    markers = await list_output(connection.client, marker_prefix)
+    keys = sorted({scoring.locate_file(name.partition("/")[0]).key for name in markers})
+    listings = await map_concurrently(partial(uploader.list_incomplete_uploads, bucket), keys)
+    # The runs of another store have their markers there.
+    uploads = {*await uploader.list_incomplete_uploads(bucket), *chain.from_iterable(listings)}
     parts = (upload for upload in uploads if upload.location.key.startswith(key_prefix))
     await map_concurrently(uploader.abort_upload, parts)
+    await connection.client.delete(
+        marker_prefix._replace(key=info.key) for info in markers.values()
+    )
 
 
 async def check_resumed_output(

@@ -102,7 +102,9 @@ class ScoringRound(EvaluationRound):
         """The run may have ended during a pause, and only the writer can remove a late file."""
         run = self._worker.run
         write = asyncio.create_task(
-            create_output_file(run.client, self._scoring, run.spec.run_id, name, content)
+            create_output_file(
+                run.client, self._scoring, run.spec.run_id, name, content, run.keys.buckets[0]
+            )
         )
         try:
             await asyncio.shield(write)
