@@ -117,6 +117,17 @@ def test_nights_after_a_run_on_the_whole_history_pass_only_with_complete_input(s
     assert asyncio.run(list_failures(platform, job, get_date(6))) == ()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed source has the same counts")
+def test_usual_day_after_a_peak_of_traffic_passes():
+    platform = IdlePlatform()
+    job = create_job(categorical=["user", "ad"], **SHAPES["nightly path"][1])
+    failures = []
+    for day in range(8):
+        write_interval(24 * day, 24, None if 3 <= day < 7 else "sparse")
+        failures += asyncio.run(list_failures(platform, job, get_date(day + 1)))
+    assert failures == []
+
+
 def test_warm_start_on_a_fifth_of_a_weekly_export_is_refused():
     platform = IdlePlatform()
     job = create_job(categorical=["user", "ad"], time="ts", train="export")

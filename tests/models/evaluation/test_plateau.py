@@ -9,6 +9,7 @@ from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.evaluation.cells import CELL_COUNT
 from scatterfit.models.evaluation.intercept import LogFacts
+from scatterfit.models.evaluation.scored_rows import select_cell_times
 from tests.models.evaluation.test_intercept import DAYS, MODEL_ERROR, WEEKLY, fit_levels
 
 DAILY = 0.3 * np.sin(2 * np.pi * DAYS)
@@ -105,3 +106,24 @@ def test_job_with_a_real_fall_is_refused_or_follows_it(monkeypatch, tmp_path, sh
     data["label_delay_seconds"] = 0
     scatterfit.train_reference(job, tmp_path)
     assert scatterfit.load_model(tmp_path).predict(rows).mean() == pytest.approx(0.12, rel=0.1)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("day_count", "peak_index"), [(3, 0), (4, 0), (5, 0), (5, 1), (7, 2)])
+def test_usual_level_follows_a_sale_that_dominates_the_rows(day_count, peak_index, seed):
+    """The day of the sale has 3 times the rows and 2.2 times the click rate of another."""
+    row_counts = np.where(np.arange(day_count) == peak_index, 3, 1)
+    ends = np.append(0, row_counts.cumsum()) / row_counts.sum()
+    days = np.interp(DAYS / 14, ends, range(day_count + 1))
+    times = parse_instant("2026-03-02") + MICROSECONDS_PER_DAY * select_cell_times(days)
+    fit = fit_levels(seed, 0.8 * (days // 1 == peak_index), 0, facts=LogFacts(times=times))
+    assert fit.offset + MODEL_ERROR == pytest.approx(0, abs=0.05)
+
+
+@pytest.mark.parametrize("first_weekday", range(7))
+@pytest.mark.parametrize("weekend_level", [-0.6, 0.45])
+def test_weekend_is_no_sale(weekend_level, first_weekday):
+    levels = weekend_level * ((np.append(DAYS, 14) + first_weekday) % 7 >= 5)
+    facts = LogFacts(times=list_times(14, first_weekday))
+    fit = fit_levels(0, levels[:-1], levels[-1], facts=facts)
+    assert fit.offset + MODEL_ERROR == pytest.approx(np.log(np.exp(levels).mean()), abs=0.05)

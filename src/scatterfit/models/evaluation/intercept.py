@@ -26,6 +26,7 @@ from scatterfit.models.evaluation.cells import (
 from scatterfit.models.evaluation.later_level import (
     HoldoutLevel,
     count_mature_cells,
+    estimate_fall_after_peak,
     estimate_lasting_change,
     estimate_weekly_change,
     estimate_weekly_trend,
@@ -140,6 +141,9 @@ def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -
         return _Level("mature rows", cell_count=count)
     if facts.forecast_ratio is not None:
         return _Level("earlier weeks", facts.forecast_ratio - 1)
+    fall = estimate_fall_after_peak(cells, facts.times, holdout)
+    if fall and facts.has_version_7_evaluation:
+        return _Level("holdout", fall)
     is_fall_real = facts.are_labels_complete and not may_be_cycle
     change = estimate_lasting_change(cells, holdout, is_fall_real)
     weekly_change = estimate_weekly_change(cells, facts.times, facts.has_weekly_field)

@@ -2,7 +2,7 @@
 
 import math
 from itertools import pairwise
-from statistics import median
+from statistics import median, median_high
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +30,8 @@ LAST_ROWS_POSITIVE_COUNT = 625
 """The last rows miss the later level by about 4%, as does a holdout with this many positives."""
 MIN_WEEKLY_DAY_COUNT = 12
 """In logs that span this many days, the last week can replace the level of all rows."""
+MIN_PEAK_FALL = 0.2
+"""Only a weekend with almost twice the click rate puts weekdays this far below the week's level."""
 
 
 class HoldoutLevel(NamedTuple):
@@ -130,6 +132,21 @@ def estimate_weekly_trend(cells: Cells, times: Reals | None) -> float:
     weekly_growth = median((0, 7 * daily_growth, min(median(growths), growths[0], key=abs)))
     level = week_level * (1 + weekly_growth / 2)
     return 0.0 if days.has_monthly_cycle(level) else level - 1
+
+
+def estimate_fall_after_peak(
+    cells: Cells, times: Reals | None, holdout: HoldoutLevel | None
+) -> float:
+    """Return the change to the usual level if a few days, such as a sale, dominate all rows, or 0.
+
+    Most days, the last day and the holdout must each be far below the level of all rows.
+    """
+    if times is None or holdout is None or (days := _Days(cells, times)).count_days() < 1:
+        return 0.0
+    levels = [days.compute_level(age + 1, age) for age in range(round(days.count_days()))]
+    changes = median_high(levels) - 1, levels[0] - 1, holdout.change
+    min_fall = max(MIN_PEAK_FALL, DEVIATION_COUNT * days.compute_error(1, 0))
+    return median(changes) if max(changes) < -min_fall else 0.0
 
 
 def estimate_lasting_change(
