@@ -10,6 +10,11 @@
 [depend on the format](null-parent-depends-on-format.md). Giving it to every null parent was
 [tried and undone](../rows-from-objects.md) too. The table has a null where the record had no key, as for a flat column.
 
+No rule on a table can fix it. `pyarrow.Table.from_pylist` gives equal tables, including their metadata, for a record without `page`
+and for one with `"page": null`. The first needs the serving value, and the second the missing value that training gave it: 0.277
+and 0.141 (measured). Refusing null parents would refuse every ordinary log that has them. Dicts and JSON lines keep the difference.
+
 **Test:** `test_typed_file_without_a_field_has_the_predictions_of_its_rows` in
 `tests/service/serving/test_request_invariance.py`.
+`test_one_table_stands_for_records_with_an_absent_and_with_a_null_parent` shows the two meanings, and
 `test_table_of_records_keeps_the_serving_value_of_an_absent_parent` is expected to fail.

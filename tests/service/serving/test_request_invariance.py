@@ -232,6 +232,19 @@ def test_table_of_records_keeps_the_serving_value_of_an_absent_parent():
     np.testing.assert_array_equal(model.predict(table), model.predict(records))
 
 
+def test_one_table_stands_for_records_with_an_absent_and_with_a_null_parent():
+    rows = generate_rows(1000)
+    rows = rows.assign(page=[{"position": ad % 3} if ad % 4 else None for ad in rows.ad])
+    data = {"numeric": [], "categorical": ["ad", "page.position"], "train": rows}
+    model = export_model("model", data | {"serving_values": {"page.position": 1}})
+    first = {"ad": 1, "page": {"position": 2}}
+    absent, null = [first, {"ad": 4}], [first, {"ad": 4, "page": None}]
+    assert pa.Table.from_pylist(absent).equals(pa.Table.from_pylist(null), check_metadata=True)
+    served, missing = model.predict({"ad": 4, "page.position": [1, None]})
+    assert model.predict(absent)[1] == served != missing == model.predict(null)[1]
+    assert model.predict(pa.Table.from_pylist(null))[1] == missing
+
+
 @pytest.mark.parametrize("key", ["position", "other"])
 def test_data_frame_with_null_parents_has_the_predictions_of_its_file(key):
     def write_rows(path, key):
