@@ -35,6 +35,7 @@ from scatterfit.data.expressions.detection import (
 )
 from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.expressions.readings import check_orderings, check_readings, trace_orderings
+from scatterfit.data.expressions.unread_times import clear_unread_times
 from scatterfit.data.features.columns import ExpressionError
 from scatterfit.data.schema import is_optional
 from scatterfit.errors import InvalidInputError
@@ -251,6 +252,7 @@ class _Slice:
 
     def __init__(self, arrays: Arrays, rows: range, evaluator: Evaluator) -> None:
         self.arrays = dict(arrays)
+        self._evaluator = evaluator
         self._origins = evaluator.origins
         self._skips_rows = evaluator.skips_malformed_rows
         self._is_provisional = evaluator.features.is_provisional
@@ -312,9 +314,12 @@ class _Slice:
         if input_type.name == "TIMESTAMP WITH TIME ZONE" and not needs_time_zone:
             input_type = replace(input_type, name="TIMESTAMP")
         if (name, input_type) not in self._converted:
+            array = self.arrays[name]
+            if self._evaluator.features.accepts_any_format:
+                array = clear_unread_times(array, name, input_type, self._evaluator.steps)
             try:
                 self._converted[name, input_type] = convert_column(
-                    self.arrays[name], input_type, self._is_exact
+                    array, input_type, self._is_exact
                 )
             except ColumnTypeError as error:
                 is_nested = input_type.name.endswith("]") or input_type.name.startswith(
