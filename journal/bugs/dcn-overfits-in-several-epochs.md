@@ -57,7 +57,7 @@ tables of such a module. A model that reviewed it found that a linear table besi
 | An interaction of frequent values | 1.000 | 1.003 / 0.949 | 1.002 / 0.949 |
 
 The [check of the holdout](late-label-is-worse-than-constant.md) had excused every module that was better than before its training,
-which an overfitted one usually is. It now excuses only one that does not beat a constant on its training rows either.
+which an overfitted one usually is. It now [excuses none](holdout-check-accepts-worse-than-constant.md).
 
 **A table that feeds no hidden layer** lost the whole gain of its epochs when damped (0.985 for 0.961). Another attempt, which was undone, gave it the
 [limit on the logit's step](module-diverges-on-hundreds-of-fields.md), which is 2 divided by the root of the epoch count, and by the trained

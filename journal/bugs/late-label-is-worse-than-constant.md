@@ -7,7 +7,7 @@
 **Cause:** Without a registry, nothing acted on the holdout's metrics.
 
 **Fix:** Such a run fails. Both the model and the constant get their best intercepts on the holdout, so one that has lost clicks
-fails no good model. A user's module passes if it is better than before its training, and merely undertrained. With a registry, the gate still decides.
+fails no good model. With a registry, the gate still decides. The first version had [too many exceptions](holdout-check-accepts-worse-than-constant.md).
 The cost is that a holdout with wrong labels fails the run, unless `divergence_check_fraction` is 0.
 
 **Test:** `test_model_that_is_worse_than_a_constant_on_its_holdout_fails` in

@@ -33,10 +33,19 @@ def generate_table(random, row_count, value_counts, exponent):
 
 def measure_gain_share(predictions, true_logits):
     """Return 1 for the true probabilities, and 0 for their mean. No labels add noise to it."""
+    model_loss, constant_loss, true_loss = _compute_expected_losses(predictions, true_logits)
+    return (constant_loss - model_loss) / (constant_loss - true_loss)
+
+
+def measure_loss_ratio(predictions, true_logits):
+    """Return the expected log loss of `predictions` divided by that of the best constant."""
+    model_loss, constant_loss, _ = _compute_expected_losses(predictions, true_logits)
+    return model_loss / constant_loss
+
+
+def _compute_expected_losses(predictions, true_logits):
     rates = 1 / (1 + np.exp(-np.asarray(true_logits)))
-
-    def compute_loss(values):
-        return -np.mean(rates * np.log(values) + (1 - rates) * np.log1p(-values))
-
-    constant_loss = compute_loss(rates.mean())
-    return (constant_loss - compute_loss(predictions)) / (constant_loss - compute_loss(rates))
+    return [
+        -np.mean(rates * np.log(values) + (1 - rates) * np.log1p(-values))
+        for values in (predictions, rates.mean(), rates)
+    ]

@@ -144,10 +144,13 @@ class HeadEvaluator:
         losses = [shard.sample_loss for shard in shards if shard.sample_loss]
         check_final_model(losses, self._history, self._training, offset)
         plan = self._plan if self._training.divergence_check_fraction else None
-        if holdout and plan and plan.has_version_7_evaluation:
-            check_all_rounds(rows, losses, holdout, offset)
+        # A binary module without an intercept has no scored rows, but its holdout has logits.
+        has_logits = holdout or any(part.custom and part.custom.task == "binary" for part in losses)
+        if has_logits and plan and plan.has_version_7_evaluation:
+            totals = holdout or sum_totals(sums)
+            check_all_rounds(rows, losses, totals, offset)
             if not plan.has_gate:
-                check_holdout_loss(holdout, losses)
+                check_holdout_loss(rows, losses, totals, offset)
         if holdout:
             holdout = holdout.shift_logits(offset)
             return HeadEvaluation(derive_metrics(holdout), derive_reliability(holdout), fit, levels)

@@ -231,6 +231,11 @@ def sum_totals(payloads: Sequence[Buffer]) -> LogitTotals:
     return _add_responses(LogitTotals(*arrays, *_join_halves(totals), logits), responses)
 
 
+def compute_losses(logits: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the log loss of each logit, with one row for each label."""
+    return _score_logits(logits)[:2] / LOSS_SCALE
+
+
 def _add_responses(totals: LogitTotals, responses: Sequence[OffsetResponse]) -> LogitTotals:
     """All `responses` are of one model, and so have the same curve."""
     error_sum = math.fsum(response.error_sum for response in responses)
