@@ -256,11 +256,16 @@ def test_stale_run_is_refused_after_a_correction_of_the_job(key, is_corrected_fi
 
 @pytest.mark.parametrize("is_reversed", [False, True])
 @pytest.mark.parametrize("path", ["logs", "copy"])
-def test_both_concurrent_runs_of_one_job_are_promoted(path, is_reversed):
-    platform = start_chain()
+@pytest.mark.parametrize("keys", [{}, {"holdout": "holdout"}])
+def test_both_concurrent_runs_of_one_job_are_promoted(keys, path, is_reversed):
+    write_rows("holdout", draw_times(6))
+    platform = start_chain(**keys)
     copytree("logs", "copy")
     resources = {"workers": {"count": 1, "lifetime_seconds": 600}, "limits": {"max_cost_usd": 1}}
-    runs = [commit_night(platform, 5), commit_night(platform, 5, resources, train=path)]
+    runs = [
+        commit_night(platform, 5, **keys),
+        commit_night(platform, 5, resources, train=path, **keys),
+    ]
     assert [list_failures(run) for run in runs[:: -1 if is_reversed else 1]] == [(), ()]
 
 

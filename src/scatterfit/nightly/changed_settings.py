@@ -30,7 +30,7 @@ def _flatten_settings(spec: RunSpec, includes_paths: bool) -> dict[str, Any]:
         events = {name: replace(table, input=()) for name, table in data.events.items()}
         data = replace(data, train=(), holdout=(), events=events)
     model = replace(job.model, import_directory=None)
-    tables = describe_settings(replace(job, data=data, model=model))
+    tables = describe_settings(replace(job, data=data, model=model, registry=None))
     settings = {
         f"{name}.{key}": value
         for name in ("data", "model", "training")
