@@ -1,3 +1,4 @@
+import gc
 import tracemalloc
 from types import SimpleNamespace
 
@@ -105,6 +106,21 @@ def test_a_read_allocates_neither_a_whole_base_slice_nor_its_result_twice(model_
     unpacked_size = size * min(1, counts[1] / counts[0]) * (2 if counts[0] == 1 else 1)  # float32
     block_size = 4 << 20
     assert peak_size < 1.3 * size + unpacked_size + block_size
+
+
+def test_resliced_base_holds_no_initial_weights_of_a_module():
+    torch = pytest.importorskip("torch")
+
+    def measure_tables():
+        gc.collect()
+        tensors = (item for item in gc.get_objects() if type(item) is torch.Tensor)
+        return sum(tensor.nbytes for tensor in tensors)
+
+    job = create_job("dcn", 1, 4_000_000)
+    initial_size = measure_tables()
+    base = reslice_states([None] * 3, job)
+    assert base.slice_count == 1
+    assert initial_size > 10_000_000 > measure_tables() - initial_size
 
 
 @pytest.mark.parametrize(("slice_size", "max_held_count"), [(1000, 1), (40, 3)])

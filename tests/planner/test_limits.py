@@ -110,6 +110,18 @@ def test_unknown_module_is_refused_only_for_its_input():
     assert plan_logs(CALDER, model=model, limits={"max_cost_usd": 0.001}).refusals
 
 
+@pytest.mark.parametrize("shard_count", [1, 5])
+def test_module_is_planned_with_the_whole_table_of_its_first_delta(shard_count):
+    def plan_peak_mb(**model):
+        tables = {"training": {"shard_count": shard_count}, "workers": {"memory_mb": 8192}}
+        model |= {"parameter_count": 100_000_000}
+        return plan_logs(CALDER, model=model, **tables).peak_memory_mb
+
+    table_mb = 4 * 100_000_000 / 2**20
+    added_mb = plan_peak_mb(type="torch", builder="absent:build") - plan_peak_mb(type="dcn")
+    assert added_mb > table_mb * (1 + 2 / shard_count)
+
+
 def test_local_fleet_must_fit_the_memory_of_the_machine():
     environment = Environment(machine_memory_mb=16_000)
     tables = {"model": CALDER_MODEL, "training": {"shard_count": 300}}

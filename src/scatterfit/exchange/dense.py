@@ -40,6 +40,9 @@ class DenseExchange:
         self._dtype = initial_values.dtype
         self._sum_dtype = np.dtype(np.float32 if self._dtype == np.float32 else np.float64)
 
+    def discard_initial_values(self) -> None:
+        del self.initial_values
+
     def get_outer_step(self, round_index: int) -> OuterStep:
         """Return the step of a round, counted from 1. A subclass may vary it."""
         return self._step

@@ -39,6 +39,14 @@ class HeaderModel(Protocol):
         """Return the header of a base's slice. Raises `ModelError` if it names other arrays."""
 
 
+@runtime_checkable
+class InitializedExchange(Protocol):
+    """An exchange that holds version 0 of its array, instead of computing it from a seed."""
+
+    def discard_initial_values(self) -> None:
+        """Free version 0. Only the layout of the slices is usable afterwards."""
+
+
 class _SharedRead:
     """A download that happens once for all threads that hold this object."""
 
@@ -156,6 +164,9 @@ def _create_model(
     training = replace(training, shard_count=shard_count)
     instance = create_model(model, training, summary, create_grid(shard_count))
     assert isinstance(instance, CompositeModel)
+    for exchange in instance.exchanges:  # Only the layouts are read, for a worker's whole life.
+        if isinstance(exchange, InitializedExchange):
+            exchange.discard_initial_values()
     return instance
 
 

@@ -48,6 +48,7 @@ from scatterfit.planner.rows import (
 from scatterfit.planner.sizes import (
     Payloads,
     count_holdout_hash_buckets,
+    estimate_module_copy_bytes,
     estimate_payloads,
     estimate_peak_bytes,
     estimate_slice_bytes,
@@ -249,6 +250,9 @@ class _RunModel:
         if (base_count := self._inputs.summary.base_shard_count or 0) not in (0, fleet.shard_count):
             merge_count = min(fleet.worker_shard_count, self._budget.merge_count)
             peak_bytes += merge_count * self._max_payloads.state_bytes / base_count
+        if not load_family(self._job.model).has_known_size:
+            is_warm = self._job.warm_start_run is not None
+            peak_bytes += estimate_module_copy_bytes(self._model, fleet, self._budget, is_warm)
         join_bytes = self._model.runtime_bytes + self._join.peak_bytes
         required_mb = (
             max(self._estimate_required_bytes(peak_bytes), JOIN_MEMORY_MARGIN * join_bytes) / MB

@@ -175,6 +175,19 @@ def estimate_slice_bytes(
     )
 
 
+def estimate_module_copy_bytes(
+    model: ModelProfile, fleet: FleetModel, budget: MemoryBudget, is_warm: bool
+) -> float:
+    """Return what a user's module needs beyond a `dcn` of its size.
+
+    A merge copies its parameters behind a header. From scratch, the first delta has them all, so
+    the merge copies them once more, and each replica downloads the whole table.
+    """
+    merged_fraction = min(fleet.worker_shard_count, budget.merge_count) / fleet.shard_count
+    copy_count = merged_fraction if is_warm else 1 + 2 * merged_fraction
+    return copy_count * model.hash_bucket_count * model.stored_value_size
+
+
 def _estimate_working_set_bytes(model: ModelProfile, payloads: Payloads, shard_count: int) -> float:
     """Return the working set and the payloads of a worker that serves `shard_count` shards."""
     task_bytes = payloads.touched_count * model.response_size + payloads.contribution_bytes

@@ -42,6 +42,9 @@ class EmbeddingExchange(TableExchange):
         partition = partition_table(row_count, grid)
         super().__init__(partition, grid, rule, encodings, self._copy_initial_rows, encoding)
 
+    def discard_initial_values(self) -> None:
+        del self._initial_weights
+
     def _copy_initial_rows(self, rows: Floats, indices: Indices | range, _seed: int) -> None:
         assert isinstance(indices, range)  # Only a working set has other rows.
         rows[:, :-1] = self._initial_weights[indices.start : indices.stop]
