@@ -151,3 +151,16 @@ def test_the_planner_knows_whether_a_merge_joins_its_slice_in_a_new_buffer(model
     expected = len(job.model.exchanges) > 1
     assert family.estimate_sizes(*job.tables).has_dense_parameters == expected
     assert family.profile_model(*job.tables, SUMMARY).has_dense_parameters == expected
+
+
+@pytest.mark.parametrize("model_type", ["fm", "linear", "deepfm", "dcn"])
+@pytest.mark.parametrize("shard_count", [1, 3])
+@pytest.mark.parametrize("encoding", ["quantized", "float32"])
+def test_the_planner_knows_the_bytes_of_a_stored_table(model_type, shard_count, encoding):
+    if model_type == "dcn":
+        pytest.importorskip("torch")
+    job = create_job(model_type, shard_count, 2_000_000, encoding=encoding)
+    _, states, _ = train_rounds(job.model, job.grid, generate_batch(600), 1)
+    sizes = load_family(job.tables[0]).estimate_sizes(*job.tables)
+    size = sum(len(state.parameters) + len(state.optimizer_state) for state in states)
+    assert sizes.hash_bucket_count * sizes.version_size == pytest.approx(size, rel=0.1)

@@ -90,7 +90,7 @@ class NetworkFamily(ModelFamily):
         return ModelSizes(
             hash_bucket_count=max(1, _get_parameter_count(model) // width),
             value_count=width + 1,
-            state_count=width if training.shard_count > 1 else 0,
+            state_count=width,
             resident_size=4 * (3 * width + 3),
             is_quantized=training.is_quantized,
             has_dense_parameters=True,
