@@ -51,6 +51,7 @@ from scatterfit.data.formats.frames.short_forms import (
     consume_iterators,
     count_rows,
 )
+from scatterfit.data.formats.frames.wide_integers import narrow_wide_integers
 from scatterfit.data.schema import (
     ColumnFinder,
     get_serving_values,
@@ -196,6 +197,9 @@ def is_data_frame(frame: Any, library: str) -> bool:
 
 
 def _convert_polars_frame(frame: Any, paths: Sequence[str]) -> pa.Table:
+    for column in frame.get_columns():
+        if (narrow := narrow_wide_integers(column)) is not column:
+            frame = frame.with_columns(narrow)
     # Unlike the stream, this has no dictionaries of string views, which Parquet cannot write.
     table = frame.to_arrow()
     for index, column in enumerate(frame.get_columns()):
@@ -209,7 +213,7 @@ def _convert_column(values: Any, paths: list[str], fields: ObjectFields | None =
     library = type(values).__module__.partition(".")[0]
     if library == "polars":
         is_object = values.dtype == sys.modules["polars"].Object  # Polars exports their addresses.
-        values = values.to_list() if is_object else values.to_arrow()
+        values = values.to_list() if is_object else narrow_wide_integers(values).to_arrow()
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
     categories = getattr(getattr(values, "dtype", None), "categories", None)
