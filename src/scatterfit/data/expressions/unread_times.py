@@ -4,6 +4,7 @@ JSON has a time as a string. A typed time cannot become that string, whose notat
 """
 
 from collections.abc import Collection, Sequence
+from typing import Any
 
 import pyarrow as pa
 from duckdb.sqltypes import DuckDBPyType
@@ -45,14 +46,15 @@ def _clear_times(array: pa.Array, target: DuckDBPyType, paths: Collection[ReadPa
         return pa.nulls(len(array))
     paths = [path for path in paths if path[0] is not Selection.SHAPE]
     mask = array.is_null() if array.null_count else None
+    children: dict[str, Any] = dict(target.children) if target.id in ("list", "struct") else {}
     if target.id == "list" and is_list_type(array.type):
         offsets, elements = flatten_lists(array)
-        elements = _clear_times(elements, dict(target.children)["child"], [p[1:] for p in paths])
+        elements = _clear_times(elements, children["child"], [p[1:] for p in paths])
         return pa.LargeListArray.from_arrays(offsets, elements, mask=mask)
     has_literal_keys = all(isinstance(path[0], str) for path in paths)
     if not (target.id == "struct" and pa.types.is_struct(array.type) and has_literal_keys):
         return array
-    targets = {name.casefold(): kind for name, kind in target.children}
+    targets = {name.casefold(): kind for name, kind in children.items()}
     names = [field.name for field in array.type]
     members = [
         _clear_times(member, targets[key], [path[1:] for path in paths if path[0] == key])
