@@ -147,23 +147,48 @@ def test_a_file_of_events_needs_the_input_of_its_time_although_rows_may_lack_it(
         join_streams(["clicked"], optional_columns=["other"], events={"clicked": table})
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="only the key can be optional")
-@pytest.mark.parametrize(("name", "new_name"), [("id", "old"), ("time", "old"), ("time", "time")])
-def test_a_renamed_column_of_events_is_read_with_coalesce(name, new_name):
+def write_renamed_events(name, stored_names, suffix):
+    """Return the table of events whose files have the column `name` under `stored_names`."""
     rows = pa.table({"id": IDS, "time": TIMES, "serial": IDS, "site": IDS % 7})
     write_streams(StreamSettings(0, len(IDS)), {"rows": rows})
-    events = pa.table({"id": IDS, "time": pa.array(TIMES + 10**6, pa.timestamp("us"))})
+    events = pa.table({"id": IDS, "time": pa.array(TIMES + 10**6, pa.timestamp("us"))})[::2]
     Path("clicked").mkdir()
-    for index, stored_name in enumerate(["other", new_name]):
-        part = events[3600 * index :][:3600][::2].rename_columns({name: stored_name})
-        pq.write_table(part, f"clicked/{index}.parquet")
-    table = create_data_table("", ["clicked"])["events"]["clicked"]
+    for index, stored_name in enumerate(stored_names):
+        part = events[index :: len(stored_names)].rename_columns({name: stored_name})
+        frame, path = part.to_pandas(), f"clicked/{index:02}.{suffix}"
+        if suffix == "jsonl":
+            frame.to_json(path, orient="records", lines=True, date_format="iso")
+        else:
+            getattr(frame, f"to_{suffix}")(path, index=False)
+    return create_data_table("", ["clicked"])["events"]["clicked"]
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv", "jsonl"])
+@pytest.mark.parametrize(("name", "new_name"), [("id", "old"), ("time", "old"), ("time", "time")])
+def test_a_renamed_column_of_events_is_read_with_coalesce(name, new_name, suffix):
+    table = write_renamed_events(name, ["other", new_name], suffix)
     keys = {"events": {"clicked": table | {"derived": {name: f"coalesce(other, {new_name})"}}}}
     with pytest.raises(InvalidInputError, match=r"list it in data\.optional_columns"):
         join_streams(["clicked"], **keys)
     joined = join_streams(["clicked"], optional_columns=["other", new_name], **keys)
     counts = joined[2].counts.labels["clicked"]
     assert (counts.event_count, counts.unmatched_event_count) == (len(IDS) // 2, 0)
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv", "jsonl"])
+@pytest.mark.parametrize("name", ["id", "time"])
+def test_a_file_of_events_needs_one_name_of_a_renamed_column(name, suffix):
+    table = write_renamed_events(name, ["other", "old"] * 10 + ["third"], suffix)
+    events = {"clicked": table | {"derived": {name: "coalesce(other, old)"}}}
+    with pytest.raises(InvalidInputError, match=rf"20\.{suffix}.*'other', 'old'"):
+        join_streams(["clicked"], optional_columns=["other", "old"], events=events)
+
+
+def test_an_input_of_the_filter_of_events_is_not_optional():
+    table = write_renamed_events("id", ["other", "old"], "parquet")
+    table |= {"derived": {"id": "coalesce(other, old)"}, "filter": "other >= 0"}
+    with pytest.raises(InvalidInputError, match=r"01\.parquet.*'other'"):
+        join_streams(["clicked"], optional_columns=["other", "old"], events={"clicked": table})
 
 
 @pytest.mark.parametrize(

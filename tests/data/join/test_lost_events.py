@@ -238,15 +238,14 @@ def test_a_campaign_that_continues_alone_is_accepted():
 
 @pytest.mark.parametrize("start_time", [0, DAY])
 @pytest.mark.parametrize("late_step", [10**9, 500, 50, 33])
-@pytest.mark.parametrize("row_rate", [0, 2000 / 3600e6])
-def test_the_only_selected_day_is_compared_with_the_other_days(start_time, late_step, row_rate):
+def test_the_only_selected_day_is_compared_with_the_other_days(start_time, late_step):
     streams = generate_steady_streams(mean_delay=120)
     streams = streams._replace(is_selected=streams.row_times // DAY == 1)
     streams = select_events(streams, streams.event_times >= start_time)
     join_streams(streams)
     is_kept = (streams.event_times // DAY != 1) | (streams.event_ids % late_step == 1)
     with pytest.raises(InvalidInputError, match=r"is missing the events from 2026-03-0[12]"):
-        join_streams(select_events(streams, is_kept), adjacent_row_rate=row_rate)
+        join_streams(select_events(streams, is_kept))
 
 
 UNKNOWN_TRAFFIC = pytest.mark.xfail(
@@ -254,14 +253,17 @@ UNKNOWN_TRAFFIC = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("hourly_row_count", [2000, pytest.param(0, marks=UNKNOWN_TRAFFIC)])
-def test_the_only_selected_day_may_have_little_traffic(hourly_row_count):
+@pytest.mark.parametrize("labels", [("y",), pytest.param((), marks=UNKNOWN_TRAFFIC)])
+def test_the_only_selected_day_may_have_little_traffic(labels):
     streams = generate_steady_streams(mean_delay=120)
     is_sampled = np.arange(len(streams.row_times)) % 33 == 1
     is_second_day = streams.row_times // DAY == 1
     streams = streams._replace(is_selected=is_second_day & is_sampled)
     streams = select_events(streams, (is_sampled | ~is_second_day)[streams.event_ids])
-    join_streams(streams, adjacent_row_rate=hourly_row_count / 3600e6)
+    join_streams(streams, low_traffic_labels=labels)
+    lost = lose_events(streams, 30 * 3600, 42 * 3600, "removed")
+    with pytest.raises(InvalidInputError, match=r"is missing the events from 2026-03-02T0[56]"):
+        join_streams(lost, low_traffic_labels=labels)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="too few matches remain")

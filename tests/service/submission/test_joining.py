@@ -119,6 +119,35 @@ def test_only_selected_day_with_few_events_needs_few_rows(tmp_path, is_partition
         assert result.labels["clicked"].positive_count == (has_event & ~is_other_day).sum()
 
 
+@pytest.mark.parametrize("is_lost", [False, True])
+@pytest.mark.parametrize(
+    ("day_count", "keys"),
+    [
+        (2, {"train_range": ["2026-03-03", "2026-03-04"]}),
+        (3, {"train_range": ["2026-03-03", "2026-03-04"], "filter": "ad = 0"}),
+        (3, {"filter": "ts >= TIMESTAMP '2026-03-03' AND ts < TIMESTAMP '2026-03-04'"}),
+    ],
+)
+def test_quiet_day_may_be_the_last_or_have_a_filter(tmp_path, day_count, keys, is_lost):
+    random = np.random.default_rng(0)
+    times = START + pd.to_timedelta(random.integers(day_count * 86_400, size=200_000), "s")
+    rows = pd.DataFrame({"id": range(len(times)), "ts": times, "site": 1, "price": 1})
+    rows["ad"] = rows.id % 8
+    is_other_day = (times < START + DAY) | (times >= START + 2 * DAY)
+    is_kept = is_other_day | (random.random(len(rows)) < 0.015)
+    has_event = is_kept & (random.random(len(rows)) < np.where(rows.ad == 0, 0.2, 0.04))
+    (rows if is_lost else rows[is_kept]).to_parquet(tmp_path / "rows.parquet")
+    data = create_data(str(tmp_path), {"clicked": rows[has_event][["id", "ts"]]}, **keys)
+    job = {"data": data, "training": {"tune": False}}
+    if is_lost:
+        with pytest.raises(InvalidInputError, match="is missing the events"):
+            scatterfit.train_reference(job)
+    else:
+        is_selected = ~is_other_day & ((rows.ad == 0) | (keys.get("filter") != "ad = 0"))
+        counts = scatterfit.train_reference(job).labels["clicked"]
+        assert counts.positive_count == (has_event & is_selected).sum()
+
+
 @pytest.mark.parametrize("suffix", ["frame", "csv", "jsonl"])
 @pytest.mark.parametrize("dropped", [[], ["id", "ts"]])
 def test_holdout_with_label_columns_is_used_as_it_is(tmp_path, suffix, dropped):

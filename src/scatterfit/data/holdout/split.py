@@ -23,6 +23,7 @@ from scatterfit.data.fingerprints import (
     select_lowest,
 )
 from scatterfit.data.holdout.copies import CopyHasher, count_copies
+from scatterfit.data.holdout.grouped_counts import check_row_id_split, check_single_field_split
 from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.decorators import inline_kernel, kernel
 
@@ -54,6 +55,7 @@ def choose_holdout_key(
 
     `row_count` is that of the whole input, if it is larger than that sample. With `has_counts`,
     rows with equal features include the classes of one group, which must stay on one side.
+    Raises `InvalidInputError` if each such group is a whole value of the only field.
     """
     sample = concatenate_batches(batches)
     key = base.holdout_key if base else None
@@ -63,13 +65,30 @@ def choose_holdout_key(
         fingerprints = compute_key_fingerprints(sample, features, key)
     else:
         key = _create_key(features)
-        if has_counts:
+        field, *other_fields = features.fields
+        if has_counts and (other_fields or field.kind == "numeric" or field.is_list):
             return key
         fingerprints = compute_key_fingerprints(sample, features, key)
+        if has_counts:
+            check_single_field_split(sample, fingerprints, field.name)
         has_context = has_independent_repeats(fingerprints, sample.labels, row_count)
         key = structs.replace(key, has_context=has_context)
     copy_count = 1 if row_count > sample.row_count else _choose_copy_count(sample, fingerprints)
     return structs.replace(key, copy_count=copy_count)
+
+
+def choose_row_id_key(
+    features: FeatureSpec, sample: RowBatch, base: FeatureSpec | None, has_counts: bool
+) -> HoldoutKey:
+    """Like `choose_holdout_key`, for a job with `data.row_id`.
+
+    Raises `InvalidInputError` for counts that are grouped by the label, unless the warm start's
+    `base` already has the key.
+    """
+    if has_counts and not (base and base.holdout_key == ROW_ID_KEY):
+        fingerprints = compute_key_fingerprints(sample, features, _create_key(features))
+        check_row_id_split(sample, fingerprints)
+    return ROW_ID_KEY
 
 
 def _create_key(features: FeatureSpec) -> HoldoutKey:

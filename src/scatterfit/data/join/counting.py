@@ -49,7 +49,8 @@ def count_results(
             filled_indices = {i for part in details[index] for i in part.file_indices}
             empty_hours = list_empty_hours(join.events[name].files, filled_indices)
             cutoff = labels[name].cutoff
-            check_lost_events(config, name, parts, cutoff, empty_hours, join.adjacent_row_rate)
+            has_low_traffic = name in join.low_traffic_labels
+            check_lost_events(config, name, parts, cutoff, empty_hours, has_low_traffic)
         else:
             check_missing_hours(config, name, join, row_hours, hours, labels[name].cutoff)
     checks.check_closed_rows(config, labels, min(s.first_training_time for s in sources))

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig, EventsConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
+from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.dataset import scale_file_sizes
 from scatterfit.data.expressions.typed_calls import call_with_types
@@ -17,6 +18,11 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.formats.interface import Layout
 from scatterfit.data.join.reading import create_key_reader
 from scatterfit.data.join.record_kernels import PADDING_SIZE
+from scatterfit.data.join.renamed_columns import (
+    check_first_events,
+    list_incomplete_files,
+    list_optional_inputs,
+)
 from scatterfit.data.join.source import RecordWriter, convert_times
 from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.sampling.features import sample_types
@@ -72,7 +78,7 @@ def create_join(
         files = [replace(file, time_kind="instant", time_range=None) for file in event_files[name]]
         stream_config = _isolate_keys(_create_events_config(config, name))
         try:
-            return _create_input(stream_config, files, True, source)
+            return _create_events_input(stream_config, config, files, source)
         except InvalidInputError as error:
             raise InvalidInputError(f"data.events.{name}: {error}") from None
 
@@ -89,6 +95,24 @@ def _create_events_config(config: DataConfig, name: str) -> DataConfig:
     delimiters = (delimiter,) if delimiter else ()
     features = FeatureSpec(fields=(), accepts_any_format=True, delimiters=delimiters)
     return replace(stream, features=features)
+
+
+def _create_events_input(
+    stream_config: DataConfig, config: DataConfig, files: Sequence[InputFile], source: FileSource
+) -> KeyInput:
+    """The inputs of a derived key or time become optional only if a file lacks one."""
+    names = list_optional_inputs(stream_config, config)
+    indices = list_incomplete_files(stream_config, files, source) if names else []
+    if indices:
+        optional_names = tuple(dict.fromkeys([*stream_config.optional_columns, *names]))
+        stream_config = replace(stream_config, optional_columns=optional_names)
+
+    def check_file(index: int) -> None:
+        check_first_events(stream_config, files[index], _read_head(stream, source, index)[2])
+
+    stream = _create_input(stream_config, files, True, source)
+    list(map_ahead(check_file, indices, 4))
+    return stream
 
 
 def _isolate_keys(config: DataConfig) -> DataConfig:
@@ -167,12 +191,19 @@ def _describe_files(
     return {i: reader.open_cursor(FileRange(i, 0, 0)).describe_layout() for i in set(file_indices)}
 
 
-def _sample_file(stream: KeyInput, source: FileSource, file_index: int) -> _Sample:
-    file = stream.files[file_index]
+def _read_head(
+    stream: KeyInput, source: FileSource, file_index: int
+) -> tuple[Layout, int, list[RowBatch]]:
+    """Return a file's layout, and the stored size and the batches of its first rows."""
     cursor = create_key_reader(stream, source).open_cursor(FileRange(file_index, 0, 0))
     layout = cursor.describe_layout()
-    size = min(file.size, 1 + round(SAMPLE_ROW_COUNT * layout.row_size))
-    batches = list(cursor.read_rows(0, size))
+    size = min(stream.files[file_index].size, 1 + round(SAMPLE_ROW_COUNT * layout.row_size))
+    return layout, size, list(cursor.read_rows(0, size))
+
+
+def _sample_file(stream: KeyInput, source: FileSource, file_index: int) -> _Sample:
+    file = stream.files[file_index]
+    layout, size, batches = _read_head(stream, source, file_index)
     excluded_density = sum(batch.excluded_row_count for batch in batches) / size
     if not any(batch.row_count for batch in batches):
         return _Sample(layout, 0, 0, excluded_density)

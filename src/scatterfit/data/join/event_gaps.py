@@ -3,7 +3,6 @@
 All series have one value for each of consecutive bins of a few minutes.
 """
 
-import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -83,11 +82,11 @@ def find_stream_gap(
     matches: Series,
     events: Series,
     hour_size: int,
-    filled_bin_count: float = math.inf,
+    has_low_traffic: bool = False,
 ) -> Gap | None:
     """Like `find_gap`, but compares `events`, which show a gap if a job selects few rows.
 
-    The usual traffic would have as many rows as the job selects in `filled_bin_count` bins.
+    With `has_low_traffic`, an interval that has almost all selected rows may have few events.
     """
     capped = events.clip(max=MAX_BIN_EVENT_COUNT)
     typical = events.clip(max=max(MAX_BIN_EVENT_COUNT, np.quantile(events, 0.9)))
@@ -113,14 +112,12 @@ def find_stream_gap(
                 if matches[bins].sum() > MAX_REMAINING_MATCH_SHARE * total:
                     continue
                 expected_count = min(expected_count, cycles.estimate_counts(bins)[0])
+            elif has_low_traffic:
+                continue
             expected_count = min(expected_count, _estimate_by_time(typical, bins, hour_size))
             expected_count -= _count_displaced_events(events, bins)
             count = events[bins].sum()
-            if expected_count - MIN_DEFICIT_FACTOR * count < MIN_PREDICTED_COUNT:
-                continue
-            # With low traffic, the rows have fallen as much as their matches.
-            traffic_share = filled_bin_count / (bins.stop - bins.start)
-            if matches[bins].sum() <= MAX_REMAINING_MATCH_SHARE * expected_count * traffic_share:
+            if expected_count - MIN_DEFICIT_FACTOR * count >= MIN_PREDICTED_COUNT:
                 return Gap(bins, round(count), expected_count)
     return None
 

@@ -35,6 +35,7 @@ MIN_EXPOSED_SHARE = 0.1
 class LostEventsError(InvalidInputError):
     """An interval lacks its usual events."""
 
+    label_name: str = ""
     interval: TimeInterval | None = None
     """Set if it has almost all selected rows, so that only other rows show the usual traffic."""
 
@@ -68,10 +69,10 @@ def check_lost_events(
     summaries: Sequence[LabelSummary],
     cutoff: int,
     empty_hours: list[int],
-    adjacent_row_rate: float,
+    has_low_traffic: bool,
 ) -> None:
     """Raise `InvalidInputError` if an interval before `cutoff` has almost none of its events, or
-    if its rows have lost their ids. See `LabelJoin` for `adjacent_row_rate`."""
+    if its rows have lost their ids. For `has_low_traffic`, see `LabelJoin.low_traffic_labels`."""
     parts = [summary.times for summary in summaries if summary.times]
     fields = ((p.rows, p.keyless_rows, p.events, p.matches, p.delays) for p in parts)
     rows, keyless_rows, events, matches, delays = map(sum_bin_counts, zip(*fields, strict=True))
@@ -125,8 +126,7 @@ def check_lost_events(
     padding = (start - first, last - end)
     padded = [np.pad(series, padding) for series in (predicted, relevant, match_counts)]
     event_counts = _expand_counts(events, first, last) / events_per_row
-    filled_count = rows.counts.sum() / bin_size / adjacent_row_rate if adjacent_row_rate else np.inf
-    find_event_gap = partial(find_stream_gap, filled_bin_count=filled_count)
+    find_event_gap = partial(find_stream_gap, has_low_traffic=has_low_traffic)
     for find, description in ((find_gap, "match a row"), (find_event_gap, "have a key")):
         if gap := find(padded[0], padded[1], padded[2], event_counts, hour_size):
             table = config.events[name]
@@ -145,6 +145,7 @@ def check_lost_events(
                 f"states that hour and ends with a name such as empty.csv{advice}"
             )
             if padded[0][gap.bins].sum() >= MAX_PREDICTED_SHARE * predicted.sum():
+                error.label_name = name
                 error.interval = (
                     (first + gap.bins.start) * bin_size,
                     (first + gap.bins.stop) * bin_size,

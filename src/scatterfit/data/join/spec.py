@@ -67,8 +67,8 @@ class LabelJoin(msgspec.Struct, frozen=True):
     an earlier release lack them, and a repair must reproduce their bytes."""
     late_times: dict[int, Intervals] = {}
     """By the index of one of the trained files, the times of its records that are not trained."""
-    adjacent_row_rate: float = 0
-    """The rows per microsecond beside a selected interval that has few events, or 0 if unknown."""
+    low_traffic_labels: tuple[str, ...] = ()
+    """The `events` that are few in the interval of the selected rows, but have their usual rate."""
 
     def list_inputs(self) -> list[KeyInput]:
         """Return the streams by their index, of which 0 is the rows."""

@@ -12,7 +12,7 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.features import ROW_ID_KEY, FeatureSpec
+from scatterfit.config.features import FeatureSpec
 from scatterfit.config.job import Job, list_input_patterns, list_patterns
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge, map_concurrently
@@ -134,7 +134,9 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
                 call_with_cache, select_files, _SelectedFiles, chain(*groups), (config, groups)
             )
     listed_rows = unite_ranges(train.values(), chain(*files)) if config.row_id else []
-    all_rows = list(train.values()) if events and config.train_range else []
+    has_delay = config.label_delay_seconds and config.label_cutoff is None
+    needs_all_rows = (config.train_range and (events or has_delay)) or (events and config.filter)
+    all_rows = list(train.values()) if needs_all_rows else []
     return Selection(*files, table_schemas, listed_rows, events, all_rows=all_rows)
 
 
@@ -153,7 +155,8 @@ async def inspect_inputs(
     with ThreadBridge() as bridge:
         source = ClientStorage(client, bridge)
         inspect = partial(_inspect_selection, job, selection, source, base)
-        files = chain(*selection[:2], selection.listed_rows, *selection.events.values())
+        row_files = (*selection[:2], selection.listed_rows, selection.all_rows)
+        files = chain(*row_files, *selection.events.values())
         arguments = (job.data, job.model, job.training, get_row_options(job.model), selection, base)
         try:
             return await asyncio.to_thread(call_with_cache, inspect, Inputs, files, arguments)
@@ -172,7 +175,7 @@ def _inspect_selection(
     """`join_types` are those of an earlier attempt, whose join has sampled other ones."""
     wait_for_imports()
     from scatterfit.data.expressions.shared_types import adopt_join_types
-    from scatterfit.data.holdout.split import choose_holdout_key
+    from scatterfit.data.holdout.split import choose_holdout_key, choose_row_id_key
     from scatterfit.data.inspection.files import inspect_samples
     from scatterfit.data.inspection.partition_copies import has_partition_copies
     from scatterfit.data.inspection.profiling import add_profiles
@@ -194,7 +197,9 @@ def _inspect_selection(
     if has_delay or (config.label_cutoff and not config.events):
         from scatterfit.data.times.label_cutoff import resolve_cutoff
 
-        config, holdout_files = resolve_cutoff(config, *selection[:2], options, source)
+        config, holdout_files = resolve_cutoff(
+            config, *selection[:2], options, source, selection.all_rows
+        )
     sampler = Sampler(selection.train, labelling.source)
     inspection = inspect_samples(sampler, config, options, job.training.seed, base)
     train, rows = inspection[:2]
@@ -220,10 +225,11 @@ def _inspect_selection(
     if job.data.holdout_fraction:
         features = get_features(train.config)
         base_features = base.features if base else None
-        key = ROW_ID_KEY
+        row_count, has_counts = train.summary.row_count, config.weight_kind == "count"
         if config.row_id is None:
-            row_count, has_counts = train.summary.row_count, config.weight_kind == "count"
             key = choose_holdout_key(features, [rows], base_features, row_count, has_counts)
+        else:
+            key = choose_row_id_key(features, rows, base_features, has_counts)
         train = replace(
             train, config=replace(train.config, features=replace(features, holdout_key=key))
         )

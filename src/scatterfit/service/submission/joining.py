@@ -1,7 +1,7 @@
 """Describes the join of a job with `data.row_id`, and gives inspection labelled rows."""
 
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
@@ -9,6 +9,9 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileSource, InputFile, TailSource
 from scatterfit.data.join.spec import LabelJoin
 from scatterfit.service.submission.selection import Selection
+
+if TYPE_CHECKING:
+    from scatterfit.data.join.joined_source import JoinedSource
 
 MAX_LOCAL_SIZE = 256 << 20
 MAX_LOCAL_RECORD_COUNT = 16_000_000
@@ -30,10 +33,7 @@ def prepare_labels(
     config: DataConfig, selection: Selection, source: TailSource, may_tune: bool
 ) -> Labelling:
     """The time of this call is bounded, whatever the size of the inputs."""
-    from scatterfit.data.join.adjacent_rows import estimate_adjacent_rate
     from scatterfit.data.join.creation import create_join
-    from scatterfit.data.join.local import run_join
-    from scatterfit.data.join.lost_events import LostEventsError
     from scatterfit.data.join.sampled_labels import SampledLabelSource
 
     row_files = list(selection.listed_rows)
@@ -51,21 +51,33 @@ def prepare_labels(
     size = sum(stream.size * stream.layout.read_fraction for stream in join.list_inputs())
     record_count = sum(stream.row_count for stream in join.list_inputs())
     if size <= MAX_LOCAL_SIZE and record_count <= MAX_LOCAL_RECORD_COUNT:
-        try:
-            joined = run_join(join, config, selection.train, source)
-        except LostEventsError as error:
-            files, interval = selection.all_rows, error.interval
-            rate = interval and estimate_adjacent_rate(files, join.rows.config, interval, source)
-            if not rate:
-                raise
-            join = replace(join, adjacent_row_rate=rate)
-            joined = run_join(join, config, selection.train, source)
+        join, joined = _run_local_join(join, config, selection, source)
         cutoffs = joined.counts.get_cutoffs()
         return Labelling(joined, join, cutoffs, has_joined_holdout=has_joined_holdout)
     sampled = SampledLabelSource(source, join, config, may_tune)
     return Labelling(
         sampled, join, sampled.cutoffs, False, sampled.has_real_labels, has_joined_holdout
     )
+
+
+def _run_local_join(
+    join: LabelJoin, config: DataConfig, selection: Selection, source: TailSource
+) -> tuple[LabelJoin, "JoinedSource"]:
+    """Return `join` with its `low_traffic_labels`, and its result."""
+    from scatterfit.data.join.adjacent_rows import has_usual_rate
+    from scatterfit.data.join.local import run_join
+    from scatterfit.data.join.lost_events import LostEventsError
+
+    while True:
+        try:
+            return join, run_join(join, config, selection.train, source)
+        except LostEventsError as error:
+            name, interval, files = error.label_name, error.interval, selection.all_rows
+            if not (interval and files) or name in join.low_traffic_labels:
+                raise
+            if not has_usual_rate(files, join.rows.config, join.events[name], interval, source):
+                raise
+            join = replace(join, low_traffic_labels=(*join.low_traffic_labels, name))
 
 
 def has_columns(

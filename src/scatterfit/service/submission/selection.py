@@ -21,7 +21,7 @@ class Selection(NamedTuple):
     late_times: Mapping[int, Intervals] = {}
     """For these three, see `LabelJoin`."""
     all_rows: Sequence[InputFile] = ()
-    """With `data.events` and `data.train_range`: all listed files of `data.train`."""
+    """All listed files of `data.train`, if the join or the default cutoff needs unselected rows."""
 
 
 def unite_ranges(listing: Iterable[InputFile], selected: Iterable[InputFile]) -> list[InputFile]:
