@@ -20,6 +20,7 @@ MIN_OTHER_RATIO = 0.1
 """Fewer events of other rows per match are no evidence of a complete stream."""
 STRAY_SHARE = 0.01
 MAX_PREDICTED_SHARE = 0.95
+MIN_SIDE_SHARE = 0.1
 MIN_RELEVANT_COUNT = 0.5
 MAX_REMAINING_MATCH_SHARE = 1 / 3
 BINS_PER_BATCH_BIN = 50
@@ -98,7 +99,10 @@ def find_stream_gap(
             if relevant[bins].sum() < MIN_RELEVANT_COUNT:
                 continue
             total = predicted[bins].sum()
-            sides = [side for side in _list_sides(bins) if len(events[side])]
+            has_all_rows = total >= MAX_PREDICTED_SHARE * predicted.sum()
+            # The bins from the last remaining event to the end of the stream are no neighbor.
+            min_length = has_all_rows * MIN_SIDE_SHARE * (bins.stop - bins.start)
+            sides = [side for side in _list_sides(bins) if len(events[side]) > min_length]
             # Fewer selected rows than beside the interval suggest fewer rows of any kind.
             scales = [total / max(total, predicted[side].sum()) for side in sides]
             capped_count, expected_count = (
@@ -108,7 +112,7 @@ def find_stream_gap(
             if capped_count < MIN_PREDICTED_COUNT:
                 continue
             # Otherwise the prediction comes from the remaining matches, and shows nothing.
-            if total < MAX_PREDICTED_SHARE * predicted.sum():
+            if not has_all_rows:
                 if matches[bins].sum() > MAX_REMAINING_MATCH_SHARE * total:
                     continue
                 expected_count = min(expected_count, cycles.estimate_counts(bins)[0])
