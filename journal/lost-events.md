@@ -20,7 +20,7 @@ Only the rows that a chain has not trained on can miss events. If the rows' time
 
 If a filter or a range keeps few rows, 30 matches take long. So an interval with under a tenth of the events of any row is also
 refused, by both its neighbors and the cycles of up to eight days around the rows. That [includes](bugs/late-events-hide-the-only-lost-day.md) an interval
-with almost all selected rows, unless a sample of the neighbors' rows [shows](bugs/quiet-day-is-refused-as-lost.md) that its traffic was low. The rows that have an id are tested by the same function.
+with almost all selected rows, unless a sample of the neighbors' rows [shows](bugs/quiet-day-is-refused-as-lost.md) that its rate is the usual one. The rows that have an id are tested by the same function.
 
 A bin is a minute for up to three weeks of events, and at most 20 minutes. The owners count, because only they know the matches
 and the duplicates. The counts make an answer larger, so `LabelJoin.has_details` keeps the bytes of earlier runs for their repair.
@@ -67,7 +67,7 @@ each bin from the other days: rare events make it zero almost everywhere.
 | Under about three bins | Events that are stamped in batches |
 | A part of an interval's events, such as one of four writers | A lower rate |
 | The same hours of every day or week | Closed hours. With a single day or week, those are refused instead |
-| All events of a campaign with far more rows than the rest | A bot |
+| All events of a campaign with far more rows than the rest | A bot, which can be [refused instead](bugs/bot-burst-counts-as-lost-events.md) at the start of the logs |
 | Everything after the last event, without `data.label_cutoff` | A stream that ends there. The rows are then open, so no label is wrong |
 | One range of delays for rows of a short range | Another distribution of delays |
 | A later time zone | A longer delay |

@@ -15,4 +15,8 @@ on one day, which had kept 2% of its events, evenly spread. That is exactly a co
 In the test's stream, the rows beside the peak would have 5 events in its hours. A complete stream whose peak is a bot's has none in 1 of
 150 cases, so refusing it would refuse more than 1 of 500 such streams.
 
+A job's only selected day is often accepted if 3% or more of its events remain, evenly spread: at 4%, 8 of 30 were refused with one earlier day,
+and 18 of 30 between two days (simulated). Unless the job lists other rows, that equals a quiet day. Treating an interval with 80% instead of 95% of the selected
+rows as the only one refused 22 instead of 18, at the price of more quiet days, and was not kept.
+
 **Test:** `test_lost_interval_with_almost_all_events_is_refused` in `tests/data/join/test_lost_events.py` is expected to fail.

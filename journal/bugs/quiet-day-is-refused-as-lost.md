@@ -9,24 +9,22 @@
 **Cause:** The join reads the events of the neighboring days, but not their rows. A day with a thirtieth of the events therefore
 looked the same whether its traffic fell or its events were lost.
 
-**Fix:** If the client's join refuses an interval that has almost all selected rows, the client estimates the rows of the equally long
-intervals before and after it, from the files that `data.train_range` excludes. The lower rate is stored as `LabelJoin.adjacent_row_rate`,
-and the join runs again. The interval is accepted if it has a third of the matches that its rows would have at the neighbors' rate.
-Matches count instead of events, so that an outage of both streams, which leaves unrelated rows and events, is still refused.
+**Fix:** If the client's join refuses an interval that has almost all selected rows, the client samples the listed rows of that interval and of the equally long
+ones before and after it, and looks up their ids among the events of the same interval. If its rate is a third of its neighbors' higher one, the stream is added to
+`LabelJoin.low_traffic_labels`, and the join runs again. A neighbor counts only with 20 matches and three times the rows and the events. If the filter leaves no such
+neighbor, as when it selects the day, the rows are compared without it. An outage of both streams leaves unrelated rows and events, and is still refused.
 
-The first version scaled the sample's records, whereas the day's own rows are counted without duplicates. With 8 records for each id, a day that had
-lost 95% of its clicks looked quiet, and was trained. Now only the distinct ids of the sample count, which is a lower bound.
+The first version compared the selected rows' matches with the events of all rows, scaled by the neighbors' row count. It refused a quiet day under a filter, and one at
+the end of the logs. On 400 generated jobs, the rates accepted 43 more quiet days and no further lost one. Of 125 quiet days with listed neighbors and enough matches for the check of the keys, 3 are still refused (simulated).
 
-**Cost:** None for a job that is accepted at once. The others take a sample of two more days and a second join.
+**Cost:** None for a job that is accepted at once. The others read the events once more, take samples of three days, and run a second join.
 
 **Still open:**
 
-- If the paths or the filter select the day, as with `dt={date}`, the job has no other rows. A quiet day then equals a day on which both
-  streams were cut off, and differs from a day with lost events only by a rate that nothing states.
-- With a filter, the matches of the selected rows are compared with the events of all rows. If the logs end with the day, its own rows after the
-  cutoff count as the next interval, whose rate is the lower one. Both only refuse too much.
+- If the paths select the day, as with `dt={date}`, the job has no other rows. No fix is possible: a quiet day with a rate of 3% has the same rows and
+  events as a usual day with a rate of 90% that lost 29 of 30 events, and the same holds for all lower pairs of rates.
 - A join that is too large for the client is refused by the workers, which cannot take the sample. Taking it in advance would
-  cost every large job a further sample.
+  cost every large job a further read of its events.
 
 **Considered, and not built:**
 
@@ -36,5 +34,5 @@ lost 95% of its clicks looked quiet, and was trained. Now only the distinct ids 
   second depend on the format.
 - Accepting a day whose partition of events has records. In partitions by the events' own date, the late events of a lost day are such records.
 
-**Test:** `test_only_selected_day_with_few_events_needs_few_rows` in `tests/service/submission/test_joining.py`.
+**Test:** `test_only_selected_day_with_few_events_needs_few_rows` and the next test in `tests/service/submission/test_joining.py`.
 `test_the_only_selected_day_may_have_little_traffic` in `tests/data/join/test_lost_events.py` is expected to fail without the neighbors' rate.

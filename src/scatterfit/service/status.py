@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from scatterfit.config.data import DataConfig
 from scatterfit.config.job import describe_settings
 from scatterfit.config.model import ResolvedTraining, TunedSettings
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
@@ -124,6 +125,7 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
 def summarize_history(
     history: tuple[Statistics, ...],
     training: ResolvedTraining,
+    data: DataConfig,
     state: State,
     exit_status: int = 0,
     is_restarted: bool = False,
@@ -142,7 +144,8 @@ def summarize_history(
         row_count=totals.row_count,
         positive_count=totals.positive_count,
         skipped_row_count=totals.skipped_row_count,
-        filtered_row_count=totals.filtered_row_count,
+        # The reader also counts the rows of a file that a range divides.
+        filtered_row_count=totals.filtered_row_count if data.filter else 0,
         tuned=training.tuned,
         progressive_losses=(*[None] * discarded_count, *losses),
         exit_status=exit_status,
@@ -201,6 +204,7 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
         summarize_history(
             manifest.history if manifest else (),
             run.spec.job.training,
+            run.spec.job.data,
             state,
             exit_status,
             run.spec.is_restarted,

@@ -248,6 +248,18 @@ def test_the_only_selected_day_is_compared_with_the_other_days(start_time, late_
         join_streams(select_events(streams, is_kept))
 
 
+@pytest.mark.parametrize("day", [0, 1])
+def test_the_only_selected_day_may_be_at_an_end_of_the_stream(day):
+    streams = generate_steady_streams()
+    streams = select_events(streams, streams.event_times < 2 * DAY)._replace(end_time=2 * DAY)
+    streams = streams._replace(is_selected=streams.row_times // DAY == day)
+    join_streams(streams)
+    for remainder in range(8):
+        is_kept = (streams.event_times // DAY != day) | (streams.event_ids % 40 == remainder)
+        with pytest.raises(InvalidInputError, match="is missing the events"):
+            join_streams(select_events(streams, is_kept))
+
+
 UNKNOWN_TRAFFIC = pytest.mark.xfail(
     strict=True, raises=InvalidInputError, reason="the other days' rows are unknown"
 )
@@ -433,6 +445,13 @@ def test_irregular_complete_streams_are_accepted(kind):
         times = streams.event_times // unit * unit
         streams = streams._replace(row_times=streams.row_times // unit * unit, event_times=times)
     assert join_streams(streams).labels["y"].event_count == len(streams.event_ids)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="no earlier hour shows the rate")
+def test_a_burst_of_rows_without_events_may_begin_the_stream():
+    streams = generate_streams(46)
+    times = np.append(streams.row_times, np.linspace(0, 3600, 200_000))
+    join_streams(streams._replace(row_times=times, is_selected=np.ones(len(times), bool)))
 
 
 @pytest.mark.parametrize("hour_count", [1, 8])

@@ -100,4 +100,4 @@ def _measure_traffic(
 def _unite_keys(parts: Sequence[Keys]) -> Keys:
     """A missing key is 0, and is left out."""
     keys = np.unique(np.concatenate([np.empty(0, np.uint64), *parts]))
-    return keys[keys != 0]
+    return np.asarray(keys[keys != 0])

@@ -6,12 +6,13 @@ See journal/bugs/renamed-event-key-is-refused.md.
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.schema import is_optional
+from scatterfit.data.schema import is_optional, list_time_sources
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.data.times.values import has_column
 from scatterfit.errors import InvalidInputError
@@ -49,7 +50,7 @@ def check_first_events(stream: DataConfig, file: InputFile, batches: Sequence[Ro
     }
     for name, has_value in has_values.items():
         if batches and not has_value:
-            inputs = list_input_names(list_steps(stream, [str(name)], has_filter=False)) or [name]
+            inputs = list_time_sources(replace(stream, time=name))
             raise InvalidInputError(
                 f"{file.name}: its first events have no value for {name!r}, which is read from "
                 f"{', '.join(map(repr, inputs))}. If a column was renamed, read all its names with "

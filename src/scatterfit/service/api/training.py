@@ -225,7 +225,9 @@ async def _compute_reference(
 
     def report_round(history: tuple[Statistics, ...], is_restarted: bool) -> None:
         if on_progress is not None:
-            on_progress(summarize_history(history, training, "running", is_restarted=is_restarted))
+            on_progress(
+                summarize_history(history, training, job.data, "running", is_restarted=is_restarted)
+            )
 
     with ThreadBridge() as bridge:
         if connection is not None:
@@ -255,7 +257,7 @@ async def _compute_reference(
             description = describe_export(job, summary, reference.metrics, reference.profile, None)
             export_model(directory, reference.replica, description)
     result = summarize_history(
-        tuple(reference.history), job.training, "succeeded", is_restarted=is_restarted
+        tuple(reference.history), job.training, job.data, "succeeded", is_restarted=is_restarted
     )
     result = replace(
         result,
