@@ -135,7 +135,7 @@ def test_quiet_day_may_be_the_last_or_have_a_filter(tmp_path, day_count, keys, i
     rows["ad"] = rows.id % 8
     is_other_day = (times < START + DAY) | (times >= START + 2 * DAY)
     is_kept = is_other_day | (random.random(len(rows)) < 0.015)
-    has_event = is_kept & (random.random(len(rows)) < np.where(rows.ad == 0, 0.2, 0.04))
+    has_event = is_kept & (random.random(len(rows)) < np.where(rows.ad == 0, 0.1, 0.04))
     (rows if is_lost else rows[is_kept]).to_parquet(tmp_path / "rows.parquet")
     data = create_data(str(tmp_path), {"clicked": rows[has_event][["id", "ts"]]}, **keys)
     job = {"data": data, "training": {"tune": False}}
