@@ -71,9 +71,10 @@ async def write_slices(run, statistics):
     return (payloads.digest,) * run.spec.shard_count
 
 
-async def commit_result(run, log_loss=0.4, row_count=1000, profile=None):
+async def commit_result(run, log_loss=0.4, row_count=1000, profile=None, positive_count=None):
     """Commit the remaining manifests of an idle run, but no control record."""
-    history = (Statistics(row_count, row_count // 5, 2 * row_count * LOSS_SCALE // 5),)
+    positive_count = positive_count or row_count // 5
+    history = (Statistics(row_count, positive_count, 2 * row_count * LOSS_SCALE // 5),)
     evaluation = Evaluation(
         run.spec.run_id, Metrics(log_loss, 0.8, 0.75, 1.0), profile=profile or {}
     )

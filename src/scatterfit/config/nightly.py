@@ -104,7 +104,8 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     """Each promotion deletes the models and runs before this many last models. The default keeps
     all, since a deleted model cannot be served again."""
     max_normalized_entropy: PositiveFloat = 0.99
-    """The bound on the holdout, and on the last third of the training rows. A constant has 1."""
+    """The bound on the holdout, and on the last third of the training rows. A constant has 1.
+    With an incumbent, it applies to the model with the best intercept for the holdout."""
     max_calibration_ratio: Annotated[float, msgspec.Meta(ge=1, le=1e12)] = 1.25
     """The factor by which the mean prediction may differ from the holdout's positive rate, beyond
     a difference that the incumbent has too, or for a first model, parts of the training rows."""
@@ -118,7 +119,8 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     min_incumbent_auc: Probability = 0.55
     """Below this AUC of the incumbent on the new holdout, the labels count as corrupt."""
     max_incumbent_calibration_ratio: Annotated[float, msgspec.Meta(ge=1, le=1e12)] = 1.75
-    """The same for the factor between its mean prediction and the positive rate."""
+    """The same for the factor between its mean prediction and the positive rate. It is waived
+    if a third of the last 28 models predicted that rate, within `max_calibration_ratio`."""
     max_first_positive_rate: Probability = 0.6
     """Without an incumbent to compare with, a higher positive rate counts as flipped labels."""
     min_row_ratio: Probability = 0.5

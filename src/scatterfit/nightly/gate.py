@@ -31,6 +31,8 @@ class Comparison(NamedTuple):
     """That of a ratio of their log losses, from the sampling of the rows."""
     further_labels: "tuple[Comparison | None, ...]" = ()
     """For the candidate's other labels. None if the incumbent has no head for one."""
+    refitted_loss_share: float = 1.0
+    """The candidate's log loss with the best intercept over that with its own."""
 
 
 def estimate_ratio_error(
@@ -90,8 +92,11 @@ def list_gate_failures(
     metrics = evaluation.metrics
     totals = sum_statistics(history)
     rate = totals.positive_weight_sum / totals.weight_sum if totals.weight_sum else 0.0
+    holdout_entropy = metrics.normalized_entropy
+    if holdout_entropy and comparison:  # The check of the calibration judges the level.
+        holdout_entropy *= comparison.refitted_loss_share
     checks = [
-        ("holdout normalized entropy", metrics.normalized_entropy, "max_normalized_entropy"),
+        ("holdout normalized entropy", holdout_entropy, "max_normalized_entropy"),
         (
             "holdout calibration ratio",
             _compute_calibration_ratio(evaluation, comparison),

@@ -23,6 +23,7 @@ from scatterfit.nightly.overlapping_runs import list_overlap_failures
 from scatterfit.nightly.redundancy import restore_recent_models
 from scatterfit.nightly.registry import DamagedEntry, Registry, RegistryEntry
 from scatterfit.nightly.training_inputs import list_input_failures
+from scatterfit.nightly.usual_rates import restore_usual_levels
 from scatterfit.nightly.verdicts import Promotion, read_latest_verdict
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.model_copies import (
@@ -76,6 +77,7 @@ async def evaluate_gate(
             incumbent = await open_promoted_model(run.client, run.spec.buckets, entry.run_id)
             comparison = await read_model(incumbent, partial(compare_runs, run))
             comparison, level_change = await compare_levels(run, incumbent, comparison)
+            comparison = await restore_usual_levels(run, registry, last_number, comparison)
         except COMPARISON_ERRORS as error:
             comparison_error = str(error)
             is_final = _follows_from_rows_or_specs(error) or (

@@ -88,8 +88,8 @@ def list_rate_failures(
         new, old = candidate.labels[name], incumbent.labels[name]
         if _exceeds_rate(new, old, max_ratio) or _exceeds_rate(old, new, max_ratio):
             failures.append(
-                f"label {name!r}: the training positive rate is {_compute_rate(new):.3%} where "
-                f"the incumbent has {_compute_rate(old):.3%}, and "
+                f"label {name!r}: the training positive rate is {compute_rate(new):.3%} where "
+                f"the incumbent has {compute_rate(old):.3%}, and "
                 f"registry.max_incumbent_calibration_ratio = {max_ratio:g}"
             )
     return failures
@@ -97,14 +97,14 @@ def list_rate_failures(
 
 def _exceeds_rate(high: Statistics, low: Statistics, max_ratio: float) -> bool:
     """Allow for the noise of few positive rows."""
-    expected_count = _compute_rate(high) / max_ratio * low.weight_sum
+    expected_count = compute_rate(high) / max_ratio * low.weight_sum
     if not expected_count:
         return False
     error = math.sqrt(1 / expected_count + 1 / high.positive_weight_sum)
     return low.positive_weight_sum < expected_count * (1 - RATE_DEVIATION_COUNT * error)
 
 
-def _compute_rate(totals: Statistics) -> float:
+def compute_rate(totals: Statistics) -> float:
     return totals.positive_weight_sum / (totals.weight_sum or 1)
 
 

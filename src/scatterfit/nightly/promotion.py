@@ -23,6 +23,7 @@ from scatterfit.nightly.redundancy import restore_recent_models
 from scatterfit.nightly.registry import RegistryEntry
 from scatterfit.nightly.stored_partitions import encode_partitions
 from scatterfit.nightly.training_inputs import read_baseline_input
+from scatterfit.nightly.usual_rates import read_positive_rates
 from scatterfit.nightly.verdicts import (
     ABANDONMENT_FAILURE,
     Promotion,
@@ -154,4 +155,5 @@ async def describe_model(run: Run, number: int, verdict: Promotion) -> RegistryE
         span_seconds=training_input.span_seconds,
         partitions=encode_partitions(run.spec),
         level_change=verdict.level_change,
+        positive_rates=await read_positive_rates(run),
     )

@@ -94,6 +94,8 @@ class RegistryEntry(msgspec.Struct, frozen=True, kw_only=True):
     """The dated partitions that the run has read, which a schedule then waits for."""
     level_change: float | None = None
     """That of the run's verdict."""
+    positive_rates: dict[str, float] = {}
+    """By label, the rate that the model predicts without a forecast. Earlier releases have none."""
 
     @property
     def run_date(self) -> RunDate:

@@ -27,6 +27,7 @@ from scatterfit.nightly.hourly_rows import (
 )
 from scatterfit.nightly.input_checks import (
     TrainingInput,
+    compute_rate,
     describe_training_input,
     get_interval_seconds,
     list_presence_failures,
@@ -35,6 +36,7 @@ from scatterfit.nightly.input_checks import (
     scale_row_counts,
 )
 from scatterfit.nightly.registry import RECENT_MODEL_COUNT, Registry, RegistryEntry
+from scatterfit.nightly.usual_rates import COMPARED_MODEL_COUNT, find_usual_rate
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_model, read_model
 from scatterfit.protocol.outcome import read_evaluation
@@ -123,7 +125,12 @@ async def list_input_failures(
     for entry in reversed(entries):
         if incumbent := await _read_model_input(run, entry):
             failures += list_presence_failures(config, own, incumbent)
-            return failures + list_rate_failures(config, own, incumbent, open_names)
+            names = [n for n in open_names if list_rate_failures(config, own, incumbent, [n])]
+            if names:
+                models = await registry.list_recent_entries(last_number, COMPARED_MODEL_COUNT)
+                rates = {name: compute_rate(own.labels[name]) for name in names}
+                names = [n for n in names if not find_usual_rate(config, models, n, rates[n])]
+            return failures + list_rate_failures(config, own, incumbent, names)
     return failures
 
 

@@ -139,11 +139,11 @@ def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -
         return level
     if not facts.are_labels_complete and (count := count_mature_cells(cells)) < CELL_COUNT:
         return _Level("mature rows", cell_count=count)
-    if facts.forecast_ratio is not None:
-        return _Level("earlier weeks", facts.forecast_ratio - 1)
     fall = estimate_fall_after_peak(cells, facts.times, holdout)
     if fall and facts.has_version_7_evaluation:
         return _Level("holdout", fall)
+    if facts.forecast_ratio is not None:
+        return _Level("earlier weeks", facts.forecast_ratio - 1)
     is_fall_real = facts.are_labels_complete and not may_be_cycle
     change = estimate_lasting_change(cells, holdout, is_fall_real)
     weekly_change = estimate_weekly_change(cells, facts.times, facts.has_weekly_field)

@@ -101,7 +101,9 @@ def _compare_scores(new: Scores, old: Scores, exact_metrics: Metrics) -> Compari
     standard_error = estimate_ratio_error(new.group_losses, old.group_losses)
     old_metrics = _extrapolate_calibration(old.metrics, new.metrics, exact_metrics)
     new_metrics = _extrapolate_calibration(new.metrics, new.metrics, exact_metrics)
-    return Comparison(new_metrics, old_metrics, ratio, standard_error)
+    loss = new.metrics.log_loss
+    share = min(1.0, new.refitted_loss / loss) if new.refitted_loss and loss else 1.0
+    return Comparison(new_metrics, old_metrics, ratio, standard_error, refitted_loss_share=share)
 
 
 def _extrapolate_calibration(incumbent: Metrics, sampled: Metrics, exact: Metrics) -> Metrics:
