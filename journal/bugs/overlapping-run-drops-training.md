@@ -31,6 +31,9 @@ A model that reviewed those fixes named three more cases. Each repeated, and the
 | Retention had deleted an ancestor of the incumbent, and the error was taken for a lost incumbent. A catch-up that lacked that ancestor's day was promoted | Retention keeps the models that an active run has not seen, until one has a later date than the run. A deleted or damaged ancestor is a refusal |
 | Of two overlapping submissions, the later date counted as the later listing although it lacked corrected weights or late events | It counts only if it has each file of the other that its own paths select |
 
+A model that tested chains found one more. After a rollback, `registry promote` of a later run restores the weights of its undone ancestors, which the
+lineage omits. The gate now follows `warm_start_run` through those too.
+
 A digest of the submitted job in the spec was considered for the first. Earlier specs would lack it, it would differ for a default that
 is written out, and the refusal could not name the keys.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 from shutil import copytree
@@ -317,17 +318,24 @@ def test_later_hour_with_more_rows_of_the_same_day_is_refused():
         asyncio.run(finish_run(second))
 
 
-def test_run_that_started_during_an_undone_rollback_needs_the_rows_of_all_restored_models():
+@pytest.mark.parametrize("has_all_days", [False, True])
+@pytest.mark.parametrize("is_promoted_by_hand", [False, True])
+def test_run_that_started_during_an_undone_rollback_needs_the_rows_of_all_restored_models(
+    is_promoted_by_hand, has_all_days
+):
     platform = IdlePlatform()
     for day in range(7):
         write_rows(f"logs/dt={get_date(day)}/part", draw_times(day))
-    for day in (4, 5, 6):
-        run_night(platform, day, train="logs/dt={date-1}")
+    nights = [run_night(platform, day, train="logs/dt={date-1}") for day in (4, 5, 6)]
     arguments = Connection(platform).client, platform.buckets, "job"
     asyncio.run(roll_back_registry(*arguments, 1))
-    run = submit_night(platform, 7, train="logs/dt={date-2..date-1}")
-    asyncio.run(roll_back_registry(*arguments, 3))
-    with pytest.raises(AssertionError, match=r"model 2 .* rows that this run lacks"):
+    run = submit_night(platform, 7, train=f"logs/dt={{date-{2 + has_all_days}..date-1}}")
+    if is_promoted_by_hand:
+        scatterfit.promote("job", nights[-1].run_id, platform=platform)
+    else:
+        asyncio.run(roll_back_registry(*arguments, 3))
+    refusal = pytest.raises(AssertionError, match=r"model 2 .* rows that this run lacks")
+    with nullcontext() if has_all_days else refusal:
         asyncio.run(finish_run(run))
 
 

@@ -125,23 +125,24 @@ def add_run(
     held_out_fraction = get_held_out_fraction(spec, train)
 
     @cache
-    def describe_rows(excluded: Intervals, max_fraction: float) -> list[TrainedRows]:
+    def describe_rows(
+        excluded: Intervals, max_fraction: float, closed: tuple[Intervals, ...]
+    ) -> list[TrainedRows]:
         fraction = min(held_out_fraction, max_fraction)
         split_digest = compute_split_digest(config, config, excluded) if fraction else ""
         rows = []
         for index, name in enumerate(config.label_names):
             reading = Reading(name, row_filter, split_digest, fraction, index)
-            intervals = subtract_intervals(closed_times[index], excluded)
+            intervals = subtract_intervals(closed[index], excluded)
             reading_index = readings.setdefault(reading, len(readings))
             rows.append(TrainedRows(intervals, (reading_index,), is_finished))
         return rows
 
-    added = [
-        describe_file(
-            spec.job, file, describe_rows(file.excluded_intervals, file.max_holdout_fraction)
-        )
-        for file in files
-    ]
+    added = []
+    for file in files:
+        closed = tuple(_extend_closed_times(config, file, times) for times in closed_times)
+        rows = describe_rows(file.excluded_intervals, file.max_holdout_fraction, closed)
+        added.append(describe_file(spec.job, file, rows))
     times = _get_range_times(config) or unite_instants(added)
     intervals = {
         name: merge_intervals(chain.intervals.get(name, ()), intersect_intervals(times, closed))
@@ -160,6 +161,13 @@ def add_run(
         counts=chain_counts.add_counts(counts, unite_instants(added) if is_finished else ()),
         copy_patterns=chain.copy_patterns,
     )
+
+
+def _extend_closed_times(config: DataConfig, file: InputFile, closed: Intervals) -> Intervals:
+    """Without `data.time`, each row has the first time of its file, so all close at once."""
+    if config.time is None and file.time_range and file.time_range[0] < closed[-1][1]:
+        return merge_intervals(closed, [(file.time_range[0], file.time_range[1] + 1)])
+    return closed
 
 
 def list_last_files(chain: Chain) -> tuple[TrainedFile, ...]:

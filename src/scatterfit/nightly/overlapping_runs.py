@@ -58,23 +58,37 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
             continue  # A later entry has replaced this model.
         if spec.job.warm_start_run is None and _has_other_date(entry, spec.job.run_date):
             break
-        try:
-            model = await open_promoted_model(run.client, spec.buckets, run_id)
-            if spec.job.warm_start_run is None and not has_same_date(spec.job, model.spec.job):
-                break  # The entry is damaged.
-            conflict = await _describe_conflict(run, model)
-        except (CorruptObjectError, InvalidJobError) as error:
-            if ancestor_id is None:
-                break  # The comparison reports a lost incumbent.
-            conflict = (
-                f"was promoted after this run chose its base, and its rows are unknown: {error}. "
-                f"Train {format_date(spec.job.run_date)} again"
-            )
-        if conflict:
-            return [f"model {entry.number} {conflict}"]
-        if (ancestor_id := model.spec.job.warm_start_run) is None:
-            break
+        number: int | None = entry.number
+        while number:
+            try:
+                model = await open_promoted_model(run.client, spec.buckets, run_id)
+                if spec.job.warm_start_run is None and not has_same_date(spec.job, model.spec.job):
+                    return []  # No intact entry of the lineage has shown that date.
+                conflict = await _describe_conflict(run, model)
+            except (CorruptObjectError, InvalidJobError) as error:
+                if ancestor_id is None:
+                    return []  # The comparison reports a lost incumbent.
+                conflict = (
+                    f"was promoted after this run chose its base, and its rows are unknown: "
+                    f"{error}. Train {format_date(spec.job.run_date)} again"
+                )
+            if conflict:
+                return [f"model {number} {conflict}"]
+            if (ancestor_id := model.spec.job.warm_start_run) is None:
+                return []
+            run_id = ancestor_id
+            number = await _find_undone_number(registry, run_id, last_number)
     return []
+
+
+async def _find_undone_number(registry: Registry, run_id: str, last_number: int) -> int | None:
+    """Return the number of a rolled-back model, whose weights a manual promotion can restore."""
+    numbers = await registry.list_run_numbers(run_id)
+    if not numbers or await registry.find_latest(
+        last_number, lambda entry: registry.get_run_id(entry) == run_id
+    ):
+        return None
+    return numbers[0]
 
 
 def _has_other_date(entry: RegistryEntry | DamagedEntry, date: RunDate) -> bool:
