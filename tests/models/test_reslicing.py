@@ -1,3 +1,4 @@
+import gc
 import tracemalloc
 from types import SimpleNamespace
 
@@ -107,6 +108,21 @@ def test_a_read_allocates_neither_a_whole_base_slice_nor_its_result_twice(model_
     assert peak_size < 1.3 * size + unpacked_size + block_size
 
 
+def test_resliced_base_holds_no_initial_weights_of_a_module():
+    torch = pytest.importorskip("torch")
+
+    def measure_tables():
+        gc.collect()
+        tensors = (item for item in gc.get_objects() if type(item) is torch.Tensor)
+        return sum(tensor.nbytes for tensor in tensors)
+
+    job = create_job("dcn", 1, 4_000_000)
+    initial_size = measure_tables()
+    base = reslice_states([None] * 3, job)
+    assert base.slice_count == 1
+    assert initial_size > 10_000_000 > measure_tables() - initial_size
+
+
 @pytest.mark.parametrize(("slice_size", "max_held_count"), [(1000, 1), (40, 3)])
 def test_a_replica_reads_ahead_in_its_base_by_bytes(slice_size, max_held_count, monkeypatch):
     monkeypatch.setattr(warm_start, "MAX_READ_AHEAD_SIZE", 100)
@@ -135,3 +151,16 @@ def test_the_planner_knows_whether_a_merge_joins_its_slice_in_a_new_buffer(model
     expected = len(job.model.exchanges) > 1
     assert family.estimate_sizes(*job.tables).has_dense_parameters == expected
     assert family.profile_model(*job.tables, SUMMARY).has_dense_parameters == expected
+
+
+@pytest.mark.parametrize("model_type", ["fm", "linear", "deepfm", "dcn"])
+@pytest.mark.parametrize("shard_count", [1, 3])
+@pytest.mark.parametrize("encoding", ["quantized", "float32"])
+def test_the_planner_knows_the_bytes_of_a_stored_table(model_type, shard_count, encoding):
+    if model_type == "dcn":
+        pytest.importorskip("torch")
+    job = create_job(model_type, shard_count, 2_000_000, encoding=encoding)
+    _, states, _ = train_rounds(job.model, job.grid, generate_batch(600), 1)
+    sizes = load_family(job.tables[0]).estimate_sizes(*job.tables)
+    size = sum(len(state.parameters) + len(state.optimizer_state) for state in states)
+    assert sizes.hash_bucket_count * sizes.version_size == pytest.approx(size, rel=0.1)
