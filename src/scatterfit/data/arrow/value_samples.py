@@ -53,11 +53,10 @@ def _sample_file(
         (name, False) for name in dict.fromkeys([*names, *config.segments]) if name in arrays
     )
     for name, is_numeric in columns:
-        # A table presents a partition value as a stored column.
-        is_partition = isinstance(sources.get(name), str) or (
-            config.table_schemas and find_partition_values(context.file_name, [name])
-        )
         array = arrays[name]
+        is_partition = isinstance(sources.get(name), str) or _is_stored_partition(
+            array, name, context, file_format
+        )
         if is_partition and array.type == pa.null():  # It is a spelling beside the partition `NA`.
             array = array.cast(pa.string())
         is_list = is_list_type(array.type)
@@ -86,6 +85,19 @@ def _sample_file(
             yield sample._replace(storage="string")
         else:
             yield sample
+
+
+def _is_stored_partition(
+    array: pa.Array, name: str, context: HashingContext, file_format: Format
+) -> bool:
+    """A table presents a partition value as a stored column, and Polars stores it in each file."""
+    text = find_partition_values(context.file_name, [name]).get(name)
+    if text is None or context.config.table_schemas:
+        return text is not None
+    if file_format != "parquet" or (values := get_plain_values(array)).type not in STRING_TYPES:
+        return False
+    distinct_values = values.cast(pa.large_binary()).fill_null(b"").unique().to_pylist()
+    return bool(distinct_values == [text.encode(errors="surrogateescape")])
 
 
 def _check_not_vectors(sample: ValueSample) -> None:
