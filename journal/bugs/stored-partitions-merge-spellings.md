@@ -9,4 +9,6 @@
 **Fix:** A stored string column of Parquet is a partition too if its sampled rows have exactly the value of its directory. Files whose directory has
 another value remain separate writers, whose `7` and `7.0` are one category.
 
+A chain of an earlier release continues, and keeps its merged category until it trains from scratch.
+
 **Test:** `tests/data/features/test_stored_partitions.py`.
