@@ -36,6 +36,15 @@ class ValueRules(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 _DEFAULT_RULES = ValueRules()
 
 
+class TimeString(msgspec.Struct, frozen=True):
+    """A part of a column whose sampled strings are times."""
+
+    path: tuple[str, ...]
+    """The keys of a member of JSON objects, or none for the column itself."""
+    type_name: str
+    """The type of a column with those strings."""
+
+
 class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
     """The type with which one expression reads one column, in training and in serving."""
 
@@ -49,6 +58,8 @@ class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
     """If nothing declares the type, what the text may mean besides its strings: DOUBLE, BOOLEAN,
     or VARCHAR for strings without the space that follows a delimiter. For JSON objects, it applies
     to their members."""
+    time_strings: tuple[TimeString, ...] = ()
+    """The strings that are times where an expression compares them. Earlier releases have none."""
 
     @property
     def is_version_2(self) -> bool:

@@ -84,12 +84,9 @@ def test_number_among_the_strings_of_a_member_adds_no_quotes(condition):
         ("item['day'] LIKE '2026-%' AND item['at'] < time", 150),
         ("left(item['day'], 4) = '2026' AND item['day'] > '2026-01-01' AND item['at'] < time", 150),
         ("strpos(item['day'], '2026') = 1 AND item['at'] < time", 150),
-        pytest.param(
+        (
             "strpos(item['day'], '2026') = 1 AND item['day'] > '2026-01-01' AND item['at'] < time",
             150,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="all members fall back to strings"
-            ),
         ),
     ],
 )
@@ -290,9 +287,6 @@ def test_reads_of_a_long_concatenation_are_listed_once():
     assert len(list_member_reads(sql)) == 2 * 40
 
 
-TIMES_FIRST = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it became a time")
-
-
 @pytest.mark.parametrize(
     ("expression", "condition"),
     [
@@ -301,9 +295,7 @@ TIMES_FIRST = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="i
         ("'x' || list_max([x.at for x in [item]])", "viewed LIKE '%T10%'"),
         ("item['at']", "viewed[12:13] BETWEEN '09' AND '10'"),
         ("list_max([x.at for x in [item]])", "viewed < '2026-01-01 11:00:00'"),
-        pytest.param(
-            "item['at']", "viewed >= '2026-01' AND contains(viewed, 'T10')", marks=TIMES_FIRST
-        ),
+        ("item['at']", "viewed >= '2026-01' AND contains(viewed, 'T10')"),
     ],
 )
 def test_ordered_time_member_stays_a_string_if_its_result_is_read_as_one(expression, condition):

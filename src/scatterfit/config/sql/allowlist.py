@@ -26,7 +26,7 @@ CALENDAR_FUNCTIONS = """
     last_day microsecond millennium millisecond minute month monthname quarter second week weekday
     weekofyear year yearweek
 """.split()  # noqa: SIM905
-_TIME_FUNCTIONS = """
+TIME_FUNCTIONS = """
     date_add date_diff date_part date_sub date_trunc datediff datepart datesub datetrunc
     days_in_month epoch_ms epoch_ns epoch_us julian make_date make_time make_timestamp
     make_timestamp_ms make_timestamp_ns make_timestamptz nanosecond strptime time_bucket timezone
@@ -53,7 +53,7 @@ _NESTED_FUNCTIONS = """
 """
 _PLAIN_FUNCTIONS = (
     *f"{_OPERATORS}{_NUMBER_FUNCTIONS}{_STRING_FUNCTIONS}".split(),
-    *f"{_TIME_FUNCTIONS}{_NESTED_FUNCTIONS}".split(),
+    *f"{TIME_FUNCTIONS}{_NESTED_FUNCTIONS}".split(),
     *CALENDAR_FUNCTIONS,
     *(f"{prefix}_{name}" for name in _LIST_OPERATIONS.split() for prefix in ("list", "array")),
 )

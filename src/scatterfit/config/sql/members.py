@@ -6,10 +6,9 @@ from typing import Literal, NamedTuple
 
 from scatterfit.config.sql.trees import Node, get_function_name, list_children, parse_tree
 
-MemberUse = Literal["result", "value", "ordering", "extreme", "string", "string_cast", "cast"]
+MemberUse = Literal["result", "value", "string", "string_cast", "cast"]
 """A function of strings needs a "string". A cast or a null test accepts any type. The readers of
-the expression decide about its "result". An operand of `<` or `greatest` is an "ordering" too,
-or an "extreme" if the result is the greatest or least operand."""
+the expression decide about its "result"."""
 
 _EXTRACTING_OPERATIONS = (
     *("ARRAY_EXTRACT", "ARRAY_SLICE", "STRUCT_EXTRACT", "array_extract", "list_element"),
@@ -23,9 +22,6 @@ _STRING_OPERATIONS = (
     *("split_part", "starts_with", "string_split", "strptime", "substr", "substring", "trim"),
     *("try_strptime", "upper"),
 )
-_EXTREME_FUNCTIONS = ("greatest", "least", "list_max", "list_min")
-_ELEMENT_OPERATIONS = ("ARRAY_CONSTRUCTOR", "LAMBDA", "list_", "struct_pack")
-"""The prefixes of the operations whose result has the values of their operands."""
 _CONCATENATIONS = ("||", "array_to_string", "concat", "concat_ws")
 _STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
 
@@ -56,8 +52,6 @@ def _iterate_reads(node: Node, path: tuple[str, ...], uses: set[MemberUse]) -> I
     elif name in _EXTRACTING_OPERATIONS:
         literal = children[1].get("literal", {})
         keys = [literal["text"].casefold()] if literal.get("kind") == "STRING" else []
-        if name == "ARRAY_SLICE" and not path:  # The order of a substring is not that of a time.
-            uses = uses.difference(("ordering", "extreme")) or {"value"}
         yield from _iterate_reads(children.pop(0), (*keys, *path), uses)
     elif name in _SELECTING_OPERATIONS:
         # The engine casts a default such as 'unknown' only for a row that needs it.
@@ -72,12 +66,6 @@ def _iterate_reads(node: Node, path: tuple[str, ...], uses: set[MemberUse]) -> I
         child_uses = {_get_operand_use(node, name, child is children[0])}
         if name in _CONCATENATIONS:  # It would write a time in another notation.
             child_uses.add("string")
-        if "THAN" in name or "BETWEEN" in name:
-            child_uses.add("ordering")
-        elif name in _EXTREME_FUNCTIONS and uses.isdisjoint(("string", "string_cast")):
-            child_uses.add("extreme" if uses & {"result", "extreme"} else "ordering")
-        elif name.startswith(_ELEMENT_OPERATIONS):
-            child_uses.update(use for use in uses if use in ("ordering", "extreme"))
         yield from _iterate_reads(child, (), child_uses)
 
 

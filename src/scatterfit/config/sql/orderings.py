@@ -63,12 +63,25 @@ def find_source_columns(sql: str) -> frozenset[int] | None:
     return _find_sources(parse_tree(sql))
 
 
-def _get_operation(node: Node) -> str:
+def list_compared_operands(node: Node) -> list[Node]:
+    """Return the operands that `node` orders or tests for equality."""
+    is_comparison = node["type"].startswith("COMPARE_")
+    return list_children(node) if is_comparison else _list_ordered_operands(node)
+
+
+@lru_cache(maxsize=1024)
+def has_comparisons(sql: str) -> bool:
+    """Return whether any node of `sql` has `list_compared_operands`."""
+    return any(map(list_compared_operands, iterate_nodes(parse_tree(sql))))
+
+
+def get_operation(node: Node) -> str:
+    """Return the type of `node`, or the name of its function with `list_` for `array_`."""
     return get_function_name(node).replace("array_", "list_") or str(node["type"])
 
 
 def _list_ordered_operands(node: Node) -> list[Node]:
-    name = _get_operation(node)
+    name = get_operation(node)
     if name in _ORDERING_LIST_FUNCTIONS:
         return list_children(node)[:1]
     is_ordering = "THAN" in name or name in ("COMPARE_BETWEEN", "greatest", "least")
@@ -76,7 +89,7 @@ def _list_ordered_operands(node: Node) -> list[Node]:
 
 
 def _find_sources(node: Node) -> frozenset[int] | None:
-    name, children = _get_operation(node), list_children(node)
+    name, children = get_operation(node), list_children(node)
     if node["class"] == "COLUMN_REF" and (column := node["column_names"][0]).startswith("c"):
         return frozenset([int(column[1:])])
     if node["class"] in ("COLUMN_REF", "CONSTANT"):

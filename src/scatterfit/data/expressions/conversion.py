@@ -44,7 +44,7 @@ _GUARD_DIGIT_COUNT = 6
 _MAX_DECIMAL_PRECISION = 76
 _TIMESTAMP = pa.timestamp("us")
 _INSTANT = pa.timestamp("us", "UTC")
-_TIMESTAMP_REWRITES = (
+TIMESTAMP_REWRITES = (
     (r"^(\d{4})[/. ](\d\d?)[/. ]", r"\1-\2-"),
     (r" ?(?:UTC|Z)$", ""),
     (r" ([+-][\d:]+)$", r"\1"),
@@ -375,7 +375,7 @@ def _parse_instants(array: pa.Array) -> pa.Array:
             return array.cast(arrow_type)
         except pa.ArrowInvalid:
             continue
-    for pattern, replacement in _TIMESTAMP_REWRITES:
+    for pattern, replacement in TIMESTAMP_REWRITES:
         array = pc.replace_substring_regex(array, pattern, replacement)
     sql = r"if(regexp_matches(c0, '^\d{4}-\d\d?-\d'), TRY_CAST(c0 AS TIMESTAMPTZ), NULL)"
     instants = run_query(sql, [TypedArray(array)], len(array)).array

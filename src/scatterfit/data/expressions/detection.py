@@ -1,7 +1,8 @@
 """Finds the SQL type of a column: the one that its source declares, or else that of its text."""
 
 import json
-from collections import Counter
+import re
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any, Literal
@@ -10,7 +11,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from scatterfit.config.features import InputType
+from scatterfit.config.features import InputType, TimeString
 from scatterfit.config.sql.analysis import mentions_name
 from scatterfit.config.sql.members import MemberRead
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
@@ -47,12 +48,13 @@ _NUMBER_PATTERNS = {
     "DOUBLE": rf"({_INTEGER}(\.\d*)?|-?\.\d+)(e[+-]?\d+)?|-?inf(inity)?",
     "BOOLEAN": "true|false|t|f",
 }
-_TIME_PATTERNS = {
+TIME_PATTERNS = {
     "DATE": _DATE,
     "TIMESTAMP": rf"{_DATE}([T ][\d:.]+)?",
     "TIMESTAMP WITH TIME ZONE": rf"{_DATE}.*",
     "TIME": r"([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d+)?",
 }
+_TIME_START = re.compile(rf"\s*({_DATE}|\d\d:\d\d:)")
 
 
 def detect_type(array: pa.Array, origin: Origin) -> str:
@@ -118,17 +120,51 @@ def detect_structure(arrays: Sequence[pa.Array]) -> str:
     return structure if structure.startswith("{") else ""
 
 
+def parse_objects(arrays: Sequence[pa.Array]) -> list[Any] | None:
+    """Return the distinct JSON objects of `arrays`, with the text of each number.
+
+    The result is None for a syntax that only DuckDB accepts.
+    """
+    strings = [texts for array in arrays if (texts := flatten_strings(array)) is not None]
+    texts = pa.chunked_array(strings, pa.large_string()).drop_null().unique().to_pylist()
+    decoder = json.JSONDecoder(parse_int=str, parse_float=str, parse_constant=str)
+    try:
+        return list(map(decoder.decode, texts))
+    except (ValueError, RecursionError):
+        return None
+
+
+def detect_time_strings(objects: list[Any]) -> tuple[TimeString, ...]:
+    """Return the members of `objects` whose strings would give a column a time type."""
+    members: dict[tuple[str, ...], set[str]] = defaultdict(set)
+    pending: list[tuple[tuple[str, ...], Any]] = [((), objects)]
+    while pending:
+        path, value = pending.pop()
+        if isinstance(value, dict):
+            pending += [((*path, key), member) for key, member in value.items()]
+        elif isinstance(value, list):
+            pending += [(path, item) for item in value]
+        elif isinstance(value, str) and path:
+            members[path].add(value)
+    times = (
+        TimeString(path, _detect_text_type(pa.array(texts, pa.string()), is_quoted=True))
+        for path, texts in sorted(members.items())
+        if any(map(_TIME_START.match, texts))
+    )
+    return tuple(time for time in times if time.type_name in TIME_PATTERNS)
+
+
 def list_structures(
-    structure: str, strings: Sequence[pa.Array], sql: str, reads: Sequence[MemberRead]
+    structure: str, objects: list[Any] | None, sql: str, reads: Sequence[MemberRead]
 ) -> tuple[list[str], bool]:
-    """Return the variants to try of the `structure` of the JSON objects `strings`, and whether the
+    """Return the variants to try of the `structure` of the JSON `objects`, and whether the
     strings of a selected member may be numbers.
 
     In the first, each member that `reads` select without a cast has the type that its values would
     have as a column. The second keeps the members that `sql` does not name as JSON, because a
     struct cannot hold all objects.
-    The next two have DuckDB's types. A time that no expression orders is a string, except in the
-    last variant, which functions of times need.
+    The next two have DuckDB's types. A time is a string, except in the last variant, which
+    functions of times need.
     """
 
     numeric_paths = []
@@ -164,8 +200,7 @@ def list_structures(
         if "string" in uses and kind != "UBIGINT":
             return "VARCHAR"
         name = _detect_text_type(texts, kind == "VARCHAR").replace(NULL_TYPE, "VARCHAR")
-        is_unordered_time = name in _TIME_PATTERNS and "ordering" not in uses
-        return "VARCHAR" if is_unordered_time and not has_all_times else name
+        return "VARCHAR" if name in TIME_PATTERNS and not has_all_times else name
 
     def skip_members(kind: Any) -> Any:
         if not isinstance(kind, dict):
@@ -178,11 +213,9 @@ def list_structures(
         }
 
     sampled = detected = timed = json.loads(structure)
-    decoder = json.JSONDecoder(parse_int=str, parse_float=str, parse_constant=str)
-    with suppress(ValueError, RecursionError):  # DuckDB accepts more than standard JSON.
-        texts = pa.chunked_array(strings, pa.large_string()).drop_null().unique().to_pylist()
-        objects = list(map(decoder.decode, texts))
-        detected, timed = (detect_members(sampled, objects, (), flag) for flag in (False, True))
+    if objects is not None:
+        with suppress(ValueError, RecursionError):
+            detected, timed = (detect_members(sampled, objects, (), f) for f in (False, True))
     variants = (detected, skip_members(detected), sampled, skip_members(sampled), timed)
     return list(dict.fromkeys(map(json.dumps, variants))), bool(numeric_paths)
 
@@ -207,7 +240,7 @@ def _detect_text_type(array: pa.Array, is_quoted: bool) -> str:
     strings = decode_tokens(_remove_invalid_strings(array)).drop_null().unique()
     if not len(strings):
         return NULL_TYPE
-    for name, pattern in (({} if is_quoted else _NUMBER_PATTERNS) | _TIME_PATTERNS).items():
+    for name, pattern in (({} if is_quoted else _NUMBER_PATTERNS) | TIME_PATTERNS).items():
         if not pc.match_substring_regex(strings, f"^({pattern})$", ignore_case=True).false_count:
             try:
                 convert_column(strings, InputType(name))

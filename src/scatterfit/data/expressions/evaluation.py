@@ -35,6 +35,12 @@ from scatterfit.data.expressions.detection import (
 )
 from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.expressions.readings import check_orderings, check_readings, trace_orderings
+from scatterfit.data.expressions.time_strings import (
+    ColumnTypes,
+    MarkedTypes,
+    convert_times,
+    mark_times,
+)
 from scatterfit.data.features.columns import ExpressionError
 from scatterfit.data.schema import is_optional
 from scatterfit.errors import InvalidInputError
@@ -153,9 +159,8 @@ class Evaluator:
                 sql, arguments = state.bind_step(step, types)
                 # Serving computes a derived column as training did, whatever it compares.
                 if step.name is None or self.features.is_provisional:
-                    check_date_comparisons(
-                        step.expression, arguments, _list_typed_names(step, types)
-                    )
+                    expression = step.expression._replace(sql=sql)
+                    check_date_comparisons(expression, arguments, _list_typed_names(step, types))
                 if self.checks_readings and (texts := state.select_ambiguous_texts(step, types)):
                     check_readings(step, texts, types, self.file_name)
                 # `evaluate` cannot declare a type for the derived columns of a trained model.
@@ -166,7 +171,7 @@ class Evaluator:
                     state.derived[step.name] = run_query(sql, arguments, state.row_count)
                     continue
                 if absent_names:
-                    self._check_absent_columns(step, arguments, absent_names)
+                    self._check_absent_columns(step, sql, arguments, absent_names)
                 state.keep_rows(_evaluate_condition(sql, arguments, state.row_count))
             except (ColumnTypeError, duckdb.Error, pa.ArrowInvalid) as error:
                 sample = {name: (array, self.origins[name]) for name, array in inputs.items()}
@@ -188,7 +193,7 @@ class Evaluator:
                     raise ColumnTypeError(f"column {name!r} has the members {members:.200}")
 
     def _check_absent_columns(
-        self, step: Step, arguments: Sequence[TypedArray], absent_names: set[str]
+        self, step: Step, condition: str, arguments: Sequence[TypedArray], absent_names: set[str]
     ) -> None:
         """Refuse a filter that no row of this file can pass, if only the conditions on absent
         columns drop a row."""
@@ -200,7 +205,7 @@ class Evaluator:
         row_count = len(arguments[0].array) if arguments else 0
         failed_names: set[str] = set()
         other_conditions = ["true"]
-        for sql, indices, strict_indices, is_null_test in list_conjuncts(step.expression.sql):
+        for sql, indices, strict_indices, is_null_test in list_conjuncts(condition):
             if is_null_test and all(names[i].issubset(self.added_names) for i in indices):
                 other_conditions.append(sql)
             elif strict_indices & nulls or (
@@ -258,6 +263,7 @@ class _Slice:
         self.derived: dict[str, TypedArray] = {}
         self.row_indices = np.arange(rows.start, rows.stop + 1)
         self.failures: list[RowFailure] = []
+        self._marked_types: dict[str | None, MarkedTypes] = {}
         self._converted: dict[tuple[str, InputType], TypedArray] = {}
 
     @property
@@ -279,7 +285,25 @@ class _Slice:
             return self.bind_step(step, types)
         if any(input_type.is_version_2 for input_type in types.values()):
             return rewrite_for_version_2(expression.sql), arguments
-        return expression.sql, arguments
+        return self._convert_times(step, types, arguments), arguments
+
+    def _convert_times(
+        self, step: Step, types: Mapping[str, InputType], arguments: Sequence[TypedArray]
+    ) -> str:
+        """Return the SQL of `step`, and record which strings of its result are times."""
+        names = zip(step.expression.column_names, step.derived_names, arguments, strict=True)
+        columns = tuple(
+            ColumnTypes(
+                argument.type_name,
+                self._marked_types.get(derived, ()) if derived else mark_times(types[name]),
+                bool(derived),
+            )
+            for name, derived, argument in names
+        )
+        if not any(column.marked for column in columns):
+            return step.expression.sql
+        sql, self._marked_types[step.name] = convert_times(step.expression.sql, columns)
+        return sql
 
     def select_ambiguous_texts(self, step: Step, types: Mapping[str, InputType]) -> Arrays:
         """Return the input columns of `step` that may be strings or have another type."""

@@ -10,16 +10,17 @@ import re
 from collections.abc import Callable, Collection, Mapping
 from functools import reduce
 from itertools import chain, islice, product
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.features import FeatureSpec, InputType
-from scatterfit.config.sql.analysis import list_comparisons
+from scatterfit.config.features import FeatureSpec, InputType, TimeString
+from scatterfit.config.sql.analysis import list_comparisons, mentions_name
 from scatterfit.config.sql.members import MemberRead
-from scatterfit.config.sql.orderings import list_orderings
+from scatterfit.config.sql.orderings import has_comparisons, list_orderings
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.config.sql.syntax import rewrite_for_version_2
 from scatterfit.data.arrow.lists import is_list_type
@@ -33,14 +34,17 @@ from scatterfit.data.expressions.conversion import convert_column, resolve_colum
 from scatterfit.data.expressions.detection import (
     NULL_TYPE,
     TEXT_ORIGINS,
+    TIME_PATTERNS,
     Origin,
     convert_structure,
     detect_implied_type,
     detect_structure,
+    detect_time_strings,
     detect_type,
     flatten_strings,
     has_implied_numbers,
     list_structures,
+    parse_objects,
 )
 from scatterfit.data.expressions.empty_columns import (
     bind_type,
@@ -117,6 +121,12 @@ def infer_types(
     step_candidates = {}
     sql = " ".join(step.expression.sql for step in steps)
     structures = _detect_structures(failures)
+    objects = {
+        name: parse_objects([failure.sample[name][0] for failure in failures])
+        for name, structure in structures.items()
+        if structure
+    }
+    times = {name: detect_time_strings(values or []) for name, values in objects.items()}
     for name in list_input_names(steps):
         samples = [failure.sample[name] for failure in failures]
         column_types[name] = reduce(unify_types, (detect_type(*sample) for sample in samples))
@@ -127,12 +137,20 @@ def infer_types(
             ]
         else:
             structure = structures.get(name, "")
+            kind = column_types[name].rstrip("[]").replace(NULL_TYPE, _INSTANT)
+            if kind in TIME_PATTERNS and any(times.values()):  # A member may be compared with it.
+                times[name] = (TimeString((), kind),)
             for step in (step for step in steps if name in step.direct_input_names):
                 if structure or name not in candidates:
                     reads = list(trace_member_reads(step, name, steps))
-                    candidates[name] = _list_candidates(
-                        column_types[name], samples, structure, sql, reads
-                    )
+                    candidates[name] = [
+                        replace(
+                            other, time_strings=_select_time_strings(other, times.get(name, ()))
+                        )
+                        for other in _list_candidates(
+                            column_types[name], samples, structure, objects.get(name), sql, reads
+                        )
+                    ]
                 step_candidates[step.key, name] = candidates[name]
     features = replace(features, column_types=column_types, expression_types={})
     empty_names = {n for n, kind in column_types.items() if kind.rstrip("[]") == NULL_TYPE}
@@ -153,6 +171,7 @@ def infer_types(
             options = {k: [replace(t, implied_name="") for t in v] for k, v in options.items()}
         if base and step in list_job_steps(base, has_label=False):
             options = {k: _keep_string_members(v, k, step, base) for k, v in options.items()}
+            options = {k: _keep_time_strings(v, k, step, base) for k, v in options.items()}
         inherited = _inherit_types(step, options, empty_names, config, base)
         trials = [
             replace(features, expression_types=features.expression_types | {step.key: types})
@@ -311,6 +330,34 @@ def _keep_string_members(
     ]
 
 
+def _select_time_strings(
+    input_type: InputType, times: tuple[TimeString, ...]
+) -> tuple[TimeString, ...]:
+    """Return those of `times` that a column of `input_type` may contain."""
+    return tuple(t for t in times if input_type.name.startswith("STRUCT" if t.path else "VARCHAR"))
+
+
+def _keep_time_strings(
+    candidates: list[InputType], name: str, step: Step, base: DataConfig
+) -> list[InputType]:
+    """Return `candidates` with the times of `base`, and others that its features cannot compare."""
+    base_type = get_features(base).get_input_types(step.key, step.input_names).get(name)
+    kept = base_type.time_strings if base_type else ()
+    readers = [s for s in list_job_steps(base, has_label=False) if name in s.input_names]
+    is_compared = any(has_comparisons(reader.expression.sql) for reader in readers)
+    sql = " ".join(reader.expression.sql for reader in readers)
+    kept_paths = {time.path for time in kept}
+
+    def is_added(time: TimeString) -> bool:
+        is_read = all(mentions_name(sql, key) for key in time.path)
+        return time.path not in kept_paths and not (is_compared and is_read)
+
+    return [
+        replace(c, time_strings=(*_select_time_strings(c, kept), *filter(is_added, c.time_strings)))
+        for c in candidates
+    ]
+
+
 def _inherit_types(
     step: Step,
     options: Mapping[str, list[InputType]],
@@ -452,6 +499,7 @@ def _list_candidates(
     type_name: str,
     samples: list[tuple[pa.Array, Origin]],
     structure: str,
+    objects: list[Any] | None,
     sql: str,
     reads: list[MemberRead],
 ) -> list[InputType]:
@@ -461,7 +509,7 @@ def _list_candidates(
     strings = [texts for array in arrays if (texts := flatten_strings(array)) is not None]
     names = [type_name.replace(NULL_TYPE, "VARCHAR")]
     variants, has_numbers = (
-        list_structures(structure, strings, sql, reads) if structure else ([], False)
+        list_structures(structure, objects, sql, reads) if structure else ([], False)
     )
     if origins != {"declared"} or NULL_TYPE in type_name:
         suffix = "[]" * type_name.count("[]")

@@ -22,12 +22,9 @@ def trace_member_reads(step: Step, name: str, steps: Sequence[Step]) -> Iterator
     later_uses = {read.use for read in later_reads if not read.path}
     result_uses: list[MemberUse] = ["value"]
     result_uses += ["string"] if later_uses & {"string", "string_cast"} else []
-    result_uses += ["ordering"] if "ordering" in later_uses else []
     for read in list_member_reads(step.expression.sql):
         if read.column_index is None or step.expression.column_names[read.column_index] == name:
             uses: list[MemberUse] = result_uses if read.use == "result" else [read.use]
-            if read.use == "extreme":
-                uses = [] if "string" in result_uses else ["ordering"]
             yield from (read._replace(use=use) for use in uses)
     yield from (read._replace(column_index=None) for read in later_reads if read.path)
 

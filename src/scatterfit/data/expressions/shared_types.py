@@ -18,7 +18,8 @@ def adopt_join_types(training: FeatureSpec, join: FeatureSpec) -> FeatureSpec | 
         (key, name)
         for key in shared_keys
         for name, input_type in training.expression_types[key].items()
-        if input_type.name != join.expression_types[key][name].name
+        if input_type.name != (other := join.expression_types[key][name]).name
+        or input_type.time_strings != other.time_strings
     }
     if not differences:
         return training

@@ -1,0 +1,214 @@
+"""Converts the times of JSON objects at the operations that need a time. Elsewhere they are text.
+
+The engine's binder finds those operands. It sees such a time with the type JSON, which stays with a
+value through subscripts, lambdas and `coalesce`, but not through a function of strings or a cast.
+"""
+
+import re
+from collections.abc import Sequence
+from functools import lru_cache, reduce
+from typing import Any, NamedTuple
+
+import duckdb
+from duckdb.sqltypes import DuckDBPyType
+
+from scatterfit.config.features import InputType, TimeString
+from scatterfit.config.sql.allowlist import CALENDAR_FUNCTIONS, TIME_FUNCTIONS
+from scatterfit.config.sql.orderings import get_operation, list_compared_operands
+from scatterfit.config.sql.scopes import Scope, format_in_scope, iterate_scoped_nodes
+from scatterfit.config.sql.trees import (
+    Node,
+    fill_template,
+    format_tree,
+    list_children,
+    parse_tree,
+    replace_node,
+)
+from scatterfit.data.expressions.conversion import TIMESTAMP_REWRITES
+from scatterfit.data.expressions.empty_columns import bind_type
+from scatterfit.data.expressions.queries import parse_type, run_query, unify_types
+from scatterfit.data.features.notations import NULL_MARKERS
+
+_TIME_OPERATIONS = (*CALENDAR_FUNCTIONS, *TIME_FUNCTIONS.split(), "strftime", "+", "-")
+_PARSED_TEXT = reduce(
+    lambda sql, rule: f"regexp_replace({sql}, '{rule[0]}', '{rule[1]}')",
+    TIMESTAMP_REWRITES,
+    "trim(__text)",
+)
+_INSTANT = f"coalesce(TRY_CAST(__text AS TIMESTAMPTZ), TRY_CAST({_PARSED_TEXT} AS TIMESTAMPTZ))"
+_TIME_KEY = rf"""TRY(coalesce(
+    strftime({_INSTANT}::TIMESTAMP, '%Y-%m-%dT%H:%M:%S.%f'),
+    strftime(DATE '2000-01-01' + TRY_CAST(__text AS TIME), '%H:%M:%S.%f')
+)) || rtrim(regexp_extract(__text, '\.\d{{6}}(\d+)', 1), '0')"""
+"""A string with the order of the time `__text`, or null if it is no time."""
+_NULL_TEXTS = ", ".join(f"'{marker.decode()}'" for marker in (b"", *NULL_MARKERS))
+_SELECTING_FUNCTIONS = {"greatest": "list_max", "least": "list_min"}
+
+
+class TimeGroup(NamedTuple):
+    """The strings that have the same time type and the same kind of source."""
+
+    type_name: str
+    is_member: bool
+    """False for a column of times that another operation reads as strings."""
+
+
+MarkedTypes = tuple[tuple[TimeGroup, str], ...]
+"""For each group that a value contains, the type of that value with JSON for the group."""
+
+
+class ColumnTypes(NamedTuple):
+    """The types of one argument of an expression."""
+
+    name: str | None
+    marked: MarkedTypes
+    is_derived: bool
+
+
+@lru_cache(maxsize=1024)
+def mark_times(input_type: InputType) -> MarkedTypes:
+    """Return the marked types of an input column."""
+
+    def mark_type(kind: DuckDBPyType, path: tuple[str, ...], group: TimeGroup) -> DuckDBPyType:
+        if kind.id == "list":
+            return duckdb.list_type(mark_type(_list_members(kind)[0][1], path, group))
+        if kind.id == "struct":
+            members = _list_members(kind)
+            return duckdb.struct_type({k: mark_type(t, (*path, k), group) for k, t in members})
+        is_time = str(kind) == "VARCHAR" and TimeString(path, group.type_name) in times
+        return parse_type("JSON") if is_time else kind
+
+    times = set(input_type.time_strings)
+    groups = sorted({TimeGroup(time.type_name, bool(time.path)) for time in times})
+    marked = ((group, str(mark_type(parse_type(input_type.name), (), group))) for group in groups)
+    return tuple(item for item in marked if item[1] != str(parse_type(input_type.name)))
+
+
+@lru_cache(maxsize=1024)
+def convert_times(sql: str, columns: tuple[ColumnTypes, ...]) -> tuple[str, MarkedTypes]:
+    """Return `sql` with the conversions of its times, and the marked types of its result."""
+    root = parse_tree(sql)
+    binder = _Binder(columns)
+    for node, scope in iterate_scoped_nodes(root):
+        if operands := list_compared_operands(node):
+            _convert_comparison(node, operands, [binder.bind_node(o, scope) for o in operands])
+        elif get_operation(node) in _TIME_OPERATIONS and not binder.bind_node(node, scope).kind:
+            for operand in list_children(node):
+                _convert_argument(operand, binder.bind_node(operand, scope))
+    marked = binder.bind_node(root, ()).marked
+    return format_tree(root), tuple((group, str(kind)) for group, kind in marked.items())
+
+
+class _Operand(NamedTuple):
+    kind: DuckDBPyType | None
+    """None if the operand is invalid with the types of the columns."""
+    marked: dict[TimeGroup, DuckDBPyType]
+    has_input_times: bool
+    """Whether it depends on an input column with marked types."""
+
+
+class _Binder:
+    def __init__(self, columns: Sequence[ColumnTypes]) -> None:
+        self._type_names = [column.name for column in columns]
+        self._marked_names = {
+            group: [dict(other.marked).get(group, other.name) for other in columns]
+            for column in columns
+            for group, _ in column.marked
+        }
+        self._input_names = {
+            f"c{index}" for index, c in enumerate(columns) if c.marked and not c.is_derived
+        }
+
+    def bind_node(self, node: Node, scope: Scope) -> _Operand:
+        sql = f"{format_in_scope(format_tree(node), scope)}[1]"
+        if (name := bind_type(sql, self._type_names)) is None:
+            return _Operand(None, {}, False)
+        names = {group: bind_type(sql, types) for group, types in self._marked_names.items()}
+        marked = {group: parse_type(n) for group, n in names.items() if n and n != name}
+        has_input_times = not self._input_names.isdisjoint(re.findall(r"\bc\d+\b", sql))
+        return _Operand(parse_type(name), marked, has_input_times)
+
+
+def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand]) -> None:
+    """Make `node` compare the keys of its operands `nodes`, if all are times and one is a member.
+
+    `greatest` and the functions of lists still return the original strings.
+    """
+    members = [o for o in operands if any(group.is_member for group in o.marked)]
+    if not members or not all(map(_is_time, nodes, operands)):
+        return
+    kind, marked = members[0].kind, list(members[0].marked.values())
+    assert kind is not None
+    name = get_operation(node)
+    if name.startswith("COMPARE_"):
+        template = _format_key("value", kind, marked)
+        if str(kind) == "VARCHAR" or all(operand.kind == kind for operand in operands):
+            for operand in nodes:
+                replace_node(operand, fill_template(template, value=operand))
+        return
+    if name in _SELECTING_FUNCTIONS:
+        values = parse_tree(f"[{', '.join(map(format_tree, nodes))}]")
+        replace_node(node, fill_template(f"{_SELECTING_FUNCTIONS[name]}(items)", items=values))
+        nodes = list_children(node)
+    elif kind.id == "list":
+        kind, *marked = (_list_members(other)[0][1] for other in (kind, *marked))
+    else:
+        return
+    pair = f"if(__item IS NULL, NULL, row({_format_key('__item', kind, marked)}, __item))"
+    pairs = fill_template(f"list_transform(items, lambda __item: {pair})", items=nodes[0])
+    replace_node(nodes[0], pairs)
+    if name.endswith("sort"):
+        replace_node(node, fill_template("list_transform(pairs, lambda p: p[2])", pairs=node))
+    elif not name.endswith("grade_up"):
+        replace_node(node, fill_template("pair[2]", pair=node))
+
+
+def _is_time(node: Node, operand: _Operand) -> bool:
+    """A literal such as `2026-03` is no time, and neither is a string that a function computes."""
+    if node.get("literal", {}).get("kind") == "STRING":
+        sql = _apply_to_text(_TIME_KEY, format_tree(node))
+        return not run_query(sql, [], 1).array.null_count
+    kind = operand.kind
+    return bool(operand.marked) or (
+        kind is not None and kind.id.startswith(("date", "time", "null"))
+    )
+
+
+def _format_key(sql: str, kind: DuckDBPyType, marked: Sequence[DuckDBPyType]) -> str:
+    """Return the sort key of the value `sql`. A string that is no time is its own key."""
+    if all(str(other) == str(kind) for other in marked):
+        return sql
+    if str(kind) == "VARCHAR":
+        return _apply_to_text(f"coalesce({_TIME_KEY}, __text)", sql)
+    if kind.id not in ("list", "struct", "tuple"):
+        return sql
+    children = zip(*([child for _, child in _list_members(t)] for t in (kind, *marked)))  # noqa: B905
+    if kind.id == "list":
+        element, *others = next(children)
+        return f"list_transform({sql}, lambda __value: {_format_key('__value', element, others)})"
+    keys = (
+        _format_key(f"struct_extract_at(__value, {index})", member, others)
+        for index, (member, *others) in enumerate(children, 1)
+    )
+    key = f"if(__value IS NULL, NULL, row({', '.join(keys)}))"
+    return f"list_transform([{sql}], lambda __value: {key})[1]"
+
+
+def _convert_argument(node: Node, operand: _Operand) -> None:
+    """Cast a time of a derived column. For an input column, inference tries a type with times,
+    with which an invalid one makes only its row malformed."""
+    if operand.has_input_times or str(operand.kind) != "VARCHAR" or not operand.marked:
+        return
+    type_name = reduce(unify_types, (group.type_name for group in operand.marked))
+    time = "__text" if type_name == "TIME" else f"coalesce({_INSTANT}, __text::TIMESTAMPTZ)"
+    cast = f"if(trim(__text) IN ({_NULL_TEXTS}), NULL, {time}::{type_name})"
+    replace_node(node, fill_template(_apply_to_text(cast, "value"), value=node))
+
+
+def _apply_to_text(template: str, sql: str) -> str:
+    """Return `template` with `sql` as `__text`, which the engine then evaluates only once."""
+    return f"list_transform([({sql})::VARCHAR], lambda __text: {template})[1]"
+
+
+def _list_members(kind: DuckDBPyType) -> list[tuple[str, Any]]:
+    return list(kind.children)
