@@ -32,6 +32,12 @@ CONDITIONS = [
     "rare > rare_too",
     "z > y",
     "CASE WHEN kind = 'view' THEN x END > y",
+    "len(list_filter(pair, lambda item: item > y)) > 0",
+    "[greatest(item, y) for item in pair][1] = x",
+    "list_max([item for item in pair if item IS NOT NULL]) = x",
+    "list_reduce(pair, lambda a, b: least(a, b)) = x",
+    "x > ANY(pair)",
+    "list_bool_or([list_bool_or([a > b for b in pair[2:]]) for a in pair[:1]])",
 ]
 REFUSAL = r"another as strings; set data\.column_types"
 
@@ -112,10 +118,16 @@ def test_trained_feature_keeps_its_order_in_the_gate_and_in_evaluation():
         assert read_text(text, config) == read_text(text, candidate)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the operands are not traced")
 @pytest.mark.parametrize(
-    "condition", ["left(x, 2) > left(y, 2)", "len(list_filter(pair, lambda item: item > y)) > 0"]
+    "condition",
+    [
+        "left(x, 2) > left(y, 2)",
+        "(to_json(pair)->>0) > (to_json(pair)->>1)",
+        "len([item for item in string_split(x || ',' || y, ',') if item > y]) > 0",
+        "[item::VARCHAR > y for item in pair][1]",
+    ],
 )
-def test_ordering_of_computed_strings_or_in_a_lambda_is_refused(condition):
-    with pytest.raises(InvalidInputError, match=REFUSAL):
-        count_kept_rows(generate_records(["9", "10"]), condition)
+def test_string_that_an_expression_computes_has_the_order_of_text(condition):
+    """Such a function returns a string in every format, so DuckDB has only one result."""
+    records = generate_records(["9", "10"])
+    assert count_kept_rows(records, condition) == count_expected_rows(records, condition, "VARCHAR")

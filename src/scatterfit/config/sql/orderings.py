@@ -4,6 +4,12 @@ from copy import deepcopy
 from functools import lru_cache
 from typing import NamedTuple
 
+from scatterfit.config.sql.scopes import (
+    Scope,
+    format_in_scope,
+    iterate_scoped_nodes,
+    list_bindings,
+)
 from scatterfit.config.sql.trees import (
     Node,
     format_tree,
@@ -19,10 +25,12 @@ _ORDERING_LIST_FUNCTIONS = (
     "list_sort",
 )
 _MERGING_OPERATIONS = (
-    *("ARRAY_CONSTRUCTOR", "LAMBDA", "OPERATOR_COALESCE", "greatest", "least", "list_append"),
-    *("list_apply", "list_cat", "list_concat", "list_prepend", "list_transform", "list_value"),
+    *("ARRAY_CONSTRUCTOR", "OPERATOR_COALESCE", "greatest", "least", "list_append"),
+    *("list_cat", "list_concat", "list_prepend", "list_value"),
 )
 """Their result consists of values of any operand."""
+_MAPPING_FUNCTIONS = ("apply", "list_apply", "list_reduce", "list_transform", "reduce")
+"""Their result consists of values of their lambda."""
 _NARROWING_OPERATIONS = (
     *("ARRAY_EXTRACT", "ARRAY_SLICE", "OPERATOR_TRY", "STRUCT_EXTRACT", "flatten", "list_distinct"),
     *("list_element", "list_extract", "list_filter", "list_first", "list_last", "list_reverse"),
@@ -40,27 +48,30 @@ class Ordering(NamedTuple):
     operands: tuple[str, ...]
     column_indices: frozenset[int]
     """The columns whose values it orders."""
+    is_in_lambda: bool
+    """If so, each of `operands` gives the list of its values for the elements of a row."""
 
 
 @lru_cache(maxsize=1024)
 def list_orderings(sql: str) -> list[Ordering]:
     """Omits those of a computed value, such as `x::VARCHAR`, whose type the expression states."""
     orderings = []
-    for node in iterate_nodes(parse_tree(sql)):
-        if indices := _merge_sources(_list_ordered_operands(node)):
+    for node, scope in iterate_scoped_nodes(parse_tree(sql)):
+        if indices := _merge_sources(_list_ordered_operands(node), scope):
             template = deepcopy(node)
             operands = []
             for index, operand in enumerate(_list_ordered_operands(template)):
-                operands.append(format_tree(operand))
+                text = format_tree(operand)
+                operands.append(format_in_scope(text, scope) if scope else text)
                 replace_node(operand, parse_tree(f"c{index}"))
-            orderings.append(Ordering(format_tree(template), tuple(operands), indices))
+            orderings.append(Ordering(format_tree(template), tuple(operands), indices, bool(scope)))
     return orderings
 
 
 @lru_cache(maxsize=1024)
 def find_source_columns(sql: str) -> frozenset[int] | None:
     """Return the columns whose values `sql` selects, or None if it computes a value."""
-    return _find_sources(parse_tree(sql))
+    return _find_sources(parse_tree(sql), ())
 
 
 def list_compared_operands(node: Node) -> list[Node]:
@@ -88,19 +99,34 @@ def _list_ordered_operands(node: Node) -> list[Node]:
     return list_children(node) if is_ordering else []
 
 
-def _find_sources(node: Node) -> frozenset[int] | None:
+def _find_sources(node: Node, scope: Scope) -> frozenset[int] | None:
     name, children = get_operation(node), list_children(node)
-    if node["class"] == "COLUMN_REF" and (column := node["column_names"][0]).startswith("c"):
-        return frozenset([int(column[1:])])
-    if node["class"] in ("COLUMN_REF", "CONSTANT"):
+    if node["class"] == "COLUMN_REF":
+        column = node["column_names"][0]
+        is_column = column.startswith("c")
+        return frozenset([int(column[1:])]) if is_column else _find_parameter_sources(column, scope)
+    if node["class"] == "CONSTANT":
         return frozenset()
     if name in ("CASE_EXPR", "if"):
-        return _merge_sources([*children[1::2], children[-1]])
+        return _merge_sources([*children[1::2], children[-1]], scope)
+    if name in _MAPPING_FUNCTIONS and len(children) > 1 and "lhs" in children[1]:
+        return _find_sources(children[1]["expr"], (*scope, *list_bindings(node, children[1])))
+    if name == "struct_pack" and [a["name"] for a in node["arguments"]] == ["filter", "result"]:
+        return _find_sources(children[1], scope)  # The parser's form of `[x for x in y if z]`.
     if name in _NARROWING_OPERATIONS:
-        return _merge_sources(children[:1])
-    return _merge_sources(children) if name in _MERGING_OPERATIONS else None
+        return _merge_sources(children[:1], scope)
+    return _merge_sources(children, scope) if name in _MERGING_OPERATIONS else None
 
 
-def _merge_sources(nodes: list[Node]) -> frozenset[int] | None:
-    sources = list(map(_find_sources, nodes))
+def _find_parameter_sources(name: str, scope: Scope) -> frozenset[int] | None:
+    for depth in reversed(range(len(scope))):
+        names = [parameter["column_names"][0].casefold() for parameter in scope[depth].parameters]
+        if name.casefold() in names:
+            is_element = name.casefold() == names[0]
+            return _find_sources(scope[depth].items, scope[:depth]) if is_element else None
+    return None
+
+
+def _merge_sources(nodes: list[Node], scope: Scope) -> frozenset[int] | None:
+    sources = [_find_sources(node, scope) for node in nodes]
     return None if None in sources else frozenset().union(*filter(None, sources))

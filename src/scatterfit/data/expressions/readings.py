@@ -98,8 +98,10 @@ def check_orderings(
         row_count = len(arguments[0].array)
         try:
             operands = [run_query(sql, arguments, row_count) for sql in ordering.operands]
-        except duckdb.Error:  # An operand has the parameter of a lambda.
+        except duckdb.Error:  # The expression evaluates an operand only under a condition.
             continue
+        if ordering.is_in_lambda:
+            operands = [TypedArray(o.array.flatten(), str(o.type_name)[:-2]) for o in operands]
         if (row := _find_reordered_row(ordering.sql, operands)) >= 0:
             values = (
                 f"{names.get(sql, 'an operand')} = {operand.array[row].as_py()!r:.40}"
