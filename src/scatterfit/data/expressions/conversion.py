@@ -72,7 +72,11 @@ class InvalidValuesError(ColumnTypeError):
         indices = np.flatnonzero(self.is_invalid)
         starts = np.searchsorted(indices, offsets)
         strings = self._strings.take(indices[np.minimum(starts[:-1], len(indices) - 1)])
-        return InvalidValuesError(strings, np.diff(starts) > 0, self._expected)
+        return type(self)(strings, np.diff(starts) > 0, self._expected)
+
+
+class InvalidEncodingError(InvalidValuesError):
+    """Strings are not UTF-8, so no type can hold them."""
 
 
 def resolve_column_type(column_type: str) -> InputType:
@@ -110,7 +114,7 @@ def _decode_utf8(array: pa.Array) -> pa.Array:
     except pa.ArrowInvalid:
         values = array.fill_null(b"").to_pylist()
         is_invalid = np.array([value.decode(errors="ignore").encode() != value for value in values])
-        raise InvalidValuesError(array, is_invalid, "UTF-8; convert the file to UTF-8") from None
+        raise InvalidEncodingError(array, is_invalid, "UTF-8; convert the file to UTF-8") from None
 
 
 def decode_tokens(array: pa.Array) -> pa.Array:

@@ -22,6 +22,7 @@ from scatterfit.data.arrow.lists import get_list_lengths, is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext, RowFailure
 from scatterfit.data.expressions.comparisons import check_date_comparisons
 from scatterfit.data.expressions.conversion import (
+    InvalidEncodingError,
     InvalidValuesError,
     convert_column,
     get_value_type,
@@ -346,7 +347,7 @@ class _Slice:
                 )
                 # Inspection revises the type of a member that has an invalid value.
                 is_row_error = input_type.name.startswith("STRUCT") and not self._is_provisional
-                is_row_error |= not is_nested
+                is_row_error |= not is_nested or isinstance(error, InvalidEncodingError)
                 if not (
                     is_row_error and self._skips_rows and isinstance(error, InvalidValuesError)
                 ):
