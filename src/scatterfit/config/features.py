@@ -58,6 +58,8 @@ class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
     """If nothing declares the type, what the text may mean besides its strings: DOUBLE, BOOLEAN,
     or VARCHAR for strings without the space that follows a delimiter. For JSON objects, it applies
     to their members."""
+    has_integers: bool = False
+    """Whether a VARCHAR replaces an integer type, so that null markers are null and 7.0 is 7."""
     time_strings: tuple[TimeString, ...] = ()
     """The strings that are times where an expression compares them. Earlier releases have none."""
 

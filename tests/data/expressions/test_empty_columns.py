@@ -30,6 +30,7 @@ CATEGORICAL_EXPRESSIONS = [
     "coalesce(bid, deal)",
     "coalesce(deal, rebate, fee, bid * 2)",
     "coalesce(deal, doubled)",
+    "coalesce(any_id, 0)",
     "greatest(deal, bid, floor)",
     "least(bid, deal, floor)",
     "list_max([deal, bid, floor])",
@@ -58,7 +59,11 @@ CATEGORICAL_EXPRESSIONS = [
     "hour(end_time - INTERVAL 8 HOUR)",
 ]
 NUMERIC_EXPRESSIONS = ["coalesce(deal, 0)", "deal * 2", "id * rebate", "coalesce(discount, 0) + 1"]
-HELPER_COLUMNS = {"doubled": "bid * 2", "discount": "rebate * 100"}
+HELPER_COLUMNS = {
+    "doubled": "bid * 2",
+    "discount": "rebate * 100",
+    "any_id": "coalesce(new_id, id)",
+}
 CONDITION = "greatest(deal, bid, floor) > floor"
 WRITERS = {"csv": pa.csv.write_csv, "jsonl": write_json_lines, "parquet": pq.write_table}
 
@@ -180,11 +185,48 @@ def test_empty_column_beside_an_integer_accepts_a_later_fraction():
     assert len(scatterfit.load_model("model").predict([{"id": 1, "deal": 9.5}])) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=scatterfit.InvalidInputError, reason="no sampled value is a string"
-)
 def test_empty_column_beside_integers_accepts_a_later_string():
     write_table(generate_table(0)[:ROW_COUNT], "logs/0.csv")
     job = create_job("logs", ["x"], derived={"x": "coalesce(coupon, id)"})
     scatterfit.train_reference(job, "model")
     assert len(scatterfit.load_model("model").predict([{"id": 1, "coupon": "9f1c-7"}])) == 1
+
+
+@pytest.mark.parametrize(
+    "derived",
+    [
+        {"y": "coalesce(deal, bid)"},
+        {"y": "concat(if(deal IS NULL, bid, deal), '_')"},
+        {"user": "coalesce(deal, bid)", "y": "lower(user)"},
+    ],
+)
+def test_empty_column_beside_integers_reads_later_integers_and_strings(derived):
+    config, _ = inspect_lines(["1,,7", "0,NULL,8"], derived=derived)
+    lines = b"label,deal,bid\n1,,7\n1,7.0,8\n1,NA,7\n1, 7,8\n1,9f1c-7,7\n1,9f1c-7,8\n"
+    rows = read_text(lines, config)[0]
+    assert rows == [rows[0]] * 4 + [rows[4]] * 2
+    assert rows[0] != rows[4]
+
+
+def test_holdout_may_have_the_first_strings_of_a_column_beside_integers():
+    rows = [{"label": i % 2, "id": i % 7, "uuid": None} for i in range(ROW_COUNT)]
+    write_table(pa.Table.from_pylist(rows), "logs/0.csv")
+    write_table(pa.Table.from_pylist([row | {"uuid": "9f1c-7"} for row in rows]), "test/0.csv")
+    job = create_job("logs", ["x"], derived={"x": "coalesce(uuid, id)"}, holdout="test")
+    assert scatterfit.train_reference(job).row_count == ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    "derived",
+    [{"y": "greatest(deal, bid, '9.75')"}, {"price": "coalesce(deal, bid)", "y": "price > '9.75'"}],
+)
+def test_warm_start_orders_the_numbers_that_an_earlier_release_read_as_strings(derived):
+    lines = ["1,,9.5", "0,,10", "1,,100"]
+    base, expected = inspect_lines(lines, derived=derived)
+    strings = {
+        "deal": InputType("VARCHAR", True),
+        "bid": InputType("VARCHAR", True, True, "DOUBLE"),
+    }
+    types = base.features.expression_types | {f"data.derived.{next(iter(derived))}": strings}
+    base = replace(base, features=replace(base.features, expression_types=types))
+    assert inspect_lines(lines, base, derived=derived)[1] == expected

@@ -269,7 +269,6 @@ def test_invalid_date_in_a_warm_start_changes_no_other_date():
     assert evaluate_feature(config, items) == evaluate_feature(base, items)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the base's type lacks the member")
 def test_warm_start_selects_a_new_member_of_an_inherited_object():
     def inspect_members(item, base, **derived):
         write_items("rows.jsonl", [item] * 50)
@@ -280,6 +279,10 @@ def test_warm_start_selects_a_new_member_of_an_inherited_object():
     base = inspect_members({"sku": 1}, None, sku="item['sku']")
     config = inspect_members({"sku": 1, "brand": "a"}, base, sku="item['sku']", b="item['brand']")
     assert "b" in config.derived
+    derived = {"text": "to_json(item)::VARCHAR"}
+    base = inspect_members({"sku": 1}, None, **derived)
+    with pytest.raises(InvalidInputError, match="brand"):  # The member would change `text`.
+        inspect_members({"sku": 1, "brand": "a"}, base, **derived, b="item['brand']")
 
 
 def test_reads_of_a_long_concatenation_are_listed_once():

@@ -1,4 +1,4 @@
-"""Finds the members of structs that a checked expression selects."""
+"""Finds the members of structs and the columns that a checked expression reads, by their use."""
 
 from collections.abc import Iterator
 from functools import lru_cache
@@ -67,6 +67,36 @@ def _iterate_reads(node: Node, path: tuple[str, ...], uses: set[MemberUse]) -> I
         if name in _CONCATENATIONS:  # It would write a time in another notation.
             child_uses.add("string")
         yield from _iterate_reads(child, (), child_uses)
+
+
+@lru_cache(maxsize=256)
+def list_integer_columns(sql: str, accepts_digits: bool) -> tuple[set[int], set[int]]:
+    """Return the columns for which `sql` may tell an integer from the string of its digits, and
+    those that need the type of another operand, which is no quoted literal.
+
+    `accepts_digits` says whether the readers of the result take `'7'` for 7.
+    """
+    integer_indices: set[int] = set()
+    unified_indices: set[int] = set()
+
+    def visit_node(node: Node, accepts_digits: bool, is_unified: bool) -> None:
+        name, children = get_function_name(node) or node["type"], list_children(node)
+        if node["class"] == "COLUMN_REF" and (column := node["column_names"][0]).startswith("c"):
+            integer_indices.update([int(column[1:])] * (not accepts_digits))
+            unified_indices.update([int(column[1:])] * is_unified)
+        branches = children if name == "OPERATOR_COALESCE" else []
+        if name in ("CASE_EXPR", "if"):
+            branches = [*children[1::2], children[-1]]
+        is_unified |= sum(b.get("literal", {}).get("kind") != "STRING" for b in branches) > 1
+        for index, child in enumerate(children):
+            if any(child is branch for branch in branches):
+                visit_node(child, accepts_digits, is_unified)
+            else:
+                is_text = _get_operand_use(node, name, index == 0).startswith("string")
+                visit_node(child, is_text or name in (*_CONCATENATIONS, *_NULL_TESTS), False)
+
+    visit_node(parse_tree(sql), accepts_digits, False)
+    return integer_indices, unified_indices
 
 
 def _get_operand_use(node: Node, name: str, is_first: bool) -> MemberUse:

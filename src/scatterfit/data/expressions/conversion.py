@@ -167,6 +167,8 @@ class _Converter:
     def _convert_strings(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
         if target.id == "blob" or (target.id == "uuid" and "binary" in str(array.type)):
             return _decode_dictionary(array).cast(pa.large_binary())
+        if self._input_type.has_integers:
+            return pc.replace_substring_regex(decode_tokens(array), r"^(-?\d+)\.0*$", r"\1")
         if self._input_type.is_text:
             return decode_strings(
                 array, _NULL_MARKERS if self._is_version_2 else _TEXT_NULL_MARKERS
@@ -186,7 +188,8 @@ class _Converter:
         if array.type != pa.float64() and target.id != "float":
             # A frame that was narrowed to float32 still has the 0.1 of training.
             array = array.cast(pa.string()).cast(pa.float64())
-        return _set_null(array, pc.is_nan(array)) if self._input_type.is_text else array
+        has_markers = self._input_type.is_text or self._input_type.has_integers
+        return _set_null(array, pc.is_nan(array)) if has_markers else array
 
     def _convert_nested(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
         children: dict[str, Any] = dict(target.children)

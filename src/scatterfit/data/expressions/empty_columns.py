@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import InputType
+from scatterfit.config.sql.members import list_integer_columns
 from scatterfit.config.sql.operands import list_column_uses
 from scatterfit.config.sql.program import Step
 from scatterfit.data.expressions.detection import NULL_TYPE
@@ -81,6 +82,42 @@ def list_float_columns(steps: Sequence[Step], config: DataConfig) -> dict[str, s
         names = enumerate(step.expression.column_names)
         float_names[step.key] = {name for index, name in names if index not in indices}
     return float_names
+
+
+def list_digit_columns(steps: Sequence[Step], config: DataConfig) -> dict[str, set[str]]:
+    """Return by `Step.key` the columns whose integers give the job the same values as strings."""
+    integer_names = {None, config.row_id, config.time, config.weight}
+    integer_names.update(config.numeric, config.label_names)
+    digit_names = {}
+    for step in reversed(steps):
+        indices, unified = list_integer_columns(step.expression.sql, step.name not in integer_names)
+        integer_names.update(step.derived_names[index] for index in indices | unified)
+        names = enumerate(step.expression.column_names)
+        digit_names[step.key] = {name for index, name in names if index not in indices}
+    return digit_names
+
+
+def widen_empty_integers(
+    step: Step,
+    options: Mapping[str, list[InputType]],
+    empty_names: Collection[str],
+    derived_types: Mapping[str, str | None],
+    digit_names: Collection[str],
+) -> dict[str, list[InputType]]:
+    """Return `options` that start with strings for the integers of `digit_names`, if one is empty.
+
+    The later values of `user_uuid` in `coalesce(user_uuid, user_id)` need not be integers.
+    """
+    widened = {
+        name: [InputType("VARCHAR", types[0].is_text, has_integers=True), *types]
+        for name, types in options.items()
+        if name in digit_names and types[0].name in ("BIGINT", "HUGEINT") and len(types) > 1
+    }
+    columns = zip(step.expression.column_names, step.derived_names, strict=True)
+    ranked = {**options, **widened}
+    type_names = [derived_types[other] if other else ranked[n][0].name for n, other in columns]
+    is_valid = widened.keys() & empty_names and bind_type(step.expression.sql, type_names)
+    return widened if is_valid else {}
 
 
 def bind_type(sql: str, type_names: Sequence[str | None]) -> str | None:

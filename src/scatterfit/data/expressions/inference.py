@@ -6,6 +6,7 @@ In a warm start, a feature keeps the types of the base, because they decide its 
 """
 
 import math
+import operator
 import re
 from collections.abc import Callable, Collection, Mapping
 from functools import reduce
@@ -48,12 +49,15 @@ from scatterfit.data.expressions.detection import (
 )
 from scatterfit.data.expressions.empty_columns import (
     bind_type,
+    list_digit_columns,
     list_float_columns,
     rank_empty_types,
+    widen_empty_integers,
 )
 from scatterfit.data.expressions.evaluation import EvaluatedRows, Evaluator
 from scatterfit.data.expressions.member_types import inherit_members, trace_member_reads
 from scatterfit.data.expressions.queries import run_query, unify_types
+from scatterfit.data.expressions.readings import trace_orderings
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.schema import list_job_steps
 from scatterfit.errors import InvalidInputError
@@ -116,6 +120,71 @@ def infer_types(
     """Return `features` with types that hold the samples of `failures`, and with which the
     expressions succeed on them if there are any such types."""
     steps = list_job_steps(config, has_label=True)
+    inferred = _infer_step_types(features, config, base, failures)
+    if base is None:
+        return inferred
+    base_steps = list_job_steps(base, has_label=False)
+    names = {step.name for step in base_steps if step in steps} & {*base.list_feature_columns()}
+    inherited_steps = list_steps(config, sorted(filter(None, names)), has_filter=True)
+
+    def keeps_values(other: FeatureSpec, differ: Callable[[object, object], bool]) -> bool:
+        old, new = (_compute_values(inherited_steps, s, failures, names) for s in (inferred, other))
+        return _has_valid_samples(steps, other, failures) and not any(map(differ, old, new))
+
+    if open_keys := _list_text_orderings(base, config.column_types):
+        retyped = _infer_step_types(features, config, base, failures, open_keys)
+        inferred = retyped if keeps_values(retyped, _has_other_text) else inferred
+        open_keys = open_keys if inferred is retyped else set()
+    new_sql = " ".join(step.expression.sql for step in steps if step not in base_steps)
+    if new_sql and inferred.object_structures and not _has_valid_samples(steps, inferred, failures):
+        extended = _infer_step_types(features, config, base, failures, open_keys, new_sql)
+        inferred = extended if keeps_values(extended, operator.ne) else inferred
+    return inferred
+
+
+def _list_text_orderings(base: DataConfig, typed_names: Collection[str]) -> set[str]:
+    """Return the keys of the steps with which `base` orders numbers as strings beside an empty
+    column, as earlier releases did."""
+    features, steps = get_features(base), list_job_steps(base, has_label=False)
+    return {
+        other.key
+        for step in steps
+        if any(NULL_TYPE in features.column_types.get(name, "") for name in step.input_names)
+        and trace_orderings(step, steps, features, typed_names)
+        for other in list_steps(base, [str(step.name)], has_filter=False)
+    }
+
+
+def _has_valid_samples(
+    steps: list[Step], features: FeatureSpec, failures: list[ExpressionError]
+) -> bool:
+    return all(_evaluate_sample(steps, features, f.sample, _list_rows(f.sample)) for f in failures)
+
+
+def _compute_values(
+    steps: list[Step],
+    features: FeatureSpec,
+    failures: list[ExpressionError],
+    names: Collection[str | None],
+) -> list[list[object]]:
+    """Return the values of the derived columns `names` for each sample on which `steps` succeed."""
+    samples = (failure.sample for failure in failures)
+    slices = (rows for s in samples for rows in _evaluate_sample(steps, features, s, _list_rows(s)))
+    columns = [step.name for step in steps if step.name and step.name in names]
+    return [rows.arrays[name].to_pylist() for rows in slices for name in columns]
+
+
+def _infer_step_types(
+    features: FeatureSpec,
+    config: DataConfig,
+    base: DataConfig | None,
+    failures: list[ExpressionError],
+    open_keys: Collection[str] = (),
+    new_sql: str = "",
+) -> FeatureSpec:
+    """The steps of `open_keys` inherit no types from `base`. An inherited struct gains the members
+    that `new_sql` names."""
+    steps = list_job_steps(config, has_label=True)
     column_types: dict[str, str] = {}
     candidates: dict[str, list[InputType]] = {}
     step_candidates = {}
@@ -167,12 +236,15 @@ def infer_types(
             is_exact = _has_large_integers(step, column_types, failures)
             float_names = set() if is_exact else list_float_columns(steps, config)[step.key]
             options |= rank_empty_types(step, options, empty_names, derived_types, float_names)
+            digit_names = list_digit_columns(steps, config)[step.key]
+            options |= widen_empty_integers(step, options, empty_names, derived_types, digit_names)
         if base and _has_one_reading(step, base):
             options = {k: [replace(t, implied_name="") for t in v] for k, v in options.items()}
         if base and step in list_job_steps(base, has_label=False):
             options = {k: _keep_string_members(v, k, step, base) for k, v in options.items()}
             options = {k: _keep_time_strings(v, k, step, base) for k, v in options.items()}
-        inherited = _inherit_types(step, options, empty_names, config, base)
+        ancestor = None if step.key in open_keys else base
+        inherited = _inherit_types(step, options, empty_names, config, ancestor, new_sql)
         trials = [
             replace(features, expression_types=features.expression_types | {step.key: types})
             for types in [*filter(None, [inherited]), *_list_choices(step, options, base)]
@@ -260,9 +332,7 @@ def _widen_types(
     """Replace inherited types by wider declared ones, if no sampled derived value changes."""
 
     def compute_values(spec: FeatureSpec) -> list[list[object]]:
-        samples = (failure.sample for failure in failures)
-        slices = (rows for s in samples for rows in _evaluate_sample(steps, spec, s, _list_rows(s)))
-        return [rows.arrays[s.name].to_pylist() for rows in slices for s in steps if s.name]
+        return _compute_values(steps, spec, failures, [step.name for step in steps])
 
     for step, name in ((s, name) for s in steps if s.name for name in s.direct_input_names):
         types = features.expression_types[step.key]
@@ -364,6 +434,7 @@ def _inherit_types(
     empty_names: Collection[str],
     config: DataConfig,
     base: DataConfig | None,
+    new_sql: str,
 ) -> dict[str, InputType]:
     """Return the types with which `base` has computed `step` for a feature, or else none."""
     if base is None or step not in list_job_steps(base, has_label=False):
@@ -384,8 +455,9 @@ def _inherit_types(
         types[name] = next(matches, base_types[name])
         structure = features.object_structures.get(name, "")
         struct = next((other for other in candidates if other.name.startswith("STRUCT")), None)
-        if struct and NULL_TYPE in structure and base_types[name].name.startswith("STRUCT"):
-            merged = inherit_members(base_types[name].name, struct.name, structure, keeps_all=True)
+        has_open_members = NULL_TYPE in structure or new_sql
+        if struct and has_open_members and base_types[name].name.startswith("STRUCT"):
+            merged = inherit_members(base_types[name].name, struct.name, structure, True, new_sql)
             if merged != base_types[name].name:
                 types[name] = replace(struct, name=merged)
     return types

@@ -7,6 +7,7 @@ from typing import Any
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
+from scatterfit.config.sql.analysis import mentions_name
 from scatterfit.config.sql.members import MemberRead, MemberUse, list_member_reads
 from scatterfit.config.sql.program import Step
 from scatterfit.data.expressions.queries import parse_type
@@ -29,12 +30,15 @@ def trace_member_reads(step: Step, name: str, steps: Sequence[Step]) -> Iterator
     yield from (read._replace(column_index=None) for read in later_reads if read.path)
 
 
-def inherit_members(base_name: str, type_name: str, structure: str, keeps_all: bool) -> str:
+def inherit_members(
+    base_name: str, type_name: str, structure: str, keeps_all: bool, new_sql: str = ""
+) -> str:
     """Return a struct type with the member types of `base_name` and of `type_name`.
 
     A member that has only nulls in the base's `structure` has its type in `type_name`, unless that
     is a time. Any other keeps its type in `base_name`, but without `keeps_all` only VARCHAR or
-    JSON, which hold every value. With `keeps_all` the members are those of `base_name`.
+    JSON, which hold every value. With `keeps_all` the members are those of `base_name`, followed by
+    the others that `new_sql` names.
     """
 
     def merge_types(old: DuckDBPyType, new: DuckDBPyType, sampled: Any) -> DuckDBPyType:
@@ -49,7 +53,13 @@ def inherit_members(base_name: str, type_name: str, structure: str, keeps_all: b
                 key: merge_types(old_members[key], new_members[key], kinds.get(key))
                 for key in old_members.keys() & new_members.keys()
             }
-            return duckdb.struct_type((old_members if keeps_all else new_members) | merged)
+            old_keys = set(map(str.casefold, old_members))
+            added = {
+                key: kind
+                for key, kind in new_members.items()
+                if key.casefold() not in old_keys and mentions_name(new_sql, key)
+            }
+            return duckdb.struct_type((old_members | added if keeps_all else new_members) | merged)
         # The base may have inherited VARCHAR from an ancestor whose rows had times.
         if sampled == "NULL" and str(old) == "VARCHAR" and not new.id.startswith(("date", "time")):
             return new
