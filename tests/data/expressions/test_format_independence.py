@@ -293,16 +293,29 @@ def test_pairs_are_arrays_where_training_had_arrays(expression, first_value):
     assert model.predict(records).tolist() == expected
 
 
-@pytest.mark.xfail(strict=True, reason="no record tells which member had arrays of arrays")
-def test_pairs_are_a_map_beside_a_member_with_arrays():
-    slots = [{"sizes": [[300, 250]], "tags": {"color": color}} for color in "abc" * 100]
-    records = [{"label": i % 3 % 2, "id": 1, "slot": slot} for i, slot in enumerate(slots)]
+@pytest.mark.parametrize(
+    "derived",
+    [
+        {"x": "slot->>'$.tags.color'"},
+        {"x": "concat(slot->'tags'->>'color', slot->>'/sizes/0/1')"},
+        {"x": "slots->>'$[0].tags.color'"},
+        {"x": "[item->>'/tags/color' for item in slots][1]"},
+        {"tags": "slot->'tags'", "x": "tags->>'color'"},
+        {"x": "json_keys(slot, 'tags')[1] || (slot->>'$.tags.*')[1]"},
+    ],
+)
+def test_pairs_are_a_map_beside_a_member_with_arrays(derived):
+    def create_record(tags, label=0):
+        slot = {"sizes": [(300, 250)], "tags": tags}
+        return {"label": label, "id": 1, "slot": slot, "slots": [slot]}
+
+    records = [create_record({"color": color}, int(color == "a")) for color in "abc" * 100]
     Path("logs.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
-    job = create_job("logs.jsonl", ["x"], derived={"x": "slot->>'$.tags.color'"})
-    scatterfit.train_reference(job, "model")
+    scatterfit.train_reference(create_job("logs.jsonl", ["x"], derived=derived), "model")
     model = scatterfit.load_model("model")
-    request = [{"id": 1, "slot": {"tags": [("color", "a")]}}]
-    assert model.predict(request).tolist() == model.predict(records[:1]).tolist()
+    request = [create_record([("color", color)]) for color in "ab"]
+    expected = model.predict("logs.jsonl")[:2].tolist()
+    assert model.predict(request).tolist() == expected != expected[::-1]
 
 
 @pytest.mark.parametrize("empty_value", [None, [], [None]])

@@ -200,6 +200,14 @@ def list_field_reads(sql: str) -> list[tuple[int, str]]:
 def _iterate_field_reads(node: Node, suffix: str) -> Iterator[tuple[int, str]]:
     if node["class"] == "COLUMN_REF":
         yield from ((index, suffix) for index in _find_columns(node))
+    path = get_extracted_literal(node)
+    suffix = "" if path is None else _prepend_path(path, suffix)
+    for child in list_children(node):
+        yield from _iterate_field_reads(child, suffix)
+
+
+def get_extracted_literal(node: Node) -> str | None:
+    """Return the quoted key or path that `node` selects of its first operand, if it does."""
     children = list_children(node)
     is_extraction = len(children) == 2 and (
         node["type"] in ("ARRAY_EXTRACT", "STRUCT_EXTRACT")
@@ -207,9 +215,7 @@ def _iterate_field_reads(node: Node, suffix: str) -> Iterator[tuple[int, str]]:
         or get_function_name(node) in _EXTRACTING_FUNCTIONS
     )
     literal = children[1].get("literal", {}) if is_extraction else {}
-    suffix = _prepend_path(literal["text"], suffix) if literal.get("kind") == "STRING" else ""
-    for child in children:
-        yield from _iterate_field_reads(child, suffix)
+    return str(literal["text"]) if literal.get("kind") == "STRING" else None
 
 
 def _prepend_path(path: str, suffix: str) -> str:

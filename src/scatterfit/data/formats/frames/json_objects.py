@@ -38,22 +38,31 @@ def _has_entries(value: Any) -> bool:
     return isinstance(value, list) and any(is_map_entry(v) or _has_entries(v) for v in value)
 
 
-def convert_pair_lists(value: Any, fields: Mapping[str, Any] | str, may_be_array: bool) -> Any:
+def convert_pair_lists(
+    value: Any,
+    fields: Mapping[str, Any] | str,
+    may_be_array: bool,
+    parent_keys: Collection[str],
+    is_parent: bool = False,
+) -> Any:
     """Return `value` with a dict for each map that pandas has as a list of pairs.
 
-    If such a list `may_be_array`, it is a map only where `fields`, an `ObjectFields`, has members.
+    If such a list `may_be_array`, it is a map only where `fields`, an `ObjectFields`, has members,
+    or if it `is_parent`, as the value of one of `parent_keys` is.
     """
     members = fields if isinstance(fields, Mapping) else {}
-    is_map = (members or not may_be_array) and is_pair_list(value)
+    is_map = (members or is_parent or not may_be_array) and is_pair_list(value)
     value = dict(value) if is_map and all(np.isscalar(key) for key, _ in value) else value
     if isinstance(value, Mapping):
         return {
-            key: convert_pair_lists(member, members.get(key, {}), may_be_array)
+            key: convert_pair_lists(
+                member, members.get(key, {}), may_be_array, parent_keys, key in parent_keys
+            )
             for key, member in value.items()
         }
     value = value.tolist() if isinstance(value, np.ndarray) else value
     if isinstance(value, list):
-        return [convert_pair_lists(item, fields, may_be_array) for item in value]
+        return [convert_pair_lists(item, fields, may_be_array, parent_keys) for item in value]
     return value
 
 
