@@ -134,15 +134,20 @@ def test_parquet_parent_without_objects_is_refused_in_any_type(dtype):
         model.predict("flat")
 
 
-@pytest.mark.xfail(strict=True, reason="no record lists the keys of an object that is read whole")
-@pytest.mark.parametrize("flat_name", ["page.kind", "page.id"])
+MAY_BE_FILLED = pytest.mark.xfail(strict=True, reason="a flat copy may have a fill value")
+
+
+@pytest.mark.parametrize("flat_name", [pytest.param("page.kind", marks=MAY_BE_FILLED), "page.id"])
 def test_keys_of_a_whole_json_object_tell_its_flattened_members(flat_name):
     source = write_input("jsonl", [*RECORDS[:300], {"label": 0, "ad": 1, flat_name: "a"}])
     if flat_name == "page.kind":
         with pytest.raises(scatterfit.InvalidInputError, match=MESSAGE):
             train_model(source, "page IS NULL")
     else:
-        assert len(train_model(source, "page IS NULL").predict(source)) == 301
+        model = train_model(source, "page IS NULL")
+        assert len(model.predict(source)) == 301
+        with pytest.raises(scatterfit.InvalidInputError, match=MESSAGE):
+            model.predict([FLAT_RECORD | {"page": None}])
 
 
 @pytest.mark.xfail(

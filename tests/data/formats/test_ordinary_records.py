@@ -125,13 +125,23 @@ def test_events_that_the_filter_drops_may_have_any_value(name, value):
             train_model("rows.jsonl", [name], filter="event <> 'purchase'")
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="only arrays are sampled there")
-def test_file_of_dropped_events_may_have_lists_under_the_input_of_an_expression():
-    write_json_lines([{"event": "click", "label": 0, "position": [3, 5]}] * 50, "0.jsonl")
+@pytest.mark.parametrize("dropped_name", ["0.jsonl", "2.jsonl"])
+def test_file_of_dropped_events_may_have_lists_under_the_input_of_an_expression(dropped_name):
+    write_json_lines([{"event": "click", "label": 0, "position": [3, 5]}] * 50, dropped_name)
     write_json_lines(
         [{"event": "view", "label": i % 2, "position": i} for i in range(300)], "1.jsonl"
     )
-    train_model("?.jsonl", ["x"], derived={"x": "position % 2"}, filter="event = 'view'")
+    model = train_model("?.jsonl", ["x"], derived={"x": "position % 2"}, filter="event = 'view'")
+    first, second, third = model.predict("1.jsonl")[:3]
+    assert first == third < second
+
+
+def test_input_of_an_expression_is_a_list_if_the_kept_rows_have_no_value():
+    tags = [["a", "b"], None]
+    records = [{"id": i, "label": i // 2 % 2, "tags": tags[i % 2]} for i in range(300)]
+    source = write_json_lines(records)
+    model = train_model(source, ["x"], derived={"x": "tags[1]"}, filter="id % 2 = 1")
+    assert len(model.predict(source)) == 300
 
 
 @pytest.mark.parametrize("source", ["rows.jsonl", "rows.parquet"])

@@ -68,6 +68,17 @@ def list_object_names(config: DataConfig) -> list[str]:
     ]
 
 
+def list_whole_names(config: DataConfig) -> list[str]:
+    """Return the inputs that may be objects, and that an expression reads without naming a key."""
+    steps = list_job_steps(config, has_label=True)
+    return [
+        name
+        for name in list_input_names(steps)
+        if _list_type_names(config, name)[-1:] == ["VARCHAR"]
+        and not all(_list_read_paths(steps, name))
+    ]
+
+
 def _list_read_paths(steps: Iterable[Step], name: str) -> list[str]:
     """Return the member of the input `name` for each use of it, or "" for the whole value."""
     from scatterfit.config.sql.analysis import list_field_reads  # Loads DuckDB.
@@ -94,7 +105,9 @@ def _is_member(config: DataConfig, name: str, path: str) -> bool:
     is_scored = config.features is not None and config.features.accepts_any_format
     source_names = map(fold_name, list_source_names(config, has_label=True))
     is_unread = f"{fold_name(name)}.{path}" not in source_names
-    return is_scored and is_unread and _is_object_column(config, name)
+    keys = config.features.json_keys.get(name) if config.features else None
+    is_known = keys is None or path in map(fold_name, keys)
+    return is_scored and is_unread and is_known and _is_object_column(config, name)
 
 
 def _list_type_names(config: DataConfig, name: str) -> list[str]:

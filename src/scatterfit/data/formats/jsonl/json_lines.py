@@ -30,6 +30,8 @@ MAX_SPAN_COUNT = 1 << 20
 
 _NULL_INITIALS = tuple(b"nN")
 """The first bytes of `null` and `NaN`."""
+_NO_TYPES = ("", '"NULL"')
+"""Of an input that inspection has not sampled, or only without values."""
 _LINE_FEED = re.compile(b"\n")
 _COMPLETE_LINES = re.compile(b"(?s:.*\n)?")
 
@@ -98,13 +100,15 @@ class JsonDecoder:
         map_paths: Mapping[str, Collection[str]] | None = None,
         scalar_names: Collection[str] = (),
         list_selected_rows: Callable[[dict[str, pa.Array]], Integers] | None = None,
+        whole_names: Collection[str] = (),
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
 
         In `number_names`, an object or an array stays text, which makes only its row invalid.
         `parent_paths` has the result of `list_parent_paths` for each of `list_tracked_names`, and
         `map_paths` that of `list_map_paths`. Only in the rows of `list_selected_rows` does an
-        object refuse its column, and an array make lists of one of `scalar_names`.
+        object refuse its column, and an array make lists of one of `scalar_names`. `lists_keys`
+        observes the keys in `whole_names` and in the parents of nested names.
         """
         self._number_names = number_names
         self._compacts_objects = compacts_objects
@@ -116,6 +120,7 @@ class JsonDecoder:
         self._mixed_names: set[str] = set()
         """Those that have both arrays and other values."""
         self._lists_keys = lists_keys
+        self._whole_names = [name for name in names if name in whole_names and "." not in name]
         self._rename_detector = rename_detector
         self._parser = parser
         self._file_name = file_name
@@ -127,6 +132,7 @@ class JsonDecoder:
         self._list_flat_members = list_flat_members
         self._input_names = set(input_types)
         self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
+        self._untyped_names = {name for name, kind in input_types.items() if kind in _NO_TYPES}
         self._absent_names = absent_names
         self._watched_names = [name for name in names if name in watched_names]
         self._unquoted_names: set[str] = set()
@@ -166,7 +172,8 @@ class JsonDecoder:
         members = dict(zip(keys, spans[:, :count], strict=True))
         columns = self._decode_selected_rows(window, members, offsets[:count])
         parents = self._tree.list_children(members) if self._lists_keys else ()
-        observed = tuple(observe_keys(key, window, members[key]) for key in parents)
+        objects = dict.fromkeys([*parents, *self._whole_names] if self._lists_keys else ())
+        observed = tuple(observe_keys(key, window, members[key]) for key in objects)
         observed += tuple(
             observe_parents(
                 (name, path)
@@ -188,12 +195,14 @@ class JsonDecoder:
         """A column with unexpected objects or arrays is null in the rows that the job excludes."""
         columns = self._decode_columns(text, members, offsets)
         list_names = {name for name in columns if pa.types.is_large_list(columns[name].type)}
-        # Until its type is known, an input with only arrays is sampled as it is.
-        list_names -= self._list_names | (self._input_names - self._mixed_names)
-        names = self._object_names | list_names.intersection(self._scalar_names)
+        names = self._object_names | (list_names - self._list_names).intersection(
+            self._scalar_names
+        )
         if names and self._list_selected_rows:
             absences = self._absences
             is_selected = np.isin(np.arange(len(offsets)), self._list_selected_rows(columns))
+            if is_selected.any():  # The selected rows may lack the values of a sparse list.
+                names -= self._untyped_names - self._mixed_names
             spans = {key: np.where(is_selected, members[key], 0) for key in members}
             selected = self._decode_columns(text, spans, offsets)
             columns = {name: columns[name] for name in columns if name not in names}
