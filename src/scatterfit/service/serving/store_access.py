@@ -7,7 +7,12 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from scatterfit.core.concurrency import ThreadBridge, map_concurrently, start_daemon_thread
+from scatterfit.core.concurrency import (
+    ThreadBridge,
+    map_concurrently,
+    run_in_new_loop,
+    start_daemon_thread,
+)
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.output_paths import parse_output_url
 from scatterfit.data.sources.listing import list_local_files
@@ -59,15 +64,18 @@ class StoreAccess:
     def load_export(self, name: str) -> tuple[TrainedModel, InputFile]:
         """Download the export `name`, and return it with its tensor file.
 
-        This starts again if another export replaces it meanwhile.
+        This starts again if another export replaces it meanwhile. A further export may restore it
+        with the same ETag, so an error counts only in the second attempt at one tensor file.
         """
+        failed_file = None
         while True:
             file = self.find_tensor_file(name)
             try:
                 return load_stored_export(self.list_export(file).files, self.source), file
             except InvalidInputError:
-                if self.find_tensor_file(name) == file:
+                if file == failed_file:
                     raise
+                failed_file = file
 
     def _find_export_files(self, name: str, file_names: Sequence[str]) -> list[InputFile]:
         async def find_export_file(file_name: str) -> InputFile:
@@ -108,7 +116,7 @@ def _run_event_loop() -> Iterator[ThreadBridge]:
             opened.set_result(bridge)
             await asyncio.wrap_future(closed)
 
-    start_daemon_thread(asyncio.run, hold_bridge())
+    start_daemon_thread(run_in_new_loop, hold_bridge())
     try:
         yield opened.result()
     finally:
