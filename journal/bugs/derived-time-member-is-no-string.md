@@ -15,7 +15,26 @@ its own expression fails on strings. The first version also visited each operand
 
 The greatest or least of several times also stays a string if its result is read as one, and an ordered substring orders no time.
 
-**Still open:** A derived member that is ordered is a time for all its readers. So `>= '2026-03'`, `<> ''` and `contains` on it are refused. A derived
-list whose lambda orders its times gives them to `array_to_string` in another notation. All of these worked at 785eb06d.
+That left three regressions: an ordered derived member refused `contains`, `>= '2026-03'` and `<> ''`, and `array_to_string` saw another notation.
+One type for a member cannot serve two uses, so the final fix decides for each use. A member keeps its text, and `InputType.time_strings` records that
+its sampled values are times. `convert_times` replaces the operands of a comparison by sort keys if all of them are times, and sorts pairs of key and text
+for `greatest` and the functions of lists. A string that is no time is its own key, so no row is refused. A function of times casts a derived string.
 
-**Test:** `test_time_member_has_the_type_that_the_readers_of_its_derived_column_need` in `tests/data/expressions/test_member_types.py`.
+To find the operands, the engine binds the expression with the type JSON for those members. A type from `CREATE TYPE` was tried first, but DuckDB 2.0
+reduces it to VARCHAR. Of the allowed functions, only the key of `json_object` accepted VARCHAR and not JSON in ten forms of arguments.
+
+400 generated jobs in seven notations were compared with DuckDB (measured):
+
+| Source | Right | Wrong | Refused |
+| --- | --- | --- | --- |
+| 785eb06d | 202 | 107 | 91 |
+| 7b54e922, with a type for each member | 165 | 89 | 146 |
+| A conversion for each use | 398 | 0 | 2 |
+
+7b54e922 failed 64 of the jobs that 785eb06d got right. The two remaining refusals compare dates such as `2026-2-28` as text with a padded literal.
+
+**Cost:** Each compared time is parsed at each comparison, and the first batch binds a few queries for each operand. Neither was timed.
+An invalid time in a derived column stops the job at a function of times, as any failed cast does. A chain of an earlier release keeps comparing text
+where one of its features compares anything and names the member. `nullif`, `list_contains` and `list_distinct` compare the text, as at 785eb06d.
+
+**Test:** `tests/data/expressions/test_member_times.py` has the generator, with ten of its seeds.

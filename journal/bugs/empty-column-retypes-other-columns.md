@@ -17,13 +17,16 @@ that leaves the other columns unchanged in front. The partition rule ignores abs
 replaces BIGINT only where the syntax tree shows that 7 and 7.0 give the same result, and no sampled operand exceeds 2^53. Probing with
 invented values was dropped too: a condition on another column can hide the difference.
 
-**Cost:** Inspection binds a few more queries for each empty column. A feature of an existing chain keeps its types while the column is
-empty, even if they are strings. If it orders them, as `greatest` does, the [check of orderings](greatest-orders-numbers-as-text.md) refuses
-the warm start. On a base of 785eb06d, both a `"string"` in `data.column_types` and a renamed derived column trained.
+**Regressions:** Both were accepted by 785eb06d.
+
+- `coalesce(user_uuid, user_id)` refused the first UUID. If the job only hashes, concatenates or tests such integers for null, they are now read as
+  VARCHAR with `InputType.has_integers`, which keeps the null markers and reads `7.0` as `7`. A plain VARCHAR would have taken `NA` for an id.
+- A chain whose feature had ordered numbers as strings beside an empty column was refused by the [check of orderings](greatest-orders-numbers-as-text.md).
+  Such a feature now gets the types of a new job, unless that changes a sampled string, as in `greatest(deal, bid) || '_'`. Then the refusal remains.
+
+**Cost:** Inspection binds a few more queries for each empty column. Any other feature of an existing chain keeps its types while the column is empty.
 
 **Still open:** Where the kind of number is unknown, a later value can still be refused until a run has sampled one:
-9.5 in a categorical `coalesce(x, 0)`, or a stored integer above 2^53 in `x > 0`. So can a UUID in `coalesce(user_uuid, user_id)`,
-which 785eb06d accepted, and for which `data.column_types` is the remedy. Reading both as VARCHAR again would undo this fix, and was not tried.
+9.5 in a categorical `coalesce(x, 0)`, or a stored integer above 2^53 in `x > 0`. So can a word beside stored integers, or beside fractions.
 
-**Test:** `tests/data/expressions/test_empty_columns.py`, in which `test_empty_column_beside_an_integer_accepts_a_later_fraction` and
-`test_empty_column_beside_integers_accepts_a_later_string` are expected to fail.
+**Test:** `tests/data/expressions/test_empty_columns.py`, in which `test_empty_column_beside_an_integer_accepts_a_later_fraction` is expected to fail.

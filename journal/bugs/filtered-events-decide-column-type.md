@@ -15,7 +15,7 @@ that column again from only those.
 **Cost:** Such a batch is decoded and filtered twice. An expression's input with lists only in dropped rows is no longer a list, so `predict`, which
 has no filter, refuses those rows. A plain feature was treated so at first, which refused the training log in `predict`. It is a list again if its sample has any.
 
-**Still open:** The input of an expression is treated so only in a batch that has both arrays and single values under its key. A sampled file with only
-dropped lists still makes it a list, so leave that file out. Treating every batch with arrays so would
-change the inference of ordinary jobs with lists, and was not tried.
-`test_file_of_dropped_events_may_have_lists_under_the_input_of_an_expression` is expected to fail.
+The input of an expression was at first treated so only in a batch with both arrays and single values, so a file with only dropped lists made it
+a list. Now it is so treated in every batch, with one exception. While the input has had no value, a batch with a kept row is sampled as it is, since a
+sparse list may be null in all its kept rows. Inspection of a filtered job with lists takes one more pass over its first batch, and a sample without any
+kept row no longer shows that an input is a list. `test_file_of_dropped_events_may_have_lists_under_the_input_of_an_expression` shows it.

@@ -22,6 +22,9 @@ keeps the check: logs that migrate from the flat column through both forms have 
 is the member. Accepting it would train those rows as null. An expression that reads both forms decides, such as
 `if(device IS NULL, NULL, "device.os")`.
 
+The two inputs can be equal byte for byte. A row with a null `device` and the flat value `unknown` needs null if the writer fills its copy, and
+`unknown` if it is a legacy row of a device that reported that word.
+
 Three further rules were considered for the fill value, and none was implemented:
 
 | Rule | Objection |

@@ -17,7 +17,10 @@ read is a member in rows to score, and none is in training.
 
 **Cost:** A batch of JSON lines with a null object that an expression reads is searched once more for flat keys.
 
-**Still open:** An expression such as `page IS NULL` on JSON objects names no key. Training reads flattened rows as
-null, and scoring refuses an unread column such as `page.id`. Refusing in training would reject ordinary logs. The keys
-of all objects would decide, but are recorded only for the parents of nested names.
-`test_keys_of_a_whole_json_object_tell_its_flattened_members` is expected to fail.
+An expression such as `page IS NULL` names no key, so scoring refused an unread column such as `page.id`. Training now records the keys of such
+an object, which costs one scan of its text, and only those are members.
+
+**Still open:** Training reads flattened rows as null for such an expression, as DuckDB does, and earlier exports refuse the unread column. No rule can
+fix the former. `{"page": null, "page.kind": "a"}` is a flattened row in one log, and in another a row without a page beside a
+[filled copy](filtered-rows-are-refused-as-flattened.md), for which null is right and a refusal would be a regression.
+One case of `test_keys_of_a_whole_json_object_tell_its_flattened_members` is expected to fail.

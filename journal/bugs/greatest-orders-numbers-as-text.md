@@ -16,7 +16,9 @@ compute a trained feature as serving does, because its job can no longer declare
 **Cost:** A job that orders such strings on purpose, such as `list_sort` of quoted ids, must declare the type. Each such ordering takes
 about six queries per batch, or one per operand if all values have one width. That was not measured.
 
-**Still open:** An ordering inside a lambda is not checked, and neither is one of a computed string, such as `left(x, 2)` or `x->>'bid'`.
+An ordering inside a lambda was unchecked at first. Now a parameter has the sources of its list, and the operands are evaluated for each element.
+For `list_reduce`, each element is compared with the first one, because all pairs would take quadratic memory.
 
-**Test:** `tests/data/expressions/test_orderings.py`, in which `test_ordering_of_computed_strings_or_in_a_lambda_is_refused` is expected
-to fail.
+**No bug:** `left(x, 2)` and `x->>'bid'` are strings in every format, so DuckDB has only one result for them, which is the order of text.
+
+**Test:** `tests/data/expressions/test_orderings.py`.

@@ -27,6 +27,5 @@ was rejected, because an invalid time in one would then fail the run.
 **Cost:** Inference parses the sampled objects in Python, and an ordering of string members is evaluated twice more. Neither was measured. Each step
 parses them again. A chain keeps the types of its features, unless a member had only nulls.
 
-**Still open:** With a word such as `-` among the numbers, an ordering inside a lambda or after a function that computes a string is
-[not checked](greatest-orders-numbers-as-text.md). If a function of strings that `config/sql/members.py` does not list, such as `strpos`, reads an ordered member with
-times, all times of that object compare as strings in that expression. That case of `test_times_in_an_object_compare_as_instants` is expected to fail.
+Times no longer follow this rule. They stay strings, and [each comparison converts its operands](derived-time-member-is-no-string.md). That also
+fixed an object whose times all compared as text because `strpos` read one of them.

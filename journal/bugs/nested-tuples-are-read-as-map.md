@@ -14,6 +14,10 @@ Deciding by the type of the keys was rejected as a guess. A column of lists of l
 
 **Cost:** One more pattern for the JSON objects that training reads.
 
-**Still open:** A JSON path into a nested map of pandas is null if the column also had arrays of arrays, is a list of
-objects, or belongs to an earlier export. Refusing such pairs would reject the tuples that were right before.
-`test_pairs_are_a_map_beside_a_member_with_arrays` is expected to fail.
+A JSON path into a nested map was then null in a list of objects, beside arrays of arrays, and in earlier exports. Now pairs are also a map
+if an expression selects a key below their key, which `list_parent_keys` finds without any record. An array has no such key, so no right result changes.
+`test_pairs_are_a_map_beside_a_member_with_arrays` shows it.
+
+**Still open:** In those three cases, a function that reads the whole map, such as `json_keys`, still gets an array. For an earlier export no fix is
+possible: it is the same whether training had `{"a": 1}` or `[["a", 1]]`, and both arrive as `[("a", 1)]`. New exports could record which keys had arrays
+of arrays, which was not tried. Pass dicts, as `maps_as_pydicts` does. `test_pairs_are_a_map_for_a_function_that_reads_it_whole` is expected to fail.

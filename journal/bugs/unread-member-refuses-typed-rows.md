@@ -6,10 +6,12 @@
 
 **Cause:** The struct type of training has every sampled member, and a time as a string. A timestamp cannot become that string, whose notation is unknown.
 
-**Status:** open for a member that no expression names. One that is named [has the type of a column](json-member-lacks-type-of-column.md).
+**Fix:** A timestamp or date becomes a string in any notation, unless an expression or a feature can see that text. `convert_times` proves that from the
+[marked types](derived-time-member-is-no-string.md): the member may only be selected, tested for null, or compared as a time. Members with the same
+time type share that decision. Exports of earlier releases record no times, and still refuse such rows.
 
 **Tried and undone:** Such a member was replaced in rows to score if the expression had one result with null and with a string in its place. Both are
 equal in all elements, so `list_sort(views)[-1].ad` lost its order by time, and 2,592 of 4,000 predictions were silently wrong. A cast would give another
-text. A safe fix must prove that each use of the column is a chain of subscripts that ends at a scalar, which was not tried.
+text.
 
-**Test:** `test_time_in_a_json_object_may_be_a_timestamp_in_rows_to_score` in `tests/data/formats/test_ordinary_records.py`, whose first case is expected to fail.
+**Test:** `test_time_in_a_json_object_may_be_a_timestamp_in_rows_to_score` in `tests/data/formats/test_ordinary_records.py`.

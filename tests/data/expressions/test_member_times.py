@@ -249,3 +249,18 @@ def test_warm_start_from_an_earlier_release_changes_no_feature(feature, value, r
     base = replace(base, features=replace(base.features, expression_types=types))
     config = inspect_records(RECORDS, derived, "viewed < logged OR id > 0", base)
     assert compute_rows(RECORDS[:2], config) == [(0, value)] * row_count + [(1, value)]
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Asia/Tokyo"])
+def test_model_of_strings_compares_the_timestamps_of_a_table(zone):
+    records = [create_record(*[EARLY, LATE][:: 1 - i % 2 * 2], i) for i in range(ROW_COUNT)]
+    derived = DERIVED | {"feature": "viewed < logged AND hour(latest) = 2"}
+    inspect_records(records, derived, None)
+    scatterfit.train_reference(create_job("rows.jsonl", ["feature"], derived=derived), "model")
+    model = scatterfit.load_model("model")
+    kind = pa.timestamp("ns", zone)
+    item = pa.struct({"at": kind, "end": kind})
+    views = pa.list_(pa.struct({"at": kind, "id": pa.string()}))
+    schema = pa.schema({"id": pa.int64(), "logged": kind, "item": item, "views": views})
+    table = pa.Table.from_pylist(records).select(schema.names).cast(schema)
+    assert model.predict(table).tolist() == model.predict("rows.jsonl").tolist()

@@ -36,15 +36,16 @@ def test_csv_file_of_a_frame_without_columns_is_empty(keys, line_end):
     np.testing.assert_allclose(model.predict("?.csv"), expected, rtol=1e-5)
 
 
-UNREAD_TIME = pytest.mark.xfail(
-    strict=True, raises=InvalidInputError, reason="every member is converted to its trained type"
-)
-
-
 @pytest.mark.parametrize(
     ("expression", "is_refused"),
     [
-        pytest.param("items[1].id", False, marks=UNREAD_TIME),
+        ("items[1].id", False),
+        ("len([x for x in items if x.time < '2026-03-01 02:30:00'])", False),
+        ("list_max([x.time for x in items]) = items[1].time", False),
+        ("items[1].time", True),
+        ("items[1].time[12:13]", True),
+        ("items[1].time >= '2026-03' AND items[1].id > 1", True),
+        ("[contains(x.time, '02:') for x in items][1]", True),
         ("items[1].id + minute(items[1].time)", False),
         ("list_sort(items)[1].id", True),
         ("concat(items[1].id, to_json(items[1]))", True),

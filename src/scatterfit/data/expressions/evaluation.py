@@ -39,7 +39,9 @@ from scatterfit.data.expressions.readings import check_orderings, check_readings
 from scatterfit.data.expressions.time_strings import (
     ColumnTypes,
     MarkedTypes,
+    TimeGroup,
     convert_times,
+    format_times,
     mark_times,
 )
 from scatterfit.data.features.columns import ExpressionError
@@ -265,6 +267,9 @@ class _Slice:
         self.row_indices = np.arange(rows.start, rows.stop + 1)
         self.failures: list[RowFailure] = []
         self._marked_types: dict[str | None, MarkedTypes] = {}
+        self._features = evaluator.features
+        self._formatted_names: dict[TimeGroup, str] = {}
+        """For each group of times that the source stores as timestamps or dates, its column."""
         self._converted: dict[tuple[str, InputType], TypedArray] = {}
 
     @property
@@ -303,8 +308,17 @@ class _Slice:
         )
         if not any(column.marked for column in columns):
             return step.expression.sql
-        sql, self._marked_types[step.name] = convert_times(step.expression.sql, columns)
-        return sql
+        converted = convert_times(step.expression.sql, columns, bool(self._formatted_names))
+        self._marked_types[step.name] = converted.marked
+        groups = set(converted.text_groups)
+        if self._formatted_names and step.name in _list_text_outputs(self._features):
+            groups.update(dict(converted.marked))
+        if names := [name for group, name in self._formatted_names.items() if group in groups]:
+            raise ColumnTypeError(
+                f"cannot convert column {names[0]!r}: it has the type "
+                "timestamp or date where training had strings, whose text this expression reads"
+            )
+        return converted.sql
 
     def select_ambiguous_texts(self, step: Step, types: Mapping[str, InputType]) -> Arrays:
         """Return the input columns of `step` that may be strings or have another type."""
@@ -337,9 +351,11 @@ class _Slice:
         if input_type.name == "TIMESTAMP WITH TIME ZONE" and not needs_time_zone:
             input_type = replace(input_type, name="TIMESTAMP")
         if (name, input_type) not in self._converted:
+            array, groups = format_times(self.arrays[name], input_type)
+            self._formatted_names |= dict.fromkeys(groups, name)
             try:
                 self._converted[name, input_type] = convert_column(
-                    self.arrays[name], input_type, self._is_exact
+                    array, input_type, self._is_exact
                 )
             except ColumnTypeError as error:
                 is_nested = input_type.name.endswith("]") or input_type.name.startswith(
@@ -363,6 +379,13 @@ class _Slice:
 
         self.failures.append(RowFailure(self.row_indices[:-1][error.is_invalid], describe_row))
         self.keep_rows(pa.array(~error.is_invalid))
+
+
+def _list_text_outputs(features: FeatureSpec) -> set[str]:
+    """Return the columns whose strings are hashed or written, instead of parsed as times."""
+    names = {field.name for field in features.fields if field.kind != "numeric"}
+    names.update(features.cross_only_names, features.kept_names)
+    return names.union(segment.name for segment in features.segments)
 
 
 def _list_typed_names(step: Step, types: Mapping[str, InputType]) -> set[str]:

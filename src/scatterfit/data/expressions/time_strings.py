@@ -5,14 +5,15 @@ value through subscripts, lambdas and `coalesce`, but not through a function of 
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache, reduce
 from typing import Any, NamedTuple
 
 import duckdb
+import pyarrow as pa
 from duckdb.sqltypes import DuckDBPyType
 
-from scatterfit.config.features import InputType, TimeString
+from scatterfit.config.features import InputType
 from scatterfit.config.sql.allowlist import CALENDAR_FUNCTIONS, TIME_FUNCTIONS
 from scatterfit.config.sql.orderings import get_operation, list_compared_operands
 from scatterfit.config.sql.scopes import Scope, format_in_scope, iterate_scoped_nodes
@@ -24,6 +25,7 @@ from scatterfit.config.sql.trees import (
     parse_tree,
     replace_node,
 )
+from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.expressions.conversion import TIMESTAMP_REWRITES
 from scatterfit.data.expressions.empty_columns import bind_type
 from scatterfit.data.expressions.queries import parse_type, run_query, unify_types
@@ -43,6 +45,19 @@ _TIME_KEY = rf"""TRY(coalesce(
 """A string with the order of the time `__text`, or null if it is no time."""
 _NULL_TEXTS = ", ".join(f"'{marker.decode()}'" for marker in (b"", *NULL_MARKERS))
 _SELECTING_FUNCTIONS = {"greatest": "list_max", "least": "list_min"}
+_COPYING_OPERATIONS = (
+    *("CASE_EXPR", "OPERATOR_COALESCE", "OPERATOR_IS_NOT_NULL", "OPERATOR_IS_NULL", "OPERATOR_TRY"),
+    *("ARRAY_CONSTRUCTOR", "if", "list_value", "row", "struct_pack"),
+)
+"""The text of an operand can only become their result, or a part of it."""
+_CONTAINER_OPERATIONS = (
+    *("ARRAY_EXTRACT", "ARRAY_SLICE", "STRUCT_EXTRACT", "len", "length", "list_apply"),
+    *("list_extract", "list_filter", "list_first", "list_last", "list_length", "list_reverse"),
+    *("list_transform", "struct_extract"),
+)
+"""Likewise for the elements and members of their operands."""
+
+_Path = tuple[str, ...]
 
 
 class TimeGroup(NamedTuple):
@@ -69,34 +84,105 @@ class ColumnTypes(NamedTuple):
 def mark_times(input_type: InputType) -> MarkedTypes:
     """Return the marked types of an input column."""
 
-    def mark_type(kind: DuckDBPyType, path: tuple[str, ...], group: TimeGroup) -> DuckDBPyType:
+    def mark_type(kind: DuckDBPyType, path: _Path, group: TimeGroup) -> DuckDBPyType:
         if kind.id == "list":
             return duckdb.list_type(mark_type(_list_members(kind)[0][1], path, group))
         if kind.id == "struct":
             members = _list_members(kind)
-            return duckdb.struct_type({k: mark_type(t, (*path, k), group) for k, t in members})
-        is_time = str(kind) == "VARCHAR" and TimeString(path, group.type_name) in times
-        return parse_type("JSON") if is_time else kind
+            return duckdb.struct_type(
+                {key: mark_type(child, (*path, key.casefold()), group) for key, child in members}
+            )
+        return parse_type("JSON") if groups.get(path) == group else kind
 
-    times = set(input_type.time_strings)
-    groups = sorted({TimeGroup(time.type_name, bool(time.path)) for time in times})
-    marked = ((group, str(mark_type(parse_type(input_type.name), (), group))) for group in groups)
-    return tuple(item for item in marked if item[1] != str(parse_type(input_type.name)))
+    groups = _find_string_groups(input_type)
+    return tuple(
+        (group, str(mark_type(parse_type(input_type.name), (), group)))
+        for group in sorted(set(groups.values()))
+    )
 
 
 @lru_cache(maxsize=1024)
-def convert_times(sql: str, columns: tuple[ColumnTypes, ...]) -> tuple[str, MarkedTypes]:
-    """Return `sql` with the conversions of its times, and the marked types of its result."""
+def _find_string_groups(input_type: InputType) -> dict[_Path, TimeGroup]:
+    """Return by case-folded path the `time_strings` that have the type VARCHAR."""
+
+    def iterate_paths(kind: DuckDBPyType, path: _Path) -> Iterator[_Path]:
+        if kind.id in ("list", "struct"):
+            for key, child in _list_members(kind):
+                yield from iterate_paths(child, (*path, key) if kind.id == "struct" else path)
+        elif str(kind) == "VARCHAR":
+            yield path
+
+    times = input_type.time_strings
+    paths = set(iterate_paths(parse_type(input_type.name), ())) if times else ()
+    return {
+        tuple(map(str.casefold, time.path)): TimeGroup(time.type_name, bool(time.path))
+        for time in times
+        if time.path in paths
+    }
+
+
+def format_times(array: pa.Array, input_type: InputType) -> tuple[pa.Array, set[TimeGroup]]:
+    """Return `array` with strings for the timestamps and dates where training had strings, and the
+    groups of those. Their notation in training is unknown."""
+    groups = _find_string_groups(input_type)
+    formatted = set()
+
+    def replace_type(kind: pa.DataType, path: _Path) -> pa.DataType:
+        if is_list_type(kind):
+            element = replace_type(kind.value_type, path)
+            return kind if element == kind.value_type else pa.large_list(element)
+        if pa.types.is_struct(kind):
+            fields = (f.with_type(replace_type(f.type, (*path, f.name.casefold()))) for f in kind)
+            return pa.struct(fields)
+        value_type = kind.value_type if pa.types.is_dictionary(kind) else kind
+        if path not in groups or not (pa.types.is_timestamp(value_type) or kind == pa.date32()):
+            return kind
+        formatted.add(groups[path])
+        return pa.large_string()
+
+    target = replace_type(array.type, ()) if groups else array.type
+    return array.cast(target) if formatted else array, formatted
+
+
+class ConvertedExpression(NamedTuple):
+    """An expression with the conversions of its times."""
+
+    sql: str
+    marked: MarkedTypes
+    """Of its result."""
+    text_groups: frozenset[TimeGroup]
+    """Those whose notation may affect the result, other than as its marked part."""
+
+
+@lru_cache(maxsize=1024)
+def convert_times(
+    sql: str, columns: tuple[ColumnTypes, ...], finds_text_groups: bool
+) -> ConvertedExpression:
+    """Without `finds_text_groups`, which binds every node, `text_groups` is empty."""
     root = parse_tree(sql)
     binder = _Binder(columns)
+    text_groups: set[TimeGroup] = set()
     for node, scope in iterate_scoped_nodes(root):
-        if operands := list_compared_operands(node):
-            _convert_comparison(node, operands, [binder.bind_node(o, scope) for o in operands])
-        elif get_operation(node) in _TIME_OPERATIONS and not binder.bind_node(node, scope).kind:
-            for operand in list_children(node):
-                _convert_argument(operand, binder.bind_node(operand, scope))
-    marked = binder.bind_node(root, ()).marked
-    return format_tree(root), tuple((group, str(kind)) for group, kind in marked.items())
+        name = get_operation(node)
+        if nodes := list_compared_operands(node):
+            operands = [binder.bind_node(other, scope) for other in nodes]
+            is_converted = _convert_comparison(node, nodes, operands)
+            has_only_times = all(
+                str(o.kind).rstrip("[]") == "VARCHAR" for o in operands if o.marked
+            )
+            if finds_text_groups and not (is_converted and has_only_times):
+                text_groups.update(group for operand in operands for group in operand.marked)
+            continue
+        if name in _TIME_OPERATIONS and binder.bind_node(node, scope).kind is None:
+            for child in list_children(node):
+                _convert_argument(child, binder.bind_node(child, scope))
+        for child in list_children(node) if finds_text_groups else ():
+            operand = binder.bind_node(child, scope)
+            is_container = name in _CONTAINER_OPERATIONS and str(operand.kind) != "VARCHAR"
+            if not is_container and name not in _COPYING_OPERATIONS:
+                text_groups.update(operand.marked)
+    marked = tuple((group, str(kind)) for group, kind in binder.bind_node(root, ()).marked.items())
+    return ConvertedExpression(format_tree(root), marked, frozenset(text_groups))
 
 
 class _Operand(NamedTuple):
@@ -129,23 +215,25 @@ class _Binder:
         return _Operand(parse_type(name), marked, has_input_times)
 
 
-def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand]) -> None:
+def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand]) -> bool:
     """Make `node` compare the keys of its operands `nodes`, if all are times and one is a member.
 
-    `greatest` and the functions of lists still return the original strings.
+    `greatest` and the functions of lists still return the original strings. The result says
+    whether `node` has changed.
     """
     members = [o for o in operands if any(group.is_member for group in o.marked)]
     if not members or not all(map(_is_time, nodes, operands)):
-        return
+        return False
     kind, marked = members[0].kind, list(members[0].marked.values())
     assert kind is not None
     name = get_operation(node)
     if name.startswith("COMPARE_"):
         template = _format_key("value", kind, marked)
-        if str(kind) == "VARCHAR" or all(operand.kind == kind for operand in operands):
-            for operand in nodes:
-                replace_node(operand, fill_template(template, value=operand))
-        return
+        if str(kind) != "VARCHAR" and any(operand.kind != kind for operand in operands):
+            return False
+        for operand in nodes:
+            replace_node(operand, fill_template(template, value=operand))
+        return True
     if name in _SELECTING_FUNCTIONS:
         values = parse_tree(f"[{', '.join(map(format_tree, nodes))}]")
         replace_node(node, fill_template(f"{_SELECTING_FUNCTIONS[name]}(items)", items=values))
@@ -153,7 +241,7 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     elif kind.id == "list":
         kind, *marked = (_list_members(other)[0][1] for other in (kind, *marked))
     else:
-        return
+        return False
     pair = f"if(__item IS NULL, NULL, row({_format_key('__item', kind, marked)}, __item))"
     pairs = fill_template(f"list_transform(items, lambda __item: {pair})", items=nodes[0])
     replace_node(nodes[0], pairs)
@@ -161,6 +249,7 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
         replace_node(node, fill_template("list_transform(pairs, lambda p: p[2])", pairs=node))
     elif not name.endswith("grade_up"):
         replace_node(node, fill_template("pair[2]", pair=node))
+    return True
 
 
 def _is_time(node: Node, operand: _Operand) -> bool:
