@@ -251,8 +251,8 @@ def test_warm_start_from_an_earlier_release_changes_no_feature(feature, value, r
     assert compute_rows(RECORDS[:2], config) == [(0, value)] * row_count + [(1, value)]
 
 
-@pytest.mark.parametrize("zone", ["UTC", "Asia/Tokyo"])
-def test_model_of_strings_compares_the_timestamps_of_a_table(zone):
+@pytest.mark.parametrize(("zone", "list_type"), [("UTC", pa.list_), ("Asia/Tokyo", pa.list_view)])
+def test_model_of_strings_compares_the_timestamps_of_a_table(zone, list_type):
     records = [create_record(*[EARLY, LATE][:: 1 - i % 2 * 2], i) for i in range(ROW_COUNT)]
     derived = DERIVED | {"feature": "viewed < logged AND hour(latest) = 2"}
     inspect_records(records, derived, None)
@@ -263,4 +263,6 @@ def test_model_of_strings_compares_the_timestamps_of_a_table(zone):
     views = pa.list_(pa.struct({"at": kind, "id": pa.string()}))
     schema = pa.schema({"id": pa.int64(), "logged": kind, "item": item, "views": views})
     table = pa.Table.from_pylist(records).select(schema.names).cast(schema)
-    assert model.predict(table).tolist() == model.predict("rows.jsonl").tolist()
+    lists = pa.array(table["views"].to_pylist(), list_type(views.value_type))
+    table = table.set_column(3, "views", lists)
+    assert model.predict(table[1:]).tolist() == model.predict("rows.jsonl")[1:].tolist()

@@ -25,6 +25,7 @@ from scatterfit.config.sql.trees import (
     parse_tree,
     replace_node,
 )
+from scatterfit.data.arrow.columns import replace_view_types, replace_views
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.expressions.conversion import TIMESTAMP_REWRITES
 from scatterfit.data.expressions.empty_columns import bind_type
@@ -140,8 +141,8 @@ def format_times(array: pa.Array, input_type: InputType) -> tuple[pa.Array, set[
         formatted.add(groups[path])
         return pa.large_string()
 
-    target = replace_type(array.type, ()) if groups else array.type
-    return array.cast(target) if formatted else array, formatted
+    target = replace_type(replace_view_types(array.type), ()) if groups else array.type
+    return replace_views(array).cast(target) if formatted else array, formatted
 
 
 class ConvertedExpression(NamedTuple):
