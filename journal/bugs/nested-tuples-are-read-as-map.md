@@ -18,6 +18,9 @@ A JSON path into a nested map was then null in a list of objects, beside arrays 
 if an expression selects a key below their key, which `list_parent_keys` finds without any record. An array has no such key, so no right result changes.
 `test_pairs_are_a_map_beside_a_member_with_arrays` shows it.
 
-**Still open:** In those three cases, a function that reads the whole map, such as `json_keys`, still gets an array. For an earlier export no fix is
-possible: it is the same whether training had `{"a": 1}` or `[["a", 1]]`, and both arrive as `[("a", 1)]`. New exports could record which keys had arrays
-of arrays, which was not tried. Pass dicts, as `maps_as_pydicts` does. `test_pairs_are_a_map_for_a_function_that_reads_it_whole` is expected to fail.
+For a function that reads the whole map, such as `json_keys`, training records the keys of each object that an expression reads, and pairs are a map
+below a key that had members.
+
+**Still open:** Such a function still gets an array in those three cases if the export is an earlier one, or if the objects had over 256 keys, above which
+none are recorded. Such an export is the same whether training had `{"a": 1}` or `[["a", 1]]`, and both arrive as `[("a", 1)]`.
+Pass dicts, as `maps_as_pydicts` does. Two cases of `test_pairs_are_a_map_for_a_function_that_reads_it_whole` are expected to fail.

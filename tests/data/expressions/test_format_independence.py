@@ -390,18 +390,21 @@ def test_long_gaps_of_a_key_that_the_filter_does_not_need_are_accepted(gap_start
     assert len(read_hashed_rows(job)) == sum(row.get("bot") is False for row in rows)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no path selects a key of the map")
+MANY_KEYS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no keys are recorded")
+
+
+@pytest.mark.parametrize("key_count", [3, pytest.param(300, marks=MANY_KEYS)])
 @pytest.mark.parametrize(
     ("expression", "members"),
     [("json_keys(slot, 'tags')", {"sizes": [[300, 250]]}), ("json_keys(slots[1], 'tags')", {})],
 )
-def test_pairs_are_a_map_for_a_function_that_reads_it_whole(expression, members):
+def test_pairs_are_a_map_for_a_function_that_reads_it_whole(expression, members, key_count):
     def create_record(tags, label=0):
         slot = members | {"tags": tags}
         return {"label": label, "id": 1, "slot": slot, "slots": [slot]}
 
-    records = [create_record({key: 1}, int(key == "a")) for key in "abc" * 100]
+    records = [create_record({f"k{i % key_count}": 1}, int(i % 3 == 0)) for i in range(300)]
     Path("logs.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
     scatterfit.train_reference(create_job("logs.jsonl", ["x"], derived={"x": expression}), "model")
     model = scatterfit.load_model("model")
-    assert model.predict([create_record([("a", 1)])]) == model.predict(records[:1])
+    assert model.predict([create_record([("k0", 1)])]) == model.predict(records[:1])

@@ -68,17 +68,6 @@ def list_object_names(config: DataConfig) -> list[str]:
     ]
 
 
-def list_whole_names(config: DataConfig) -> list[str]:
-    """Return the inputs that may be objects, and that an expression reads without naming a key."""
-    steps = list_job_steps(config, has_label=True)
-    return [
-        name
-        for name in list_input_names(steps)
-        if _list_type_names(config, name)[-1:] == ["VARCHAR"]
-        and not all(_list_read_paths(steps, name))
-    ]
-
-
 def _list_read_paths(steps: Iterable[Step], name: str) -> list[str]:
     """Return the member of the input `name` for each use of it, or "" for the whole value."""
     from scatterfit.config.sql.analysis import list_field_reads  # Loads DuckDB.

@@ -160,6 +160,7 @@ def _convert_member(
 
         is_list = features.column_types[name].endswith("]")
         keys = list_parent_keys(list_job_steps(config, has_label), name)
+        keys.update(k for path in features.json_keys.get(name, ()) for k in path.split(".")[:-1])
         paths = select_paths(features.object_paths, name)
         may_be_array = NESTED_ARRAY_PATH in paths or JSON_OBJECT_PATH not in paths
         fields = get_object_fields(features, name)

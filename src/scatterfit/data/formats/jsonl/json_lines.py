@@ -100,15 +100,13 @@ class JsonDecoder:
         map_paths: Mapping[str, Collection[str]] | None = None,
         scalar_names: Collection[str] = (),
         list_selected_rows: Callable[[dict[str, pa.Array]], Integers] | None = None,
-        whole_names: Collection[str] = (),
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
 
         In `number_names`, an object or an array stays text, which makes only its row invalid.
         `parent_paths` has the result of `list_parent_paths` for each of `list_tracked_names`, and
         `map_paths` that of `list_map_paths`. Only in the rows of `list_selected_rows` does an
-        object refuse its column, and an array make lists of one of `scalar_names`. `lists_keys`
-        observes the keys in `whole_names` and in the parents of nested names.
+        object refuse its column, and an array make lists of one of `scalar_names`.
         """
         self._number_names = number_names
         self._compacts_objects = compacts_objects
@@ -120,7 +118,10 @@ class JsonDecoder:
         self._mixed_names: set[str] = set()
         """Those that have both arrays and other values."""
         self._lists_keys = lists_keys
-        self._whole_names = [name for name in names if name in whole_names and "." not in name]
+        self._text_names = [
+            name for name in names if "." not in name and "VARCHAR" in input_types.get(name, "")
+        ]
+        """The inputs of expressions that may be objects."""
         self._rename_detector = rename_detector
         self._parser = parser
         self._file_name = file_name
@@ -172,7 +173,7 @@ class JsonDecoder:
         members = dict(zip(keys, spans[:, :count], strict=True))
         columns = self._decode_selected_rows(window, members, offsets[:count])
         parents = self._tree.list_children(members) if self._lists_keys else ()
-        objects = dict.fromkeys([*parents, *self._whole_names] if self._lists_keys else ())
+        objects = dict.fromkeys([*parents, *self._text_names] if self._lists_keys else ())
         observed = tuple(observe_keys(key, window, members[key]) for key in objects)
         observed += tuple(
             observe_parents(

@@ -15,7 +15,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.arrow.flattened_members import list_object_names, list_whole_names
+from scatterfit.data.arrow.flattened_members import list_object_names
 from scatterfit.data.arrow.usage import list_plain_names
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.features.columns import (
@@ -266,7 +266,6 @@ def _create_stages(
         map_paths={key: list_map_paths(config, key) for key in column_names if "." in key},
         scalar_names=scalar_names if is_filtered else (),
         list_selected_rows=list_selected_rows if has_label else None,
-        whole_names=list_whole_names(config),
     )
     return _Stages(partial(_decode_json, decoder), column_names, get_converter)
 
