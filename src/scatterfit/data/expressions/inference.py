@@ -125,11 +125,11 @@ def infer_types(
         return inferred
     base_steps = list_job_steps(base, has_label=False)
     names = {step.name for step in base_steps if step in steps} & {*base.list_feature_columns()}
-    inherited_steps = list_steps(config, sorted(filter(None, names)), has_filter=True)
+    inherited_steps = list_steps(config, sorted(filter(None, names)), has_filter=False)
 
     def keeps_values(other: FeatureSpec, differ: Callable[[object, object], bool]) -> bool:
         old, new = (_compute_values(inherited_steps, s, failures, names) for s in (inferred, other))
-        return _has_valid_samples(steps, other, failures) and not any(map(differ, old, new))
+        return len(new) >= len(old) and not any(map(differ, old, new))
 
     if open_keys := _list_text_orderings(base, config.column_types):
         retyped = _infer_step_types(features, config, base, failures, open_keys)
@@ -138,7 +138,8 @@ def infer_types(
     new_sql = " ".join(step.expression.sql for step in steps if step not in base_steps)
     if new_sql and inferred.object_structures and not _has_valid_samples(steps, inferred, failures):
         extended = _infer_step_types(features, config, base, failures, open_keys, new_sql)
-        inferred = extended if keeps_values(extended, operator.ne) else inferred
+        if _has_valid_samples(steps, extended, failures) and keeps_values(extended, operator.ne):
+            return extended
     return inferred
 
 

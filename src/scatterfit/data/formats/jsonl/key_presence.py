@@ -68,7 +68,8 @@ class RenameDetector:
         self._added_keys = {
             name: set[str]()
             for name in list_source_names(config, has_label=False)
-            if name.partition(".")[2] in self._known_keys.get(name.partition(".")[0], ())
+            if "." in name
+            and name.partition(".")[2] in self._known_keys.get(name.partition(".")[0], ())
             and not is_optional(name, config)
         }
         """For each nested column, the keys that have occurred beside it."""
