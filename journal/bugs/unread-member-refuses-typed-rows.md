@@ -14,4 +14,5 @@ time type share that decision. Exports of earlier releases record no times, and 
 equal in all elements, so `list_sort(views)[-1].ad` lost its order by time, and 2,592 of 4,000 predictions were silently wrong. A cast would give another
 text.
 
-**Test:** `test_time_in_a_json_object_may_be_a_timestamp_in_rows_to_score` in `tests/data/formats/test_ordinary_records.py`.
+**Test:** `tests/data/expressions/test_unread_times.py`, which compares five typed forms with JSON lines, and
+`test_time_in_a_json_object_may_be_a_timestamp_in_rows_to_score` in `tests/data/formats/test_ordinary_records.py`.

@@ -3,7 +3,6 @@
 All series have one value for each of consecutive bins of a few minutes.
 """
 
-import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -21,6 +20,7 @@ MIN_OTHER_RATIO = 0.1
 """Fewer events of other rows per match are no evidence of a complete stream."""
 STRAY_SHARE = 0.01
 MAX_PREDICTED_SHARE = 0.95
+MIN_SIDE_SHARE = 0.1
 MIN_RELEVANT_COUNT = 0.5
 MAX_REMAINING_MATCH_SHARE = 1 / 3
 BINS_PER_BATCH_BIN = 50
@@ -83,11 +83,11 @@ def find_stream_gap(
     matches: Series,
     events: Series,
     hour_size: int,
-    filled_bin_count: float = math.inf,
+    has_low_traffic: bool = False,
 ) -> Gap | None:
     """Like `find_gap`, but compares `events`, which show a gap if a job selects few rows.
 
-    The usual traffic would have as many rows as the job selects in `filled_bin_count` bins.
+    With `has_low_traffic`, an interval that has almost all selected rows may have few events.
     """
     capped = events.clip(max=MAX_BIN_EVENT_COUNT)
     typical = events.clip(max=max(MAX_BIN_EVENT_COUNT, np.quantile(events, 0.9)))
@@ -99,7 +99,10 @@ def find_stream_gap(
             if relevant[bins].sum() < MIN_RELEVANT_COUNT:
                 continue
             total = predicted[bins].sum()
-            sides = [side for side in _list_sides(bins) if len(events[side])]
+            has_all_rows = total >= MAX_PREDICTED_SHARE * predicted.sum()
+            # The bins from the last remaining event to the end of the stream are no neighbor.
+            min_length = has_all_rows * MIN_SIDE_SHARE * (bins.stop - bins.start)
+            sides = [side for side in _list_sides(bins) if len(events[side]) > min_length]
             # Fewer selected rows than beside the interval suggest fewer rows of any kind.
             scales = [total / max(total, predicted[side].sum()) for side in sides]
             capped_count, expected_count = (
@@ -109,18 +112,16 @@ def find_stream_gap(
             if capped_count < MIN_PREDICTED_COUNT:
                 continue
             # Otherwise the prediction comes from the remaining matches, and shows nothing.
-            if total < MAX_PREDICTED_SHARE * predicted.sum():
+            if not has_all_rows:
                 if matches[bins].sum() > MAX_REMAINING_MATCH_SHARE * total:
                     continue
                 expected_count = min(expected_count, cycles.estimate_counts(bins)[0])
+            elif has_low_traffic:
+                continue
             expected_count = min(expected_count, _estimate_by_time(typical, bins, hour_size))
             expected_count -= _count_displaced_events(events, bins)
             count = events[bins].sum()
-            if expected_count - MIN_DEFICIT_FACTOR * count < MIN_PREDICTED_COUNT:
-                continue
-            # With low traffic, the rows have fallen as much as their matches.
-            traffic_share = filled_bin_count / (bins.stop - bins.start)
-            if matches[bins].sum() <= MAX_REMAINING_MATCH_SHARE * expected_count * traffic_share:
+            if expected_count - MIN_DEFICIT_FACTOR * count >= MIN_PREDICTED_COUNT:
                 return Gap(bins, round(count), expected_count)
     return None
 
