@@ -308,3 +308,22 @@ def test_ordered_time_member_stays_a_string_if_its_result_is_read_as_one(express
     data = {"train": "rows.jsonl", "categorical": ["ad"], "derived": {"viewed": expression}}
     data["filter"] = condition
     assert scatterfit.train_reference({"data": data}).row_count == ROW_COUNT // 3
+
+
+@pytest.mark.parametrize(
+    ("expression", "deal", "expected"),
+    [
+        ("coalesce(item['deal'], item['bid'])", 2.25, [9.5, 2.25]),
+        ("coalesce(item['deal'], item['id'])", 2**60 + 3, [2**60 + 1, 2**60 + 3]),
+        ("coalesce(item['deal'], 0) > 5", 10, [False, True]),
+        ("[x.bid - coalesce(x.deal, 0) for x in items][-1]", 0.5, [9.5, 9]),
+        ("coalesce(item['deal'], false)", True, [False, True]),
+        ("coalesce(item['deal'], 'none')", "a", ["none", "a"]),
+    ],
+)
+def test_member_with_only_nulls_takes_a_type_that_its_expression_accepts(
+    expression, deal, expected
+):
+    item = {"id": 2**60 + 1, "bid": 9.5, "deal": None}
+    config = inspect_feature(expression, [item] * 50)
+    assert evaluate_feature(config, [item, item | {"deal": deal}]) == (expected, [])

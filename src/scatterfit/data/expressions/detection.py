@@ -164,32 +164,44 @@ def list_structures(
     have as a column. The second keeps the members that `sql` does not name as JSON, because a
     struct cannot hold all objects.
     The next two have DuckDB's types. A time is a string, except in the last variant, which
-    functions of times need.
+    functions of times need. A selected member with only nulls adds a variant for a number and one
+    for a Boolean.
     """
 
     numeric_paths = []
+    value_kinds = set()
 
     def detect_members(
-        kind: Any, values: list[Any], path: tuple[str, ...], has_all_times: bool
+        kind: Any, values: list[Any], path: tuple[str, ...], has_all_times: bool, empty_type: str
     ) -> Any:
         if isinstance(kind, dict):
             objects = [value for value in values if isinstance(value, dict)]
             return kind | {
                 key: detect_members(
-                    kind[key], [o.get(key) for o in objects], (*path, key.casefold()), has_all_times
+                    kind[key],
+                    [o.get(key) for o in objects],
+                    (*path, key.casefold()),
+                    has_all_times,
+                    empty_type,
                 )
                 for key in kind
                 if mentions_name(sql, key)
             }
         if isinstance(kind, list):
             items = [item for value in values if isinstance(value, list) for item in value]
-            return [detect_members(element, items, path, has_all_times) for element in kind]
+            return [
+                detect_members(element, items, path, has_all_times, empty_type) for element in kind
+            ]
         is_nested = any(isinstance(value, dict | list) for value in values)
         uses = {
             read.use
             for read in reads
             if read.path == (path[-len(read.path) :] if read.column_index is None else path)
         }
+        if "value" in uses and not is_nested:
+            value_kinds.add(kind)
+            if kind == "NULL" and "string" not in uses:
+                return empty_type
         if is_nested or not uses or kind not in ("JSON", "UBIGINT", "VARCHAR"):
             return kind
         if "value" not in uses and kind != "UBIGINT":  # An integer only gets a wider type.
@@ -213,10 +225,17 @@ def list_structures(
         }
 
     sampled = detected = timed = json.loads(structure)
+    filled = []
     if objects is not None:
         with suppress(ValueError, RecursionError):
-            detected, timed = (detect_members(sampled, objects, (), f) for f in (False, True))
-    variants = (detected, skip_members(detected), sampled, skip_members(sampled), timed)
+            detected, timed = (
+                detect_members(sampled, objects, (), f, "NULL") for f in (False, True)
+            )
+            # DOUBLE would round an identifier, and BIGINT only refuses a later fraction.
+            is_float = value_kinds & {"BIGINT", "DOUBLE", "HUGEINT", "UBIGINT"} == {"DOUBLE"}
+            empty_types = ("DOUBLE" if is_float else "BIGINT", "BOOLEAN") * ("NULL" in value_kinds)
+            filled = [detect_members(sampled, objects, (), False, name) for name in empty_types]
+    variants = (detected, skip_members(detected), sampled, skip_members(sampled), timed, *filled)
     return list(dict.fromkeys(map(json.dumps, variants))), bool(numeric_paths)
 
 
