@@ -84,12 +84,9 @@ def test_number_among_the_strings_of_a_member_adds_no_quotes(condition):
         ("item['day'] LIKE '2026-%' AND item['at'] < time", 150),
         ("left(item['day'], 4) = '2026' AND item['day'] > '2026-01-01' AND item['at'] < time", 150),
         ("strpos(item['day'], '2026') = 1 AND item['at'] < time", 150),
-        pytest.param(
+        (
             "strpos(item['day'], '2026') = 1 AND item['day'] > '2026-01-01' AND item['at'] < time",
             150,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="all members fall back to strings"
-            ),
         ),
     ],
 )
@@ -272,7 +269,6 @@ def test_invalid_date_in_a_warm_start_changes_no_other_date():
     assert evaluate_feature(config, items) == evaluate_feature(base, items)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the base's type lacks the member")
 def test_warm_start_selects_a_new_member_of_an_inherited_object():
     def inspect_members(item, base, **derived):
         write_items("rows.jsonl", [item] * 50)
@@ -283,14 +279,15 @@ def test_warm_start_selects_a_new_member_of_an_inherited_object():
     base = inspect_members({"sku": 1}, None, sku="item['sku']")
     config = inspect_members({"sku": 1, "brand": "a"}, base, sku="item['sku']", b="item['brand']")
     assert "b" in config.derived
+    derived = {"text": "to_json(item)::VARCHAR"}
+    base = inspect_members({"sku": 1}, None, **derived)
+    with pytest.raises(InvalidInputError, match="brand"):  # The member would change `text`.
+        inspect_members({"sku": 1, "brand": "a"}, base, **derived, b="item['brand']")
 
 
 def test_reads_of_a_long_concatenation_are_listed_once():
     sql = " || ".join(f"coalesce(c{index}['a'], 'none')" for index in range(40))
     assert len(list_member_reads(sql)) == 2 * 40
-
-
-TIMES_FIRST = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it became a time")
 
 
 @pytest.mark.parametrize(
@@ -301,9 +298,7 @@ TIMES_FIRST = pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="i
         ("'x' || list_max([x.at for x in [item]])", "viewed LIKE '%T10%'"),
         ("item['at']", "viewed[12:13] BETWEEN '09' AND '10'"),
         ("list_max([x.at for x in [item]])", "viewed < '2026-01-01 11:00:00'"),
-        pytest.param(
-            "item['at']", "viewed >= '2026-01' AND contains(viewed, 'T10')", marks=TIMES_FIRST
-        ),
+        ("item['at']", "viewed >= '2026-01' AND contains(viewed, 'T10')"),
     ],
 )
 def test_ordered_time_member_stays_a_string_if_its_result_is_read_as_one(expression, condition):
@@ -313,3 +308,22 @@ def test_ordered_time_member_stays_a_string_if_its_result_is_read_as_one(express
     data = {"train": "rows.jsonl", "categorical": ["ad"], "derived": {"viewed": expression}}
     data["filter"] = condition
     assert scatterfit.train_reference({"data": data}).row_count == ROW_COUNT // 3
+
+
+@pytest.mark.parametrize(
+    ("expression", "deal", "expected"),
+    [
+        ("coalesce(item['deal'], item['bid'])", 2.25, [9.5, 2.25]),
+        ("coalesce(item['deal'], item['id'])", 2**60 + 3, [2**60 + 1, 2**60 + 3]),
+        ("coalesce(item['deal'], 0) > 5", 10, [False, True]),
+        ("[x.bid - coalesce(x.deal, 0) for x in items][-1]", 0.5, [9.5, 9]),
+        ("coalesce(item['deal'], false)", True, [False, True]),
+        ("coalesce(item['deal'], 'none')", "a", ["none", "a"]),
+    ],
+)
+def test_member_with_only_nulls_takes_a_type_that_its_expression_accepts(
+    expression, deal, expected
+):
+    item = {"id": 2**60 + 1, "bid": 9.5, "deal": None}
+    config = inspect_feature(expression, [item] * 50)
+    assert evaluate_feature(config, [item, item | {"deal": deal}]) == (expected, [])

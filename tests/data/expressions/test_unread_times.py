@@ -87,7 +87,6 @@ def test_typed_rows_have_the_predictions_of_json_lines_or_are_refused(expression
             assert expression in READ
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="list_filter reads whole objects")
 def test_filtered_objects_may_have_an_unread_time():
     model, sources = train_model({"x": "list_filter(items, lambda item: item.id > 1)[1].id"})
     np.testing.assert_array_equal(model.predict(sources[0]), model.predict("rows.jsonl"))

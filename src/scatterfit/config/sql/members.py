@@ -1,4 +1,4 @@
-"""Finds the members of structs that a checked expression selects."""
+"""Finds the members of structs and the columns that a checked expression reads, by their use."""
 
 from collections.abc import Iterator
 from functools import lru_cache
@@ -6,10 +6,9 @@ from typing import Literal, NamedTuple
 
 from scatterfit.config.sql.trees import Node, get_function_name, list_children, parse_tree
 
-MemberUse = Literal["result", "value", "ordering", "extreme", "string", "string_cast", "cast"]
+MemberUse = Literal["result", "value", "string", "string_cast", "cast"]
 """A function of strings needs a "string". A cast or a null test accepts any type. The readers of
-the expression decide about its "result". An operand of `<` or `greatest` is an "ordering" too,
-or an "extreme" if the result is the greatest or least operand."""
+the expression decide about its "result"."""
 
 _EXTRACTING_OPERATIONS = (
     *("ARRAY_EXTRACT", "ARRAY_SLICE", "STRUCT_EXTRACT", "array_extract", "list_element"),
@@ -23,9 +22,6 @@ _STRING_OPERATIONS = (
     *("split_part", "starts_with", "string_split", "strptime", "substr", "substring", "trim"),
     *("try_strptime", "upper"),
 )
-_EXTREME_FUNCTIONS = ("greatest", "least", "list_max", "list_min")
-_ELEMENT_OPERATIONS = ("ARRAY_CONSTRUCTOR", "LAMBDA", "list_", "struct_pack")
-"""The prefixes of the operations whose result has the values of their operands."""
 _CONCATENATIONS = ("||", "array_to_string", "concat", "concat_ws")
 _STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
 
@@ -56,8 +52,6 @@ def _iterate_reads(node: Node, path: tuple[str, ...], uses: set[MemberUse]) -> I
     elif name in _EXTRACTING_OPERATIONS:
         literal = children[1].get("literal", {})
         keys = [literal["text"].casefold()] if literal.get("kind") == "STRING" else []
-        if name == "ARRAY_SLICE" and not path:  # The order of a substring is not that of a time.
-            uses = uses.difference(("ordering", "extreme")) or {"value"}
         yield from _iterate_reads(children.pop(0), (*keys, *path), uses)
     elif name in _SELECTING_OPERATIONS:
         # The engine casts a default such as 'unknown' only for a row that needs it.
@@ -72,13 +66,37 @@ def _iterate_reads(node: Node, path: tuple[str, ...], uses: set[MemberUse]) -> I
         child_uses = {_get_operand_use(node, name, child is children[0])}
         if name in _CONCATENATIONS:  # It would write a time in another notation.
             child_uses.add("string")
-        if "THAN" in name or "BETWEEN" in name:
-            child_uses.add("ordering")
-        elif name in _EXTREME_FUNCTIONS and uses.isdisjoint(("string", "string_cast")):
-            child_uses.add("extreme" if uses & {"result", "extreme"} else "ordering")
-        elif name.startswith(_ELEMENT_OPERATIONS):
-            child_uses.update(use for use in uses if use in ("ordering", "extreme"))
         yield from _iterate_reads(child, (), child_uses)
+
+
+@lru_cache(maxsize=256)
+def list_integer_columns(sql: str, accepts_digits: bool) -> tuple[set[int], set[int]]:
+    """Return the columns for which `sql` may tell an integer from the string of its digits, and
+    those that need the type of another operand, which is no quoted literal.
+
+    `accepts_digits` says whether the readers of the result take `'7'` for 7.
+    """
+    integer_indices: set[int] = set()
+    unified_indices: set[int] = set()
+
+    def visit_node(node: Node, accepts_digits: bool, is_unified: bool) -> None:
+        name, children = get_function_name(node) or node["type"], list_children(node)
+        if node["class"] == "COLUMN_REF" and (column := node["column_names"][0]).startswith("c"):
+            integer_indices.update([int(column[1:])] * (not accepts_digits))
+            unified_indices.update([int(column[1:])] * is_unified)
+        branches = children if name == "OPERATOR_COALESCE" else []
+        if name in ("CASE_EXPR", "if"):
+            branches = [*children[1::2], children[-1]]
+        is_unified |= sum(b.get("literal", {}).get("kind") != "STRING" for b in branches) > 1
+        for index, child in enumerate(children):
+            if any(child is branch for branch in branches):
+                visit_node(child, accepts_digits, is_unified)
+            else:
+                is_text = _get_operand_use(node, name, index == 0).startswith("string")
+                visit_node(child, is_text or name in (*_CONCATENATIONS, *_NULL_TESTS), False)
+
+    visit_node(parse_tree(sql), accepts_digits, False)
+    return integer_indices, unified_indices
 
 
 def _get_operand_use(node: Node, name: str, is_first: bool) -> MemberUse:

@@ -22,6 +22,7 @@ from scatterfit.data.arrow.lists import get_list_lengths, is_list_type
 from scatterfit.data.arrow.row_hashing import Arrays, HashingContext, RowFailure
 from scatterfit.data.expressions.comparisons import check_date_comparisons
 from scatterfit.data.expressions.conversion import (
+    InvalidEncodingError,
     InvalidValuesError,
     convert_column,
     get_value_type,
@@ -35,7 +36,14 @@ from scatterfit.data.expressions.detection import (
 )
 from scatterfit.data.expressions.queries import TypedArray, run_query, unify_types
 from scatterfit.data.expressions.readings import check_orderings, check_readings, trace_orderings
-from scatterfit.data.expressions.unread_times import clear_unread_times
+from scatterfit.data.expressions.time_strings import (
+    ColumnTypes,
+    MarkedTypes,
+    TimeGroup,
+    convert_times,
+    format_times,
+    mark_times,
+)
 from scatterfit.data.features.columns import ExpressionError
 from scatterfit.data.schema import is_optional
 from scatterfit.errors import InvalidInputError
@@ -154,9 +162,8 @@ class Evaluator:
                 sql, arguments = state.bind_step(step, types)
                 # Serving computes a derived column as training did, whatever it compares.
                 if step.name is None or self.features.is_provisional:
-                    check_date_comparisons(
-                        step.expression, arguments, _list_typed_names(step, types)
-                    )
+                    expression = step.expression._replace(sql=sql)
+                    check_date_comparisons(expression, arguments, _list_typed_names(step, types))
                 if self.checks_readings and (texts := state.select_ambiguous_texts(step, types)):
                     check_readings(step, texts, types, self.file_name)
                 # `evaluate` cannot declare a type for the derived columns of a trained model.
@@ -167,7 +174,7 @@ class Evaluator:
                     state.derived[step.name] = run_query(sql, arguments, state.row_count)
                     continue
                 if absent_names:
-                    self._check_absent_columns(step, arguments, absent_names)
+                    self._check_absent_columns(step, sql, arguments, absent_names)
                 state.keep_rows(_evaluate_condition(sql, arguments, state.row_count))
             except (ColumnTypeError, duckdb.Error, pa.ArrowInvalid) as error:
                 sample = {name: (array, self.origins[name]) for name, array in inputs.items()}
@@ -189,7 +196,7 @@ class Evaluator:
                     raise ColumnTypeError(f"column {name!r} has the members {members:.200}")
 
     def _check_absent_columns(
-        self, step: Step, arguments: Sequence[TypedArray], absent_names: set[str]
+        self, step: Step, condition: str, arguments: Sequence[TypedArray], absent_names: set[str]
     ) -> None:
         """Refuse a filter that no row of this file can pass, if only the conditions on absent
         columns drop a row."""
@@ -201,7 +208,7 @@ class Evaluator:
         row_count = len(arguments[0].array) if arguments else 0
         failed_names: set[str] = set()
         other_conditions = ["true"]
-        for sql, indices, strict_indices, is_null_test in list_conjuncts(step.expression.sql):
+        for sql, indices, strict_indices, is_null_test in list_conjuncts(condition):
             if is_null_test and all(names[i].issubset(self.added_names) for i in indices):
                 other_conditions.append(sql)
             elif strict_indices & nulls or (
@@ -252,7 +259,6 @@ class _Slice:
 
     def __init__(self, arrays: Arrays, rows: range, evaluator: Evaluator) -> None:
         self.arrays = dict(arrays)
-        self._evaluator = evaluator
         self._origins = evaluator.origins
         self._skips_rows = evaluator.skips_malformed_rows
         self._is_provisional = evaluator.features.is_provisional
@@ -260,6 +266,10 @@ class _Slice:
         self.derived: dict[str, TypedArray] = {}
         self.row_indices = np.arange(rows.start, rows.stop + 1)
         self.failures: list[RowFailure] = []
+        self._marked_types: dict[str | None, MarkedTypes] = {}
+        self._features = evaluator.features
+        self._formatted_names: dict[TimeGroup, str] = {}
+        """For each group of times that the source stores as timestamps or dates, its column."""
         self._converted: dict[tuple[str, InputType], TypedArray] = {}
 
     @property
@@ -281,7 +291,34 @@ class _Slice:
             return self.bind_step(step, types)
         if any(input_type.is_version_2 for input_type in types.values()):
             return rewrite_for_version_2(expression.sql), arguments
-        return expression.sql, arguments
+        return self._convert_times(step, types, arguments), arguments
+
+    def _convert_times(
+        self, step: Step, types: Mapping[str, InputType], arguments: Sequence[TypedArray]
+    ) -> str:
+        """Return the SQL of `step`, and record which strings of its result are times."""
+        names = zip(step.expression.column_names, step.derived_names, arguments, strict=True)
+        columns = tuple(
+            ColumnTypes(
+                argument.type_name,
+                self._marked_types.get(derived, ()) if derived else mark_times(types[name]),
+                bool(derived),
+            )
+            for name, derived, argument in names
+        )
+        if not any(column.marked for column in columns):
+            return step.expression.sql
+        converted = convert_times(step.expression.sql, columns, bool(self._formatted_names))
+        self._marked_types[step.name] = converted.marked
+        groups = set(converted.text_groups)
+        if self._formatted_names and step.name in _list_text_outputs(self._features):
+            groups.update(dict(converted.marked))
+        if names := [name for group, name in self._formatted_names.items() if group in groups]:
+            raise ColumnTypeError(
+                f"cannot convert column {names[0]!r}: it has the type "
+                "timestamp or date where training had strings, whose text this expression reads"
+            )
+        return converted.sql
 
     def select_ambiguous_texts(self, step: Step, types: Mapping[str, InputType]) -> Arrays:
         """Return the input columns of `step` that may be strings or have another type."""
@@ -314,9 +351,8 @@ class _Slice:
         if input_type.name == "TIMESTAMP WITH TIME ZONE" and not needs_time_zone:
             input_type = replace(input_type, name="TIMESTAMP")
         if (name, input_type) not in self._converted:
-            array = self.arrays[name]
-            if self._evaluator.features.accepts_any_format:
-                array = clear_unread_times(array, name, input_type, self._evaluator.steps)
+            array, groups = format_times(self.arrays[name], input_type)
+            self._formatted_names |= dict.fromkeys(groups, name)
             try:
                 self._converted[name, input_type] = convert_column(
                     array, input_type, self._is_exact
@@ -327,7 +363,7 @@ class _Slice:
                 )
                 # Inspection revises the type of a member that has an invalid value.
                 is_row_error = input_type.name.startswith("STRUCT") and not self._is_provisional
-                is_row_error |= not is_nested
+                is_row_error |= not is_nested or isinstance(error, InvalidEncodingError)
                 if not (
                     is_row_error and self._skips_rows and isinstance(error, InvalidValuesError)
                 ):
@@ -343,6 +379,13 @@ class _Slice:
 
         self.failures.append(RowFailure(self.row_indices[:-1][error.is_invalid], describe_row))
         self.keep_rows(pa.array(~error.is_invalid))
+
+
+def _list_text_outputs(features: FeatureSpec) -> set[str]:
+    """Return the columns whose strings are hashed or written, instead of parsed as times."""
+    names = {field.name for field in features.fields if field.kind != "numeric"}
+    names.update(features.cross_only_names, features.kept_names)
+    return names.union(segment.name for segment in features.segments)
 
 
 def _list_typed_names(step: Step, types: Mapping[str, InputType]) -> set[str]:
