@@ -15,6 +15,6 @@ A copy of a part of a file is found by the [sample](../chain-record.md#sampled-r
 `test_converted_copy_without_times_is_no_holdout` in `tests/nightly/test_late_rows.py`.
 
 Still open are a larger holdout, a copy of under about 3% of a day, a copy after a change of features or bins, and a copy of
-what a run without a registry, a base and a range has trained on. Counting in every job would close the last case at
-about 45 ns a row, and was not built. `test_converted_copy_of_the_first_run_of_a_manual_chain_is_no_holdout` in
+what a run without a registry, a base and a range has trained on. Counting in every job closed the last case in a trial. It was not kept,
+since it costs every job about 45 ns a row, and it was not shown that it refuses no job without a chain. `test_converted_copy_of_the_first_run_of_a_manual_chain_is_no_holdout` in
 `tests/nightly/test_open_chain_bugs.py` is expected to fail.

@@ -9,6 +9,7 @@
 **Fix:** An interval with almost all selected rows ignores a neighbor of under a tenth of its length. Of 30 streams of two days whose last kept 2%,
 25 are refused instead of 14. No decision changed on 600 complete streams with selections of days or six hours (simulated).
 
-**Cost:** A quiet last day is refused like any other if the job lists no other rows.
+**Cost:** A quiet last day is refused like any other if the job lists no other rows. Of 400 generated jobs, 24 more lost days and 3 more such
+quiet days are refused, and 47 of the 217 lost days are still accepted (simulated).
 
 **Test:** `test_the_only_selected_day_may_be_at_an_end_of_the_stream` in `tests/data/join/test_lost_events.py`.

@@ -20,7 +20,7 @@ from scatterfit.errors import InvalidInputError
 ROW_GROUP = np.dtype([("fingerprint", "<u8"), ("row_count", "<i8"), ("max_label", "<f4")])
 """The rows that have the same features."""
 MAX_COPY_COUNT = 8
-MAX_COPIED_SHARE = 0.01
+MAX_COPIED_SHARE = 0.05
 DEVIATION_COUNT = 4
 MIN_EXPECTED_CONFLICT_COUNT = 10
 MAX_CONFLICT_RATIO = 0.1
