@@ -84,11 +84,33 @@ Of 40 further jobs of four modules with 2 and 4 epochs, none lost more than 0.00
 
 It was [undone](module-diverges-on-hundreds-of-fields.md) with the limit itself.
 
-**Status:** open for such a table, for `dcn` on a weak signal, and for [`fm`, `linear` and `deepfm`](noise-fields-give-worse-than-constant.md) with epochs that the job
-sets. No unseen rows judge the later epochs. The run fails if its holdout is clearly worse than a constant.
+**`fm`, `linear` and `deepfm`** with epochs that the job sets now get the [reduced rates](noise-fields-give-worse-than-constant.md) of one epoch. An earlier attempt had
+scored only the last block of the sample, which gives short-lived ids no credit. The trial now runs the job's epochs, up to 32, without the last block and without a fold of random rows. The rates stay
+unless the folds are worse than a constant by a standard error, and the last block is not better by one. The best reduction on both then wins.
+
+Random jobs of 1,200 to 60,000 rows, 2 to 16 epochs and up to 16 shards, often with drift, sessions, an interaction, weights or two heads. The loss is the expected one on new rows, with the best
+intercept (measured). The first set decided the rule, and the second has stronger signals and decided nothing:
+
+| Jobs | Rule | Over 2% above a constant | Over 5% | Worst | Beat a constant before, and lose over 0.2% |
+| --- | --- | --- | --- | --- | --- |
+| 234 | Before | 86 | 51 | 77% | |
+| | One fold, and any loss on both sets | 19 | 7 | 18% | 5 of 68, up to 3.1% |
+| | Up to nine folds for few positive rows (chosen) | 18 | 6 | 20% | 0 of 68 |
+| 176 | Before | 35 | 13 | 37% | |
+| | Chosen | 6 | 2 | 11% | 2 of 78, up to 1.2%, both with 1,200 rows |
+
+Two further checks found losses. If a positive and a negative row had the same features, each taught the opposite of the other, and the reduction took 0.54 of the possible gain to 0.19.
+Such pairs now share a fold. And if all effects reverse at 46% to 50% of the rows, no set shows a gain, and a loss of 0.96 to 0.99 of a constant's becomes 1.00 to 1.01. That remains.
+
+The cost is one more trial at submission, up to 9 for few positive rows, and five times as many if they are worse than a constant. The 234 jobs took about twice as long in one process on one
+core, and the slowest submission, a `deepfm` with two heads and 16 epochs, about 11 s more (measured once).
+
+**Status:** open without a holdout wherever no trial decides: for a module's table that feeds no hidden layer, `dcn`, a warm start, rates that the job sets, `training.tune = false`, under
+1,000 rows, and an input of which the sample has under three quarters. A part overfits sooner than the whole, so its trial would slow healthy jobs. The training rows cannot decide either,
+since the first epoch gains nothing and the last one much both on memorized noise and on a real interaction. A run [fails](holdout-check-accepts-worse-than-constant.md) if its holdout shows the loss.
 
 **Labels without a signal** gave a default `fm` 0.9% above a constant on 3,000 rows. Tuning now [reduces its rates](noise-fields-give-worse-than-constant.md).
 Two earlier attempts had failed: requiring a clear gain left 0.7%, and taking any gain, also of higher rates, up to 3.8%.
 
 **Test:** `tests/models/families/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`, and
-`tests/models/families/pytorch/test_several_epochs.py`, whose linear module is expected to fail.
+`tests/models/families/pytorch/test_several_epochs.py`, whose linear module is expected to fail. The jobs with `epoch_count` in `tests/models/test_default_quality.py` show the reduction.

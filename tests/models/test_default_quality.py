@@ -123,15 +123,9 @@ def generate_weak_signal(row_count, field_count, deviation):
         ("fm", 5000, 100, {"shard_count": 8}),
         ("linear", 5000, 100, {}),
         ("deepfm", 5000, 100, {}),
-        pytest.param(
-            "fm",
-            5000,
-            30,
-            {"epoch_count": 8},
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="several epochs get no reduction"
-            ),
-        ),
+        ("fm", 5000, 30, {"epoch_count": 8}),
+        ("linear", 5000, 30, {"epoch_count": 8}),
+        ("deepfm", 5000, 30, {"epoch_count": 3}),
         pytest.param(
             "fm",
             900,
@@ -172,6 +166,46 @@ def test_small_input_with_a_signal_keeps_the_default_rates(layout, epoch_count):
     data = {"train": train, "categorical": list(rows), "shuffle": False}
     job = {"data": data, "training": {"epoch_count": epoch_count}}
     assert scatterfit.train_reference(job).tuned is None
+
+
+@pytest.mark.parametrize("layout", ["short-lived ids", "reversed effects", "interaction"])
+def test_several_epochs_keep_the_default_rates_if_any_unseen_rows_show_a_gain(layout):
+    random = np.random.default_rng(0)
+    rows = known_truth.generate_table(random, 10_000, [40, 20, 20], 0)
+    if layout == "short-lived ids":  # Only random rows show the gain.
+        rows["field_0"] = rows.index // 50
+    logits = 1.5 * known_truth.sum_effects(random, [rows.field_0.to_numpy()])
+    if layout == "reversed effects":
+        logits *= np.where(rows.index < 3500, -1, 1)
+    if layout == "interaction":  # The first epoch gains nothing.
+        logits = 1.5 * known_truth.multiply_factors(random, *rows.to_numpy().T[:2])
+    train = rows.assign(label=known_truth.draw_labels(random, logits - 1))
+    data = {"train": train, "categorical": list(rows), "shuffle": False}
+    assert scatterfit.train_reference({"data": data, "training": {"epoch_count": 8}}).tuned is None
+
+
+def test_several_epochs_keep_the_default_rates_for_pairs_of_a_positive_and_a_negative_row():
+    random = np.random.default_rng(0)
+    rows = known_truth.generate_table(random, 60_000, [3000, 5], 0.7)
+    logits = 0.7 * known_truth.sum_effects(random, rows.to_numpy().T) - 1.5
+    counts = rows.assign(label=known_truth.draw_labels(random, logits)).value_counts().reset_index()
+    data = {"train": counts.sample(frac=1, random_state=0), "categorical": list(rows)}
+    data |= {"weight": "count", "weight_kind": "importance"}
+    assert scatterfit.train_reference({"data": data, "training": {"epoch_count": 8}}).tuned is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small sample decides too little")
+@pytest.mark.parametrize(("field_count", "epoch_count"), [(500, 1), (30, 8)])
+def test_noise_fields_of_a_large_input_do_not_give_a_model_worse_than_a_constant(
+    field_count, epoch_count, monkeypatch
+):
+    """The sample of the trials has a tenth of the rows."""
+    monkeypatch.setattr("scatterfit.service.submission.tuning._choose_sample_size", lambda _: 1200)
+    rows, logits, labels = generate_weak_signal(12_000, field_count, 0.3)
+    data = {"train": rows.assign(label=labels)[:12_000], "categorical": list(rows)}
+    scatterfit.train_reference({"data": data, "training": {"epoch_count": epoch_count}}, "model")
+    predictions = scatterfit.load_model("model").predict(rows[12_000:])
+    assert known_truth.measure_gain_share(predictions, logits[12_000:]) > -0.25
 
 
 def test_warm_start_does_not_inherit_reduced_rates():
