@@ -17,7 +17,7 @@ entropy of 1.09 on 10,000 holdout rows.
 standard errors of the rows' paired differences. The histogram of the logits gives that error. Every binary module is checked, and an undertrained one gets its own reason.
 
 **Check:** The jobs have all five types, 300 to 30,000 training rows, 20 to 10,000 holdout rows, click rates from 0.4%, up to 8 epochs and 16 shards, and often drift,
-sessions, weights, a warm start or two heads. They decided nothing. The true loss is the expected one on 30,000 new rows, with the best intercept (measured):
+sessions, weights, a warm start or two heads. They decided nothing, and predate the [reduced rates for several epochs](dcn-overfits-in-several-epochs.md). The true loss is the expected one on 30,000 new rows, with the best intercept (measured):
 
 | True loss over a constant's | Jobs | Failed before | Fail now |
 | --- | --- | --- | --- |
@@ -29,6 +29,13 @@ sessions, weights, a warm start or two heads. They decided nothing. The true los
 The other 12 have at most 300 holdout rows, or about 4 positive ones, which cannot show the difference. Of 4,028 holdouts of 10 to 5,000 rows scored with the true
 probabilities, 2 fail, both with log-normal weights whose logarithm has a deviation of 2 (simulated).
 
+**Regression:** The first version judged the training rows by the same rule. After all effects had reversed in the middle of 10,000 rows, that failed
+models with 0.80 of a constant's loss on new rows (measured). The training rows therefore keep the wide margin. Only an undertrained module is judged without it,
+and passes if it beats a constant on the last tenth of the rows.
+
+**Status:** open for regression and multiclass tasks, whose holdout sums have no variance. Nothing was tried.
+
 **Cost:** A module that is still worse than a constant after a short trial run now fails, unless `training.divergence_check_fraction` is 0.
 
-**Test:** `tests/models/evaluation/test_holdout_property.py`.
+**Test:** `tests/models/evaluation/test_holdout_property.py`, and `test_small_model_that_is_worse_than_a_constant_only_on_outdated_rows_passes` in
+`tests/models/evaluation/test_constant_comparison.py`.

@@ -48,12 +48,19 @@ error, so a merge raises a logit by about 1 at most. Second labels on 200,000 ro
 | Both, with 1 in all later rounds | 0 of 20, with shares from 0.14 to 0.90 |
 
 A model that tested the last rule found that jobs which had worked lost up to 40% of their gain on shards (0.941 for 0.910). And a warm start has the rate of its
-base, so a night without positive rows tripled the predictions. The target alone was no worse in the runs above, and is the next rule to check.
+base, so a night without positive rows tripled the predictions.
+
+The target alone was then checked on 71 jobs of six new seeds, with a start at 70% to 93%, 60,000 or 200,000 rows and up to 32 shards (measured). It took the runs that fail or are worse than a constant from
+22 to 11. But two that had beaten a constant failed, and four others lost 0.05 to 0.55 of the possible gain. Five of these six had 32 shards. So it was not adopted.
+
+**A small input** failed as diverged, for any model type, because the final check scored the unlabeled rows too. A head that beats a constant on the rows since its label started now passes
+that check and the one of all rounds. Of 10 such failures on two seeds, 4 now succeed, with shares from -0.12 to 0.61. The other 6 have shares below -0.4, and still fail (measured).
 
 **Status:** open in four cases, for which `data.train_range` excludes the unlabeled rows:
 
 - A start at 70% or later on many small shards can fail as diverged.
-- So can a small input, whose final check scores the unlabeled rows too. Not tried: checking the labeled rows only.
+- Without `data.time` or `data.shuffle = false`, a frequent label that starts late looks like rows that are grouped by the label, which are interleaved. The model then predicts the rate of all
+  rows, or fails as diverged. A source of negative rows that precedes a mixed one gives the same input, and needs that rate.
 - A start in the first half is not detected, so the model predicts too low a rate, and the gate can refuse it. Nothing was tried.
 - In a mixed order, only the times show the late start, and `data.holdout_fraction` keeps the unlabeled rows.
 

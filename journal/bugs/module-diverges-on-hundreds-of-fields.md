@@ -41,7 +41,12 @@ with a cosine between 0.008 less and 0.017 more.
 The limit was removed, because even that version could slow a module that normalizes without a layer, and a chain of an earlier release, without any
 error. Commit 98d4ab4c has it.
 
-**Status:** open. A factorization machine can diverge from 60 fields. Not tried: a limit that starts only after a progressive loss above a constant's.
+**Runs that succeeded:** Of 41 random modules with 60 to 200 fields and no holdout, 8 factorization machines succeeded 5% to 59% above a constant (measured). The guard
+had added its margin of 5% to the allowance for noise. If the progressive loss of a binary module still exceeds that margin in its last rounds, the larger of the two now applies. Three
+of the 8 then fail as diverged, and the others have at most 10,000 rows. Without the condition on the last rounds, one of 60 modules on reversed or replaced effects failed although it beat a constant.
+
+**Status:** open. A factorization machine can diverge from 60 fields, or succeed with a bad model on few rows without a holdout. Not tried: a limit that starts only after a progressive loss above a constant's.
 
 **Test:** `test_module_that_sums_500_fields_does_not_diverge` in `tests/models/families/pytorch/test_many_fields.py` is expected to fail.
-`test_module_without_an_overshoot_keeps_the_default_rate` guards against the regressions.
+`test_module_without_an_overshoot_keeps_the_default_rate` guards against the regressions, and
+`test_module_whose_progressive_loss_is_worse_than_a_constant_fails_or_is_usable` shows the guard.

@@ -154,14 +154,15 @@ def test_holdout_fraction_of_a_late_label_in_shuffled_rows_is_calibrated():
     assert scatterfit.train_reference(job).metrics.calibration == pytest.approx(1, abs=0.25)
 
 
-@pytest.mark.xfail(strict=True, raises=ModelError, reason="the guard scores the unlabeled rows")
 def test_small_deepfm_whose_label_starts_late_succeeds():
     random = np.random.default_rng(0)
     rows = known_truth.generate_table(random, 8000, [100, 20, 5], 0)
-    labels = known_truth.draw_labels(random, known_truth.sum_effects(random, rows.to_numpy().T) - 2)
+    logits = known_truth.sum_effects(random, rows.to_numpy().T) - 2
+    labels = known_truth.draw_labels(random, logits)
     data = {"train": rows.assign(label=labels & (rows.index > 5600)), "categorical": list(rows)}
     job = {"data": data, "model": {"type": "deepfm"}}
-    assert scatterfit.train_reference(job).state == "succeeded"
+    assert scatterfit.train_reference(job, "model").state == "succeeded"
+    assert known_truth.measure_gain_share(scatterfit.load_model("model").predict(rows), logits) > 0
 
 
 @pytest.mark.xfail(
@@ -175,6 +176,21 @@ def test_label_that_starts_in_the_first_half_gets_its_later_rate():
     assert result.metrics.calibration == pytest.approx(1, abs=0.1)
     predictions = scatterfit.load_model("model").predict(rows)
     assert predictions.mean() == pytest.approx(labels.mean(), rel=0.1)
+
+
+UNTIMED_ROWS = pytest.mark.xfail(
+    strict=True, raises=(AssertionError, ModelError), reason="the rows look grouped by the label"
+)
+
+
+@pytest.mark.parametrize("shuffle", [False, pytest.param(None, marks=UNTIMED_ROWS)])
+def test_frequent_label_that_starts_in_the_last_tenth_gets_its_later_rate(shuffle):
+    rows, logits, labels = generate_strong_signal(40_000, [200, 50, 5], -2)
+    train = rows.assign(label=labels & (rows.index >= 0.93 * len(logits)))
+    data = {"train": train, "categorical": list(rows), "shuffle": shuffle}
+    scatterfit.train_reference({"data": data, "training": {"tune": False}}, "model")
+    predictions = scatterfit.load_model("model").predict(rows)
+    assert predictions.mean() == pytest.approx(labels.mean(), rel=0.25)
 
 
 def test_holdout_fraction_omits_earlier_rows_only_for_the_label_that_starts_late():

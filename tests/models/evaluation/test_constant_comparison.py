@@ -66,6 +66,19 @@ def test_model_that_follows_a_change_of_all_effects_passes():
     assert known_truth.measure_gain_share(predictions, later_logits) > 0.3
 
 
+def test_small_model_that_is_worse_than_a_constant_only_on_outdated_rows_passes():
+    random = np.random.default_rng(0)
+    rows = known_truth.generate_table(random, 10_000, [40, 20], 0)
+    logits = 1.5 * known_truth.sum_effects(random, [rows.field_0.to_numpy()])
+    labels = known_truth.draw_labels(random, np.where(rows.index < 4700, -logits, logits) - 1)
+    training = {"shard_count": 1, "epoch_count": 2}
+    scatterfit.train_reference(
+        create_job(rows.assign(label=labels), training=training, shuffle=False), "model"
+    )
+    predictions = scatterfit.load_model("model").predict(rows)
+    assert known_truth.measure_gain_share(predictions, logits - 1) > 0.3
+
+
 @pytest.mark.parametrize("are_labels_missing", [False, True])
 def test_holdout_excuses_a_small_fall_but_not_missing_labels(are_labels_missing):
     rows = generate_rows(300_000)

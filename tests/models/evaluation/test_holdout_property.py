@@ -1,5 +1,7 @@
 """A run fails if its holdout shows a head to be clearly worse than a constant, and only then."""
 
+import contextlib
+
 import numpy as np
 import pytest
 
@@ -16,11 +18,12 @@ class Model(nn.Sequential):
     def forward(self, numeric, hashes):
         return super().forward(hashes % 20_000)
 
-def build_model(summary, has_bias=True, deviation=0.01):
+def build_model(summary, has_bias=True, deviation=0.01, is_regression=False):
     table = nn.Embedding(20_000, 8)
     nn.init.normal_(table.weight, std=deviation)
     output = nn.Linear(8 * summary.field_count, 1, bias=has_bias)
-    return Model(table, nn.Flatten(), output), nn.BCEWithLogitsLoss()
+    loss = nn.MSELoss() if is_regression else nn.BCEWithLogitsLoss()
+    return Model(table, nn.Flatten(), output), loss
 """
 MODULE = {"type": "torch", "builder": "linear_module:build_model"}
 MODELS = {
@@ -83,6 +86,14 @@ def test_undertrained_module_fails(tmp_path, has_holdout):
         del job["data"]["holdout"]
     with pytest.raises(ModelError, match=r"does not fit its training rows .* training.epoch_count"):
         scatterfit.train_reference(job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a binary task has this check")
+def test_regression_that_is_worse_than_a_constant_on_its_holdout_does_not_succeed(tmp_path):
+    model = MODULE | {"task": "regression", "arguments": {"is_regression": True}}
+    job, _ = create_job(tmp_path, model, np.random.default_rng(0), 0.2, epoch_count=8)
+    with contextlib.suppress(ModelError):
+        assert scatterfit.train_reference(job).metrics.r2 > -0.1
 
 
 @pytest.mark.parametrize("weight_deviation", [0, 2])

@@ -15,7 +15,12 @@ from numpy.typing import NDArray
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_log
 from scatterfit.models.evaluation.cells import sum_values
-from scatterfit.models.evaluation.divergence import MAX_FINAL_LOSS_RATIO, beats_constant
+from scatterfit.models.evaluation.divergence import (
+    MAX_FINAL_LOSS_RATIO,
+    LossSums,
+    beats_constant,
+    describe_excess_loss,
+)
 from scatterfit.models.evaluation.intercept import solve_holdout_offset
 from scatterfit.models.evaluation.logit_sums import LogitTotals, compute_losses, sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics
@@ -25,6 +30,7 @@ from scatterfit.models.evaluation.scored_rows import sum_scored_rows
 MAX_CENTERED_LOSS_RATIO = 1.02
 """With the best intercept. `MAX_FINAL_LOSS_RATIO` applies to the loss with the model's own."""
 STANDARD_ERROR_COUNT = 3
+NEWEST_ROW_FRACTION = 0.1
 DISABLING_HINT = "Set training.divergence_check_fraction = 0 to keep such a model"
 
 
@@ -39,9 +45,13 @@ def check_all_rounds(
     if beats_constant(last_totals, offset) or beats_constant(holdout, offset):
         return
     totals = sum_scored_rows(rows)
-    if comparison := _compare_with_constant(totals, None, rows, "training rows of all rounds"):
-        if _is_undertrained(last_rows):
+    if _is_undertrained(last_rows):
+        # A small input has all rows in `last_rows`, so a drift looks like undertraining there.
+        newest_totals = sum_scored_rows(rows[int((1 - NEWEST_ROW_FRACTION) * len(rows)) :])
+        comparison = _compare_paired_losses(totals, offset, rows, "training rows")
+        if comparison and not beats_constant(newest_totals, solve_holdout_offset(newest_totals)):
             raise _create_undertraining_error(comparison)
+    elif comparison := _compare_training_loss(totals):
         raise ModelError(
             f"training diverged: {comparison}. If the rows are sorted by the label, remove "
             "data.shuffle = false. If only some of them have their labels, select those with "
@@ -53,7 +63,7 @@ def check_holdout_loss(
     rows: NDArray[Any], last_rows: Sequence[SampleLoss], holdout: LogitTotals, offset: float
 ) -> None:
     """Raise `ModelError` if the model is clearly worse than a constant on `holdout`."""
-    if comparison := _compare_with_constant(holdout, offset, rows, "holdout rows"):
+    if comparison := _compare_paired_losses(holdout, offset, rows, "holdout rows"):
         if _is_undertrained(last_rows):
             raise _create_undertraining_error(comparison)
         raise ModelError(
@@ -79,17 +89,36 @@ def _create_undertraining_error(comparison: str) -> ModelError:
     )
 
 
-def _compare_with_constant(
-    totals: LogitTotals, offset: float | None, rows: NDArray[Any], row_description: str
+def _compare_training_loss(totals: LogitTotals) -> str | None:
+    """Return None unless the loss exceeds a wide margin, since a drift outdates earlier rows."""
+    metrics = derive_metrics(totals.shift_logits(solve_holdout_offset(totals)))
+    if metrics.normalized_entropy is None or metrics.log_loss is None:
+        return None
+    counts = totals.counts[:, totals.counts.any(axis=0)]
+    _, weights = totals.list_bins()
+    negative_weight, positive_weight = (float(part.sum()) for part in totals.weights)
+    weight_sum = negative_weight + positive_weight
+    return describe_excess_loss(
+        LossSums(metrics.log_loss * weight_sum, weight_sum, positive_weight),
+        positive_weight / weight_sum,
+        MAX_FINAL_LOSS_RATIO,
+        float((weights / counts.clip(1)).max()),
+        f"the log loss on {counts.sum()} training rows of all rounds",
+    )
+
+
+def _compare_paired_losses(
+    totals: LogitTotals, offset: float, rows: NDArray[Any], row_description: str
 ) -> str | None:
-    """Return None unless the loss is clearly too high. An `offset` of None is the best one."""
+    """Return None unless the loss is clearly too high. `rows` are the sampled training rows."""
     centered = totals.shift_logits(solve_holdout_offset(totals))
     metrics = derive_metrics(centered)
     ratio = metrics.normalized_entropy
     if ratio is None or metrics.log_loss is None or ratio <= MAX_CENTERED_LOSS_RATIO:
         return None
-    own_metrics = metrics if offset is None else derive_metrics(totals.shift_logits(offset))
-    if (own_metrics.normalized_entropy or 0) <= MAX_FINAL_LOSS_RATIO:
+    if (
+        derive_metrics(totals.shift_logits(offset)).normalized_entropy or 0
+    ) <= MAX_FINAL_LOSS_RATIO:
         return None
     constant_loss = metrics.log_loss / ratio
     standard_error = _estimate_standard_error(centered, rows["weight"].astype(np.float64))

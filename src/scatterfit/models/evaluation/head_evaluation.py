@@ -26,6 +26,7 @@ from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.errors import InvalidInputError, ModelError
 from scatterfit.models.evaluation.constant_comparison import check_all_rounds, check_holdout_loss
 from scatterfit.models.evaluation.daily_levels import DailyLevels, ShardProbes, score_probes
+from scatterfit.models.evaluation.divergence import beats_constant
 from scatterfit.models.evaluation.final_divergence import check_final_model
 from scatterfit.models.evaluation.intercept import LogFacts, fit_intercept
 from scatterfit.models.evaluation.logit_sums import LogitTotals, select_head_sums, sum_totals
@@ -43,6 +44,7 @@ from scatterfit.models.evaluation.scored_rows import (
     score_samples,
     select_cell_times,
     sort_by_time,
+    sum_scored_rows,
 )
 from scatterfit.models.interface.composite import get_intercept_learner
 
@@ -134,21 +136,27 @@ class HeadEvaluator:
         scored_rows = join_rounds([shard.scored_rows for shard in shards], self._training)
         rows = np.frombuffer(scored_rows, SCORED_ROW)
         fit = levels = None
+        labeled_rows = rows
         if holdout and holdout.is_shiftable:
-            fit, levels = self._fit_intercept(shards, rows, holdout, profile)
+            fit, levels, labeled_rows = self._fit_intercept(shards, rows, holdout, profile)
         levels = levels or self._base_levels
         if fit is None and self._plan and self._plan.heads:
             holdout = sum_totals(sums)
             fit = create_inherited_fit(self._plan.heads[self._index].base_offset)
         offset = fit.offset if fit else 0.0
         losses = [shard.sample_loss for shard in shards if shard.sample_loss]
-        check_final_model(losses, self._history, self._training, offset)
+        # If the label starts late, the earlier rows say nothing about the model.
+        fits_late_label = len(labeled_rows) < len(rows) and beats_constant(
+            sum_scored_rows(labeled_rows), offset
+        )
+        check_final_model(losses, self._history, self._training, offset, fits_late_label)
         plan = self._plan if self._training.divergence_check_fraction else None
         # A binary module without an intercept has no scored rows, but its holdout has logits.
         has_logits = holdout or any(part.custom and part.custom.task == "binary" for part in losses)
         if has_logits and plan and plan.has_version_7_evaluation:
             totals = holdout or sum_totals(sums)
-            check_all_rounds(rows, losses, totals, offset)
+            if not fits_late_label:
+                check_all_rounds(rows, losses, totals, offset)
             if not plan.has_gate:
                 check_holdout_loss(rows, losses, totals, offset)
         if holdout:
@@ -174,7 +182,8 @@ class HeadEvaluator:
         rows: NDArray[Any],
         holdout: LogitTotals,
         profile: InputProfile,
-    ) -> tuple[InterceptFit | None, LevelHistory | None]:
+    ) -> tuple[InterceptFit | None, LevelHistory | None, NDArray[Any]]:
+        """The last result is `rows` without those that precede a label which starts late."""
         data, plan, training = self._data, self._plan, self._training
         assert plan is not None
         times = None
@@ -209,4 +218,4 @@ class HeadEvaluator:
         )
         if start and fit and fit.basis == "all rows":
             fit = replace(fit, basis="mature rows")
-        return fit, history
+        return fit, history, rows[start:]

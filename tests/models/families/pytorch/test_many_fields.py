@@ -44,6 +44,8 @@ class PooledModule(torch.nn.Module):
         rows = self.table(hashes % 2**15)
         if self.pooling == "normalized":
             return self.output(rows.sum(1))[:, 0]
+        if self.pooling == "products":
+            return (rows.sum(1).square() - rows.square().sum(1)).sum(1) / 2 + self.bias
         return 5 * torch.cosine_similarity(rows[:, ::2].mean(1), rows[:, 1::2].mean(1)) + self.bias
 
 
@@ -117,6 +119,15 @@ def test_module_without_an_overshoot_keeps_the_default_rate(model, field_count):
 
     # No rule for the default rate applies to this one, which equals it as a float32.
     assert compute_digest(None) == compute_digest(0.05 + 1e-12)
+
+
+def test_module_whose_progressive_loss_is_worse_than_a_constant_fails_or_is_usable(tmp_path):
+    try:
+        gain = measure_holdout_gain(tmp_path, create_pooled_model("products"), 56, row_count=20_000)
+    except ModelError as error:
+        assert "training.embedding_learning_rate" in str(error)
+    else:
+        assert gain > -0.015  # 5% of a constant's loss.
 
 
 def test_dcn_on_100_fields_is_not_worse_than_a_constant(tmp_path):
