@@ -297,14 +297,14 @@ class _Slice:
         self, step: Step, types: Mapping[str, InputType], arguments: Sequence[TypedArray]
     ) -> str:
         """Return the SQL of `step`, and record which strings of its result are times."""
-        names = zip(step.expression.column_names, step.derived_names, arguments, strict=True)
+        inputs = zip(step.expression.column_names, step.derived_names, arguments, strict=True)
         columns = tuple(
             ColumnTypes(
                 argument.type_name,
                 self._marked_types.get(derived, ()) if derived else mark_times(types[name]),
                 bool(derived),
             )
-            for name, derived, argument in names
+            for name, derived, argument in inputs
         )
         if not any(column.marked for column in columns):
             return step.expression.sql
