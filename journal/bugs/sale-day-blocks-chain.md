@@ -15,7 +15,6 @@ are still refused, because their logs equal those of a night that lost half of i
 A rise is not followed in the same way: a day that lost its clicks would then pass the gate.
 
 **Cost:** If weekends have almost twice the click rate of weekdays, a job that ends on a weekday now predicts the weekdays' level instead
-of the week's. That night has no forecast, which would multiply the level of all rows: with it, a catch-up was promoted with a calibration of 1.43 (measured once).
-That can still happen for one night if the holdout is a weekend with a high rate.
+of the week's. That night has no forecast, because the gate would judge it by the level of all rows.
 
 **Test:** `test_usual_level_follows_a_sale_that_dominates_the_rows` and `test_weekend_is_no_sale` in `tests/models/evaluation/test_plateau.py`.
