@@ -313,9 +313,9 @@ class _Slice:
         groups = set(converted.text_groups)
         if self._formatted_names and step.name in _list_text_outputs(self._features):
             groups.update(dict(converted.marked))
-        if names := [name for group, name in self._formatted_names.items() if group in groups]:
+        if sources := [name for group, name in self._formatted_names.items() if group in groups]:
             raise ColumnTypeError(
-                f"cannot convert column {names[0]!r}: it has the type "
+                f"cannot convert column {sources[0]!r}: it has the type "
                 "timestamp or date where training had strings, whose text this expression reads"
             )
         return converted.sql
