@@ -5,7 +5,6 @@ import os
 import re
 import shlex
 import shutil
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -13,6 +12,8 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+
+from scatterfit.emulator.ports import reserve_port
 
 TUTORIAL = Path(__file__).parents[2] / "docs" / "tutorial.md"
 # A failed command must not leave the server running.
@@ -33,17 +34,19 @@ def convert_to_script(page):
     return "\n".join(commands)
 
 
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+@pytest.fixture
+def port():
+    """The server starts a minute later, and another test must not get its port meanwhile."""
+    with reserve_port("127.0.0.1") as reserved_port:
+        yield reserved_port
 
 
 @pytest.mark.skipif(shutil.which("curl") is None, reason="the tutorial needs curl")
-def test_tutorial_leads_to_a_served_model(tmp_path):
+def test_tutorial_leads_to_a_served_model(tmp_path, port):
     # The first section installs the package, which the environment of the tests already has.
     page = TUTORIAL.read_text()
     script = convert_to_script(page[page.index("## 2.") :])
-    script = STOP_JOBS_AT_EXIT + re.sub(r"\b8000\b", str(find_free_port()), script)
+    script = STOP_JOBS_AT_EXIT + re.sub(r"\b8000\b", str(port), script)
     environment = dict(os.environ, no_proxy="127.0.0.1")
     environment["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     environment.pop("SCATTERFIT_PLATFORM", None)
