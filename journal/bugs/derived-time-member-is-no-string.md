@@ -33,6 +33,9 @@ reduces it to VARCHAR. Of the allowed functions, only the key of `json_object` a
 
 7b54e922 failed 64 of the jobs that 785eb06d got right. The two remaining refusals compare dates such as `2026-2-28` as text with a padded literal.
 
+A model that tested this fix found two regressions, which are fixed: a null marker such as `""` was its own key, so filters kept its rows, and
+`list_median` of pairs gave the lower middle time instead of the midpoint.
+
 **Cost:** Each compared time is parsed at each comparison, and the first batch binds a few queries for each operand. Neither was timed.
 An invalid time in a derived column stops the job at a function of times, as any failed cast does. A chain of an earlier release keeps comparing text
 where one of its features compares anything and names the member. `nullif`, `list_contains` and `list_distinct` compare the text, as at 785eb06d.

@@ -200,6 +200,7 @@ DERIVED = {"viewed": "item['at']", "latest": "list_max([x.at for x in views])"}
         ("greatest(viewed, logged, NULL) || viewed", LATE + EARLY),
         ("viewed::VARCHAR > latest AND viewed > left(logged, 13)", True),
         ("date_diff('minute', viewed, latest) || right(latest, 1)", "90Z"),
+        ("strftime(list_median([x.at for x in views]), '%H:%M')", "01:45"),
         ("epoch(logged - viewed) + hour(item['end'])", 5402),
     ],
 )
@@ -220,6 +221,21 @@ def test_each_operation_decides_whether_its_operand_is_a_time(expression, expect
 def test_later_string_may_have_another_notation_or_be_no_time(at, end, expected):
     config = inspect_records(RECORDS, {"feature": "item['at'] < item['end']"}, None)
     assert compute_rows([create_record(at, end)], config) == [(0, expected)]
+
+
+@pytest.mark.parametrize("marker", ["", "NULL", "NA"])
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "(item['at'] < logged) IS NULL AND (viewed > logged - INTERVAL 7 DAY) IS NULL",
+        "least(viewed, item['end']) = logged AND greatest(viewed, item['end']) = logged",
+        "list_min([x.at for x in views]) = logged AND latest = logged",
+    ],
+)
+def test_null_marker_is_no_time(expression, marker):
+    record = create_record(marker, LATE)
+    config = inspect_records([record, *RECORDS], DERIVED | {"feature": expression}, None)
+    assert compute_rows([record], config) == [(0, True)]
 
 
 def test_export_orders_the_times_of_files_and_dicts_alike():

@@ -45,6 +45,7 @@ _TIME_KEY = rf"""TRY(coalesce(
 )) || rtrim(regexp_extract(__text, '\.\d{{6}}(\d+)', 1), '0')"""
 """A string with the order of the time `__text`, or null if it is no time."""
 _NULL_TEXTS = ", ".join(f"'{marker.decode()}'" for marker in (b"", *NULL_MARKERS))
+_IS_NULL_TEXT = f"trim(__text) IN ({_NULL_TEXTS})"
 _SELECTING_FUNCTIONS = {"greatest": "list_max", "least": "list_min"}
 _COPYING_OPERATIONS = (
     *("CASE_EXPR", "OPERATOR_COALESCE", "OPERATOR_IS_NOT_NULL", "OPERATOR_IS_NULL", "OPERATOR_TRY"),
@@ -243,7 +244,12 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
         kind, *marked = (_list_members(other)[0][1] for other in (kind, *marked))
     else:
         return False
-    pair = f"if(__item IS NULL, NULL, row({_format_key('__item', kind, marked)}, __item))"
+    if name == "list_median" and str(kind) == "VARCHAR":  # It may lie between two elements.
+        template = f"list_transform(items, lambda __item: {_format_cast('__item', members[0])})"
+        replace_node(nodes[0], fill_template(template, items=nodes[0]))
+        return True
+    key = _format_key("__item", kind, marked)
+    pair = f"list_transform([{key}], lambda __key: if(__key IS NULL, NULL, row(__key, __item)))[1]"
     pairs = fill_template(f"list_transform(items, lambda __item: {pair})", items=nodes[0])
     replace_node(nodes[0], pairs)
     if name.endswith("sort"):
@@ -265,11 +271,12 @@ def _is_time(node: Node, operand: _Operand) -> bool:
 
 
 def _format_key(sql: str, kind: DuckDBPyType, marked: Sequence[DuckDBPyType]) -> str:
-    """Return the sort key of the value `sql`. A string that is no time is its own key."""
+    """Return the sort key of the value `sql`. Any other string than a time or a null marker is its
+    own key."""
     if all(str(other) == str(kind) for other in marked):
         return sql
     if str(kind) == "VARCHAR":
-        return _apply_to_text(f"coalesce({_TIME_KEY}, __text)", sql)
+        return _apply_to_text(f"if({_IS_NULL_TEXT}, NULL, coalesce({_TIME_KEY}, __text))", sql)
     if kind.id not in ("list", "struct", "tuple"):
         return sql
     children = zip(*([child for _, child in _list_members(t)] for t in (kind, *marked)))  # noqa: B905
@@ -289,10 +296,14 @@ def _convert_argument(node: Node, operand: _Operand) -> None:
     with which an invalid one makes only its row malformed."""
     if operand.has_input_times or str(operand.kind) != "VARCHAR" or not operand.marked:
         return
+    replace_node(node, fill_template(_format_cast("value", operand), value=node))
+
+
+def _format_cast(sql: str, operand: _Operand) -> str:
+    """Return the string `sql` as the time type of `operand`."""
     type_name = reduce(unify_types, (group.type_name for group in operand.marked))
     time = "__text" if type_name == "TIME" else f"coalesce({_INSTANT}, __text::TIMESTAMPTZ)"
-    cast = f"if(trim(__text) IN ({_NULL_TEXTS}), NULL, {time}::{type_name})"
-    replace_node(node, fill_template(_apply_to_text(cast, "value"), value=node))
+    return _apply_to_text(f"if({_IS_NULL_TEXT}, NULL, {time}::{type_name})", sql)
 
 
 def _apply_to_text(template: str, sql: str) -> str:
