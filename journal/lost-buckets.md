@@ -50,6 +50,18 @@ so after it is emptied a late worker wins a key whose mirror has other bytes. Ea
 consult two buckets, and `prune` and the sweep would have to delete in both without reviving an object. A store with one bucket
 has no fix at all. Until then, `resume` computes the versions again after the loss of any bucket but the first.
 
+A second prototype wrapped the store, and mirrored every key under `runs/`, `index/` and `active/` in the next bucket. A creation counted once both
+buckets had its bytes, a read preferred the mirror, a listing was the union, and a deletion removed both. The committed version was then readable after either
+bucket was emptied, which is the expected failure of `tests/nightly/test_lost_buckets.py`. It was rejected for these results:
+
+| Check | Result |
+| --- | --- |
+| 150 random fault histories with 2 or 3 buckets, none of which loses a bucket (simulated) | 3 fail instead of none: a worker is still billed at the end, `verify` reports a truncated slice, and one ends in a decoding error. Their causes were not traced. Requests rise by 44% |
+| The mirror's bucket is restored to an older state (measured on the store in memory) | An overwritten object, such as an open verdict, has its earlier value again. That is a wrong answer where there was none |
+| Either bucket is restored after a run was deleted (the same) | The run exists again |
+
+So a fix with several buckets is not impossible, but needs revisions for each overwritten object, records of deletions, and a repair of the mirror.
+
 ## Schedules
 
 Schedules are overwritten and removed, so the union of two buckets could revive a removed one. Their mirror therefore has

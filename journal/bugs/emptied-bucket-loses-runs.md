@@ -7,7 +7,7 @@ and all schedules are gone.
 
 **Cause:** Only the registry and its models have a mirror.
 
-**Status:** open for runs, whose mirror was not tried. One of schedules was rejected at first, because it could
+**Status:** open for runs. A store with one bucket has no fix, and [two prototypes](../lost-buckets.md#runs) for several buckets failed. A mirror of schedules was rejected at first, because it could
 restore a removed schedule, and [now has revisions](emptied-bucket-deletes-schedules.md).
 
 **Test:** `tests/nightly/test_lost_buckets.py::test_committed_version_of_a_run_is_readable_after_one_bucket_is_emptied`

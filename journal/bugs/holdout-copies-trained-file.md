@@ -15,6 +15,8 @@ A copy of a part of a file is found by the [sample](../chain-record.md#sampled-r
 `test_converted_copy_without_times_is_no_holdout` in `tests/nightly/test_late_rows.py`.
 
 Still open are a larger holdout, a copy of under about 3% of a day, a copy after a change of features or bins, and a copy of
-what a run without a registry, a base and a range has trained on. Counting in every job would close the last case at
-about 45 ns a row, and was not built. `test_converted_copy_of_the_first_run_of_a_manual_chain_is_no_holdout` in
+what a run without a registry, a base and a range has trained on. Counting in every job was tried, and closes the last case. The model's digest
+stays, and a `linear` job of 2 million rows and 12 fields took 3.8 to 4.3 s of CPU instead of 3.2 to 4.0 s (measured alternately, six warm runs each). It
+changes the work of every task, and was not yet checked with the fault tests and the planner's, so it is not applied.
+`test_converted_copy_of_the_first_run_of_a_manual_chain_is_no_holdout` in
 `tests/nightly/test_open_chain_bugs.py` is expected to fail.

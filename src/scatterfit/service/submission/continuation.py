@@ -239,6 +239,8 @@ class Continuation:
             if (match := self._matches.get(index)) is None:
                 files.append(file)
                 continue
+            if self._is_trained_without_instants(file, match):
+                continue
             head_times = tuple(
                 subtract_intervals(trained.get_times(index, i), repeated_times.get(index, ()))
                 for i in range(len(self._config.label_names))
@@ -254,6 +256,25 @@ class Continuation:
             raise NoUnseenRowsError("its chain has trained on all times that the job selects")
         self._selection = self._selection._replace(train=files)
         self._matches = select_matches(self._config, files, matches)
+
+    def _is_trained_without_instants(self, file: InputFile, match: FileMatch) -> bool:
+        """Return whether each head has trained on an unchanged file whose times are numbers.
+
+        A job with `warm_start_run` may ask for further epochs on such a file.
+        """
+        is_unchanged = match.share == 1 and not match.is_rewritten
+        if file.time_kind != "number" or not is_unchanged or self._job.warm_start_run:
+            return False
+        filters = (None, describe_row_filter(self._config))
+        file_times = get_file_times(self._config, file)
+        readings = (
+            self._chain.readings[index]
+            for part in match.rows
+            if part.is_certain and not subtract_intervals(file_times, part.intervals)
+            for index in part.reading_indices
+        )
+        label_indices = {r.label_index for r in readings if r.row_filter in filters}
+        return label_indices.issuperset(range(len(self._config.label_names)))
 
     def _check_holdout(self, base: RunSpec) -> None:
         config = self._config
