@@ -339,6 +339,35 @@ def test_renamed_key_is_refused_although_training_had_nulls(name, null_count):
         model.predict([first, *[renamed] * 50])
 
 
+@pytest.mark.parametrize("file_format", ["jsonl", "parquet"])
+@pytest.mark.parametrize("is_list", [False, True])
+def test_rarely_missing_member_is_required_only_beside_an_unknown_key(file_format, is_list):
+    def create_geo(has_city):
+        return {"country": rng.choice("ab"), "zip": 1} | ({"city": "c"} if has_city else {})
+
+    def create_row(geo):
+        return {"ad": 1, "geo": [geo] if is_list else geo}
+
+    rng = random.Random(0)
+    geos = [create_geo(index != 5) for index in range(2000)]
+    if is_list:
+        geos = [[create_geo(True), create_geo(rng.random() < 0.7)] for _ in geos]
+    records = [{"label": rng.randrange(2), "ad": rng.randrange(3), "geo": geo} for geo in geos]
+    write_records("train.jsonl", records)
+    pq.write_table(pa.Table.from_pylist(records), "train.parquet")
+    data = {"train": f"train.{file_format}", "numeric": []}
+    model = export_model("model", data | {"categorical": ["ad", "geo.country", "geo.city"]})
+    expected = model.predict([create_row({"country": "a", "city": None})])
+    assert expected != model.predict([create_row({"country": "a", "city": "c"})])
+    row = create_row({"country": "a"})
+    assert model.predict([row]) == expected
+    assert model.predict({"ad": [1], "geo": [row["geo"]]}) == expected
+    if file_format == "jsonl":  # Its unread keys are recorded.
+        assert model.predict([create_row({"country": "a", "zip": 1})]) == expected
+    with pytest.raises(InvalidInputError, match=r"'geo\.city'"):
+        model.predict([create_row({"country": "a", "town": "c"}), row])
+
+
 def test_all_rows_of_a_request_may_lack_a_sparse_key():
     rows = generate_rows(2000)
     model = export_model("model", {"train": rows.assign(site=rows.site[600:])})

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Collection, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -35,6 +35,8 @@ class MemberSelector:
     has_value: bool = False
     lacking_object: Mapping[Any, Any] | None = None
     """An object that has other keys, but not this one."""
+    sibling_keys: set[Any] = field(default_factory=set)
+    """The keys of all such objects."""
     scalar_parent: Any = None
     """A value that is neither missing nor an object. Unparsed JSON takes precedence."""
 
@@ -86,6 +88,7 @@ class MemberSelector:
                     return nested
         if member is ABSENT and value and not is_map:
             self.lacking_object = value
+            self.sibling_keys.update(value)
         return ABSENT
 
     def _convert_entries(self, items: Any, path: str) -> dict[Any, Any] | None:

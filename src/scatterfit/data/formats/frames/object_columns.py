@@ -9,6 +9,7 @@ from scatterfit.config.features import FeatureSpec
 from scatterfit.data.features.columns import (
     ends_with_map_key,
     get_features,
+    is_list_column,
     is_rarely_missing,
     is_sparse_column,
     list_parent_paths,
@@ -16,7 +17,7 @@ from scatterfit.data.features.columns import (
 from scatterfit.data.formats.frames.json_objects import find_replacing_keys, list_object_keys
 from scatterfit.data.formats.frames.members import MemberSelector, is_json_text
 from scatterfit.data.json_paths import check_renamed_key, split_sibling_keys
-from scatterfit.data.schema import fold_name, format_names, is_optional
+from scatterfit.data.schema import fold_name, format_names, is_optional, list_source_names
 from scatterfit.errors import InvalidInputError
 
 TABLE_NAME = "the table"
@@ -107,7 +108,7 @@ def select_members(
     if has_label and default is not None and selector.has_key:
         return select_members(values, name, path, config, None, has_label)
     may_lack_key = default is not None or is_optional(name, config)
-    is_required = not may_lack_key and _is_required(config, name, is_json)
+    is_required = not may_lack_key and _is_required(config, name, selector, known_keys)
     _check_parents(selector, name, is_required, accepts_scalars=is_json or may_lack_key)
     if path in known_keys and not may_lack_key:
         if not selector.has_value:
@@ -118,11 +119,27 @@ def select_members(
     return members
 
 
-def _is_required(config: DataConfig, name: str, is_json: bool) -> bool:
-    """The known keys of JSON reveal the new name of a column that has no profile."""
-    has_profile = any(profile.name == name for profile in get_features(config).profiles)
-    is_usual = is_rarely_missing(config, name) or not is_sparse_column(config, name)
-    return (has_profile or not is_json) and is_usual
+def _is_required(
+    config: DataConfig, name: str, selector: MemberSelector, known_keys: Collection[str]
+) -> bool:
+    """The known keys of JSON reveal the new name of a column that has no profile.
+
+    The profile of a list counts rows, so it cannot show that no element lacked the key.
+    """
+    features = get_features(config)
+    is_sparse = is_sparse_column(config, name)
+    if not any(profile.name == name for profile in features.profiles):
+        return not (selector.is_json or is_sparse)
+    if not (is_sparse or is_list_column(features, name)):
+        return True
+    if selector.has_key or not is_rarely_missing(config, name):
+        return False
+    root = fold_name(name.partition(".")[0])
+    paths = (fold_name(other).split(".") for other in list_source_names(config, has_label=True))
+    known_parts = {part for first, *rest in paths if first == root for part in rest}
+    known_parts.update(part for key in known_keys for part in fold_name(key).split("."))
+    parts = (part for key in selector.sibling_keys for part in fold_name(str(key)).split("."))
+    return selector.scalar_parent is not None or not known_parts.issuperset(parts)
 
 
 def _check_parents(
