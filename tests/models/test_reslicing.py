@@ -164,3 +164,17 @@ def test_the_planner_knows_the_bytes_of_a_stored_table(model_type, shard_count, 
     sizes = load_family(job.tables[0]).estimate_sizes(*job.tables)
     size = sum(len(state.parameters) + len(state.optimizer_state) for state in states)
     assert sizes.hash_bucket_count * sizes.version_size == pytest.approx(size, rel=0.1)
+
+
+def test_packing_holds_one_flag_for_each_row_at_a_time():
+    row_count = 16_000_000
+    job = create_job("linear", 1, row_count)
+    _, (state,), _ = train_rounds(job.model, job.grid, generate_batch(600), 1)
+    job.model.pack_state(0, state)  # Loads the kernels.
+    tracemalloc.start()
+    try:
+        job.model.pack_state(0, state)
+        _, peak_size = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_size < 1.8 * row_count

@@ -102,10 +102,9 @@ class SliceLayout:
         for part in self._split_rows(len(rows)):
             offsets = np.arange(part.start, part.stop, dtype=np.uint32)
             is_changed[part] = self.find_changed(rows, values, offsets)
-        return SliceState(
-            _pack_rows(values, is_changed, self.seed.to_bytes(SEED_SIZE, "little")),
-            _pack_rows(owner_state, owner_state.find_nonzero()),
-        )
+        parameters = _pack_rows(values, is_changed, self.seed.to_bytes(SEED_SIZE, "little"))
+        del is_changed  # A byte for each row is an eighth of a linear model's slice.
+        return SliceState(parameters, _pack_rows(owner_state, owner_state.find_nonzero()))
 
     def find_changed(
         self, rows: range, values: StoredMatrix, offsets: Indices
