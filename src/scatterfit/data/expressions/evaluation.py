@@ -297,14 +297,14 @@ class _Slice:
         self, step: Step, types: Mapping[str, InputType], arguments: Sequence[TypedArray]
     ) -> str:
         """Return the SQL of `step`, and record which strings of its result are times."""
-        names = zip(step.expression.column_names, step.derived_names, arguments, strict=True)
+        inputs = zip(step.expression.column_names, step.derived_names, arguments, strict=True)
         columns = tuple(
             ColumnTypes(
                 argument.type_name,
                 self._marked_types.get(derived, ()) if derived else mark_times(types[name]),
                 bool(derived),
             )
-            for name, derived, argument in names
+            for name, derived, argument in inputs
         )
         if not any(column.marked for column in columns):
             return step.expression.sql
@@ -313,9 +313,9 @@ class _Slice:
         groups = set(converted.text_groups)
         if self._formatted_names and step.name in _list_text_outputs(self._features):
             groups.update(dict(converted.marked))
-        if names := [name for group, name in self._formatted_names.items() if group in groups]:
+        if sources := [name for group, name in self._formatted_names.items() if group in groups]:
             raise ColumnTypeError(
-                f"cannot convert column {names[0]!r}: it has the type "
+                f"cannot convert column {sources[0]!r}: it has the type "
                 "timestamp or date where training had strings, whose text this expression reads"
             )
         return converted.sql
