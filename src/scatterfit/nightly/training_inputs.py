@@ -10,7 +10,7 @@ from statistics import median_low
 
 import msgspec
 
-from scatterfit.config.job import list_patterns
+from scatterfit.config.job import Job, list_patterns
 from scatterfit.config.nightly import RegistryConfig, get_instant
 from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.concurrency import gather
@@ -27,6 +27,7 @@ from scatterfit.nightly.hourly_rows import (
 )
 from scatterfit.nightly.input_checks import (
     TrainingInput,
+    compute_rate,
     describe_training_input,
     get_interval_seconds,
     list_presence_failures,
@@ -35,6 +36,7 @@ from scatterfit.nightly.input_checks import (
     scale_row_counts,
 )
 from scatterfit.nightly.registry import RECENT_MODEL_COUNT, Registry, RegistryEntry
+from scatterfit.nightly.usual_rates import COMPARED_MODEL_COUNT, find_usual_rate
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_model, read_model
 from scatterfit.protocol.outcome import read_evaluation
@@ -116,12 +118,19 @@ async def list_input_failures(
     failures = None
     if is_hourly := run.spec.job.hour is not None:
         failures = await _compare_with_earlier_days(config, run, own, registry, last_number)
+    if failures is None and (usual_count := await _estimate_from_traffic_ratios(run, own, entries)):
+        failures = list_hourly_row_failures(config, own.row_count, usual_count)
     if failures is None:
         failures = list_row_failures(config, own, promoted, is_hourly)
     for entry in reversed(entries):
         if incumbent := await _read_model_input(run, entry):
             failures += list_presence_failures(config, own, incumbent)
-            return failures + list_rate_failures(config, own, incumbent, open_names)
+            names = [n for n in open_names if list_rate_failures(config, own, incumbent, [n])]
+            if names:
+                models = await registry.list_recent_entries(last_number, COMPARED_MODEL_COUNT)
+                rates = {name: compute_rate(own.labels[name]) for name in names}
+                names = [n for n in names if not find_usual_rate(config, models, n, rates[n])]
+            return failures + list_rate_failures(config, own, incumbent, names)
     return failures
 
 
@@ -144,7 +153,7 @@ async def _compare_with_earlier_days(
             row_count = sum(c.row_count for hour, c in counts.hours.items() if hour >= first_hour)
             row_count += count_lagging_rows(hours, counts.hours, int(first_hour))
             return list_hourly_row_failures(config, row_count, usual_count)
-    entries = await _list_entries_of_hour(run, registry, last_number)
+    entries = await list_entries_of_hour(job, registry, last_number)
     # A run from scratch may have read other hours too, so the chain's counts take precedence.
     if counts and not bounds and not any(entry.warm_start_run for entry in entries):
         hours = (await read_chain(run)).counts.hours
@@ -167,19 +176,33 @@ def _estimate_from_own_hours(
     return estimate_usual_row_count(chain, (end - 1e6 * interval_seconds, end))
 
 
-async def _list_entries_of_hour(
-    run: Run, registry: Registry, last_number: int
+async def _estimate_from_traffic_ratios(
+    run: Run, own: TrainingInput, entries: Sequence[RegistryEntry]
+) -> float:
+    """Return the fewest rows that a model's rows and the logs' daily cycle predict, or else 0."""
+    ratios = run.spec.traffic_ratios
+    estimates = [
+        ratios[entry.number] * row_count
+        for entry in entries
+        if entry.number in ratios
+        for row_count in scale_row_counts(own, await _read_row_inputs(run, [entry]))
+    ]
+    return min(estimates, default=0.0)
+
+
+async def list_entries_of_hour(
+    job: Job, registry: Registry, last_number: int
 ) -> list[RegistryEntry]:
-    """Return the lineage's entries for the hour of `run` on the last days."""
-    assert run.spec.job.run_date is not None
-    instant = get_instant(run.spec.job.run_date)
+    """Return the lineage's entries for the hour of `job` on the last days."""
+    assert job.run_date is not None
+    instant = get_instant(job.run_date)
     entries = []
     async for entry in registry.iterate_lineage(last_number):
         if isinstance(entry, RegistryEntry):
             age = instant - get_instant(entry.run_date)
             if age > datetime.timedelta(COMPARED_DAY_COUNT):
                 break
-            if age.days > 0 and entry.hour == run.spec.job.hour:
+            if age.days > 0 and entry.hour == job.hour:
                 entries.append(entry)
     return entries
 

@@ -293,16 +293,29 @@ def test_pairs_are_arrays_where_training_had_arrays(expression, first_value):
     assert model.predict(records).tolist() == expected
 
 
-@pytest.mark.xfail(strict=True, reason="no record tells which member had arrays of arrays")
-def test_pairs_are_a_map_beside_a_member_with_arrays():
-    slots = [{"sizes": [[300, 250]], "tags": {"color": color}} for color in "abc" * 100]
-    records = [{"label": i % 3 % 2, "id": 1, "slot": slot} for i, slot in enumerate(slots)]
+@pytest.mark.parametrize(
+    "derived",
+    [
+        {"x": "slot->>'$.tags.color'"},
+        {"x": "concat(slot->'tags'->>'color', slot->>'/sizes/0/1')"},
+        {"x": "slots->>'$[0].tags.color'"},
+        {"x": "[item->>'/tags/color' for item in slots][1]"},
+        {"tags": "slot->'tags'", "x": "tags->>'color'"},
+        {"x": "json_keys(slot, 'tags')[1] || (slot->>'$.tags.*')[1]"},
+    ],
+)
+def test_pairs_are_a_map_beside_a_member_with_arrays(derived):
+    def create_record(tags, label=0):
+        slot = {"sizes": [(300, 250)], "tags": tags}
+        return {"label": label, "id": 1, "slot": slot, "slots": [slot]}
+
+    records = [create_record({"color": color}, int(color == "a")) for color in "abc" * 100]
     Path("logs.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
-    job = create_job("logs.jsonl", ["x"], derived={"x": "slot->>'$.tags.color'"})
-    scatterfit.train_reference(job, "model")
+    scatterfit.train_reference(create_job("logs.jsonl", ["x"], derived=derived), "model")
     model = scatterfit.load_model("model")
-    request = [{"id": 1, "slot": {"tags": [("color", "a")]}}]
-    assert model.predict(request).tolist() == model.predict(records[:1]).tolist()
+    request = [create_record([("color", color)]) for color in "ab"]
+    expected = model.predict("logs.jsonl")[:2].tolist()
+    assert model.predict(request).tolist() == expected != expected[::-1]
 
 
 @pytest.mark.parametrize("empty_value", [None, [], [None]])
@@ -375,3 +388,23 @@ def test_long_gaps_of_a_key_that_the_filter_does_not_need_are_accepted(gap_start
     Path("logs").write_text("".join(json.dumps(row) + "\n" for row in rows))
     job = create_job("logs", [], filter="kind = 'ad' AND NOT bot")
     assert len(read_hashed_rows(job)) == sum(row.get("bot") is False for row in rows)
+
+
+MANY_KEYS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no keys are recorded")
+
+
+@pytest.mark.parametrize("key_count", [3, pytest.param(300, marks=MANY_KEYS)])
+@pytest.mark.parametrize(
+    ("expression", "members"),
+    [("json_keys(slot, 'tags')", {"sizes": [[300, 250]]}), ("json_keys(slots[1], 'tags')", {})],
+)
+def test_pairs_are_a_map_for_a_function_that_reads_it_whole(expression, members, key_count):
+    def create_record(tags, label=0):
+        slot = members | {"tags": tags}
+        return {"label": label, "id": 1, "slot": slot, "slots": [slot]}
+
+    records = [create_record({f"k{i % key_count}": 1}, int(i % 3 == 0)) for i in range(300)]
+    Path("logs.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
+    scatterfit.train_reference(create_job("logs.jsonl", ["x"], derived={"x": expression}), "model")
+    model = scatterfit.load_model("model")
+    assert model.predict([create_record([("k0", 1)])]) == model.predict(records[:1])

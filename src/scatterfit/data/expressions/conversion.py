@@ -44,7 +44,7 @@ _GUARD_DIGIT_COUNT = 6
 _MAX_DECIMAL_PRECISION = 76
 _TIMESTAMP = pa.timestamp("us")
 _INSTANT = pa.timestamp("us", "UTC")
-_TIMESTAMP_REWRITES = (
+TIMESTAMP_REWRITES = (
     (r"^(\d{4})[/. ](\d\d?)[/. ]", r"\1-\2-"),
     (r" ?(?:UTC|Z)$", ""),
     (r" ([+-][\d:]+)$", r"\1"),
@@ -72,7 +72,11 @@ class InvalidValuesError(ColumnTypeError):
         indices = np.flatnonzero(self.is_invalid)
         starts = np.searchsorted(indices, offsets)
         strings = self._strings.take(indices[np.minimum(starts[:-1], len(indices) - 1)])
-        return InvalidValuesError(strings, np.diff(starts) > 0, self._expected)
+        return type(self)(strings, np.diff(starts) > 0, self._expected)
+
+
+class InvalidEncodingError(InvalidValuesError):
+    """Strings are not UTF-8, so no type can hold them."""
 
 
 def resolve_column_type(column_type: str) -> InputType:
@@ -110,7 +114,7 @@ def _decode_utf8(array: pa.Array) -> pa.Array:
     except pa.ArrowInvalid:
         values = array.fill_null(b"").to_pylist()
         is_invalid = np.array([value.decode(errors="ignore").encode() != value for value in values])
-        raise InvalidValuesError(array, is_invalid, "UTF-8; convert the file to UTF-8") from None
+        raise InvalidEncodingError(array, is_invalid, "UTF-8; convert the file to UTF-8") from None
 
 
 def decode_tokens(array: pa.Array) -> pa.Array:
@@ -163,6 +167,8 @@ class _Converter:
     def _convert_strings(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
         if target.id == "blob" or (target.id == "uuid" and "binary" in str(array.type)):
             return _decode_dictionary(array).cast(pa.large_binary())
+        if self._input_type.has_integers:
+            return pc.replace_substring_regex(decode_tokens(array), r"^(-?\d+)\.0*$", r"\1")
         if self._input_type.is_text:
             return decode_strings(
                 array, _NULL_MARKERS if self._is_version_2 else _TEXT_NULL_MARKERS
@@ -182,7 +188,8 @@ class _Converter:
         if array.type != pa.float64() and target.id != "float":
             # A frame that was narrowed to float32 still has the 0.1 of training.
             array = array.cast(pa.string()).cast(pa.float64())
-        return _set_null(array, pc.is_nan(array)) if self._input_type.is_text else array
+        has_markers = self._input_type.is_text or self._input_type.has_integers
+        return _set_null(array, pc.is_nan(array)) if has_markers else array
 
     def _convert_nested(self, array: pa.Array, target: DuckDBPyType) -> pa.Array:
         children: dict[str, Any] = dict(target.children)
@@ -375,7 +382,7 @@ def _parse_instants(array: pa.Array) -> pa.Array:
             return array.cast(arrow_type)
         except pa.ArrowInvalid:
             continue
-    for pattern, replacement in _TIMESTAMP_REWRITES:
+    for pattern, replacement in TIMESTAMP_REWRITES:
         array = pc.replace_substring_regex(array, pattern, replacement)
     sql = r"if(regexp_matches(c0, '^\d{4}-\d\d?-\d'), TRY_CAST(c0 AS TIMESTAMPTZ), NULL)"
     instants = run_query(sql, [TypedArray(array)], len(array)).array

@@ -26,6 +26,7 @@ from scatterfit.models.evaluation.cells import (
 from scatterfit.models.evaluation.later_level import (
     HoldoutLevel,
     count_mature_cells,
+    estimate_fall_after_peak,
     estimate_lasting_change,
     estimate_weekly_change,
     estimate_weekly_trend,
@@ -138,6 +139,9 @@ def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -
         return level
     if not facts.are_labels_complete and (count := count_mature_cells(cells)) < CELL_COUNT:
         return _Level("mature rows", cell_count=count)
+    fall = estimate_fall_after_peak(cells, facts.times, holdout)
+    if fall and facts.has_version_7_evaluation:
+        return _Level("holdout", fall)
     if facts.forecast_ratio is not None:
         return _Level("earlier weeks", facts.forecast_ratio - 1)
     is_fall_real = facts.are_labels_complete and not may_be_cycle

@@ -51,6 +51,7 @@ from scatterfit.data.formats.frames.short_forms import (
     consume_iterators,
     count_rows,
 )
+from scatterfit.data.formats.frames.wide_integers import narrow_wide_integers
 from scatterfit.data.schema import (
     ColumnFinder,
     get_serving_values,
@@ -156,12 +157,16 @@ def _convert_member(
     if features.column_types.get(name, "").endswith("[][]"):  # Its pairs are lists, and no map.
         values = [list(map(list, v)) if is_pair_list(v) else v for v in values]
     if name in features.column_types and is_json_column(features, name):
+        from scatterfit.config.sql.json_parents import list_parent_keys  # Loads DuckDB.
+
         is_list = features.column_types[name].endswith("]")
+        keys = list_parent_keys(list_job_steps(config, has_label), name)
+        keys.update(k for path in features.json_keys.get(name, ()) for k in path.split(".")[:-1])
         paths = select_paths(features.object_paths, name)
         may_be_array = NESTED_ARRAY_PATH in paths or JSON_OBJECT_PATH not in paths
         fields = get_object_fields(features, name)
         values = values if is_list else map(convert_map_entries, values)
-        values = [format_objects(convert_pair_lists(v, fields, may_be_array)) for v in values]
+        values = [format_objects(convert_pair_lists(v, fields, may_be_array, keys)) for v in values]
     return convert_named_column(values, name, config)
 
 
@@ -196,6 +201,9 @@ def is_data_frame(frame: Any, library: str) -> bool:
 
 
 def _convert_polars_frame(frame: Any, paths: Sequence[str]) -> pa.Table:
+    for column in frame.get_columns():
+        if (narrow := narrow_wide_integers(column)) is not column:
+            frame = frame.with_columns(narrow)
     # Unlike the stream, this has no dictionaries of string views, which Parquet cannot write.
     table = frame.to_arrow()
     for index, column in enumerate(frame.get_columns()):
@@ -209,7 +217,7 @@ def _convert_column(values: Any, paths: list[str], fields: ObjectFields | None =
     library = type(values).__module__.partition(".")[0]
     if library == "polars":
         is_object = values.dtype == sys.modules["polars"].Object  # Polars exports their addresses.
-        values = values.to_list() if is_object else values.to_arrow()
+        values = values.to_list() if is_object else narrow_wide_integers(values).to_arrow()
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
     categories = getattr(getattr(values, "dtype", None), "categories", None)
