@@ -1,6 +1,6 @@
 # A very quiet interval of an hourly job is refused every day
 
-**Status:** fixed for dated paths. Open if only a filter with `{date}` selects the interval, where `registry promote` of one run ends it.
+**Status:** fixed for dated paths. Open for a job with `data.filter`, where `registry promote` of one run ends it.
 
 **Found by:** a model that read the gate's baseline of hourly runs.
 
@@ -24,7 +24,8 @@ Entries and logs decide, so retention changes nothing.
 Without earlier logs, a quiet interval equals one that has lost four fifths of its rows, and is refused on its first day. A loss at one hour
 on most of the listed days, with healthy intervals between, equals a quiet interval and passes.
 
-**Still open:** A filter's dates select no files, so no listing shows the size of its interval. `data.train_range` avoids that.
+**Still open:** A filter's dates select no files, so no listing shows the size of its interval. `data.train_range` avoids that. With any other filter,
+the bytes include dropped rows: a model that tested the fix found that a daily crawler then got a complete interval refused, so such a job has no ratios.
 
 **Test:** The tests of a quiet interval, of earlier logs and of a lasting loss in `tests/nightly/test_input_shapes.py`.
 `test_quiet_interval_of_a_dated_filter_passes_on_its_second_day` is expected to fail.

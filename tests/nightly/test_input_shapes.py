@@ -190,6 +190,21 @@ def test_earlier_logs_are_the_baseline_of_a_first_day(first_hour, earlier_format
             )
 
 
+def test_rows_that_the_filter_drops_do_not_raise_the_baseline():
+    """The busy intervals have the same selected rows as the quiet one."""
+    platform = IdlePlatform()
+    job = create_cycle_job()
+    job["data"]["filter"] = "user >= 0"
+    for start_hour in range(0, 60, 6):
+        write_cycle_interval(start_hour)
+        path = Path("logs", get_hour(start_hour).strftime(LAYOUT), "part")
+        rows = pd.read_parquet(path)
+        rows.loc[rows.index % (len(rows) // 4000) > 0, "user"] *= -1
+        rows.to_parquet(path)
+        if start_hour >= 48:
+            assert asyncio.run(list_failures(platform, job, get_hour(start_hour + 6))) == ()
+
+
 def test_lasting_loss_after_the_first_run_does_not_become_the_baseline():
     platform = IdlePlatform()
     for start_hour in range(6, 60, 6):

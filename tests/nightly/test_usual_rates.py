@@ -57,6 +57,8 @@ async def list_last_failures(factors, has_closed_holdout):
         pytest.param([*SALE, 0.5], True, id="lost clicks after a sale"),
         pytest.param([1, 1, 1, 0.5], True, id="lost clicks"),
         pytest.param([*WEEKS, 0.5], True, id="lost clicks at the level of weekends"),
+        pytest.param([0.6, 0.6, 1, 0.5], True, id="lost clicks after a first weekend"),
+        pytest.param([0.6, 0.6, *WEEKS[:8], 0.5], True, id="lost clicks after two weekends"),
         pytest.param([1, 1.5, 2, 2, 2, 2, 1], True, id="lost clicks after a lasting rise"),
     ],
 )

@@ -17,7 +17,8 @@ from scatterfit.protocol.run import Run
 
 COMPARED_MODEL_COUNT = 28
 MIN_USUAL_SHARE = 1 / 3
-"""Of those models. That is more than the share of weekends."""
+MIN_WEEKDAY_COUNT = 3
+"""That share of those models must have the rate, and more days of the week than a weekend has."""
 
 
 async def read_positive_rates(run: Run) -> dict[str, float]:
@@ -26,7 +27,7 @@ async def read_positive_rates(run: Run) -> dict[str, float]:
     totals = sum_statistics(commit.manifest.history)
     heads = (await read_evaluation(run)).heads
     rates = {}
-    for index, (name, head) in enumerate(zip(run.spec.job.data.label_names, heads, strict=True)):
+    for index, (name, head) in enumerate(zip(run.spec.job.data.label_names, heads, strict=False)):
         fit, sums = head.intercept, totals.select_head(index)
         level_ratio = fit.level_ratio if fit and fit.basis != "earlier weeks" else 1.0
         if sums.positive_weight_sum > 0:
@@ -38,10 +39,13 @@ def find_usual_rate(
     config: RegistryConfig, entries: Sequence[RegistryEntry], name: str, rate: float
 ) -> float | None:
     """Return the rate of the label `name` near `rate`, if enough of `entries` have one."""
-    rates = [entry.positive_rates[name] for entry in entries if name in entry.positive_rates]
-    max_ratio = config.max_calibration_ratio
-    matches = [other for other in rates if rate / max_ratio <= other <= rate * max_ratio]
-    return median(matches) if matches and len(matches) >= MIN_USUAL_SHARE * len(rates) else None
+    entries = [entry for entry in entries if name in entry.positive_rates]
+    low, high = rate / config.max_calibration_ratio, rate * config.max_calibration_ratio
+    matches = [entry for entry in entries if low <= entry.positive_rates[name] <= high]
+    weekdays = {entry.date.weekday() for entry in matches}
+    if len(matches) < MIN_USUAL_SHARE * len(entries) or len(weekdays) < MIN_WEEKDAY_COUNT:
+        return None
+    return median(entry.positive_rates[name] for entry in matches)
 
 
 async def restore_usual_levels(

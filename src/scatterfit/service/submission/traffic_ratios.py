@@ -29,6 +29,8 @@ async def measure_traffic_ratios(
     has_dated_paths = set(paths) <= data.path_templates.keys()
     if job.run_date is None or job.hour is None or data.train_range or not has_dated_paths:
         return {}
+    if data.filter:  # The bytes include the rows that it drops.
+        return {}
     registry = Registry(connection.client, connection.buckets, job.name)
     if await list_entries_of_hour(job, registry, last_number):
         return {}
