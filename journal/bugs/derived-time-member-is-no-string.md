@@ -18,7 +18,7 @@ The greatest or least of several times also stays a string if its result is read
 That left three regressions: an ordered derived member refused `contains`, `>= '2026-03'` and `<> ''`, and `array_to_string` saw another notation.
 One type for a member cannot serve two uses, so the final fix decides for each use. A member keeps its text, and `InputType.time_strings` records that
 its sampled values are times. `convert_times` replaces the operands of a comparison by sort keys if all of them are times, and sorts pairs of key and text
-for `greatest` and the functions of lists. A string that is no time is its own key, so no row is refused. A function of times casts a derived string.
+for `greatest` and the functions of lists. A string that is no time is its own key, unless it has another notation (see below). A function of times casts a derived string.
 
 To find the operands, the engine binds the expression with the type JSON for those members. A type from `CREATE TYPE` was tried first, but DuckDB 2.0
 reduces it to VARCHAR. Of the allowed functions, only the key of `json_object` accepted VARCHAR and not JSON in ten forms of arguments.
@@ -35,6 +35,10 @@ reduces it to VARCHAR. Of the allowed functions, only the key of `json_object` a
 
 A model that tested this fix found two regressions, which are fixed: a null marker such as `""` was its own key, so filters kept its rows, and
 `list_median` of pairs gave the lower middle time instead of the midpoint.
+
+The same model found that an epoch number in such a member was compared as text, which 7b54e922 had refused. In all releases, so was an operand
+such as `'20260302'` or a column of epoch numbers. Both now fail in the query, and a member whose sample mixes the notations counts as times.
+The failure stops the job or the request. Unlike an invalid time of a top-level column, it does not count as a malformed row.
 
 **Cost:** Each compared time is parsed at each comparison, and the first batch binds a few queries for each operand. Neither was timed.
 An invalid time in a derived column stops the job at a function of times, as any failed cast does. A chain of an earlier release keeps comparing text

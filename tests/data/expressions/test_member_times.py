@@ -18,6 +18,7 @@ from msgspec.structs import replace
 import scatterfit
 from scatterfit.data.expressions.evaluation import Evaluator
 from scatterfit.data.schema import list_job_steps
+from scatterfit.errors import InvalidInputError
 from scatterfit.service.submission.inputs import inspect_inputs
 from tests.data.expressions.test_format_independence import create_job
 
@@ -221,6 +222,35 @@ def test_each_operation_decides_whether_its_operand_is_a_time(expression, expect
 def test_later_string_may_have_another_notation_or_be_no_time(at, end, expected):
     config = inspect_records(RECORDS, {"feature": "item['at'] < item['end']"}, None)
     assert compute_rows([create_record(at, end)], config) == [(0, expected)]
+
+
+@pytest.mark.parametrize("at", [1772330400, 1772330400000, "1772330400", "03/01/2026", 915148800.5])
+def test_member_in_another_notation_is_refused(at):
+    derived = {"feature": "item['at'] < logged"}
+    record = create_record(at, LATE) | {"views": []}
+    with pytest.raises(InvalidInputError, match=str(at)):
+        compute_rows([record], inspect_records(RECORDS, derived, None))
+    with pytest.raises(InvalidInputError, match="feature"):
+        inspect_records([record, *RECORDS], derived, None)
+    config = inspect_records(RECORDS, {"feature": "TRY(item['at'] < logged)"}, None)
+    assert compute_rows([record], config) == [(0, None)]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "item['at'] >= '20260301'",
+        "viewed = '03/01/2026'",
+        "len([x for x in views if x.at BETWEEN '2026' AND '1772330400']) > 0",
+        "item['at'] < logged",
+        "greatest(latest, logged) IS NOT NULL",
+    ],
+)
+@pytest.mark.parametrize("logged", [1772330400, "1772330400"])
+def test_operand_in_another_notation_is_refused(condition, logged):
+    records = [record | {"logged": logged} for record in RECORDS]
+    with pytest.raises(InvalidInputError, match=r"data\.filter"):
+        inspect_records(records, DERIVED | {"feature": "id"}, f"{condition} OR id < 2")
 
 
 @pytest.mark.parametrize("marker", ["", "NULL", "NA"])

@@ -30,6 +30,8 @@ _ANY_DATE = (
     r"|[12]\d{9}(\d{3})*(\.\d*)?$"  # Since the Unix epoch.
     rf"|([a-z]+,? )?(\d\d?[-/. ]*{_MONTH_NAME}|{_MONTH_NAME})[-/., ]+\d)"  # Tue, 17 Mar 2026
 )
+OTHER_NOTATION = rf"(?i){_ANY_DATE}|^ *-?[1-9]\d{{4,}}(\.\d*)?$"
+"""Unless it starts with a year and a hyphen, such a time has no text order with ISO 8601."""
 _UNPADDED_DATE = r"^\d{4}/(\d/\d\d?|\d\d/\d)( |$)"
 _OFFSET_TIME = re.compile(rf"{_ISO_DATE}[T ][\d:.]+ ?[+-][0:]*[1-9][\d:]*")
 

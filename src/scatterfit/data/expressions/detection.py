@@ -17,6 +17,7 @@ from scatterfit.config.sql.members import MemberRead
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map
+from scatterfit.data.expressions.comparisons import OTHER_NOTATION
 from scatterfit.data.expressions.conversion import (
     NUMBER_PATTERN,
     InvalidValuesError,
@@ -135,7 +136,10 @@ def parse_objects(arrays: Sequence[pa.Array]) -> list[Any] | None:
 
 
 def detect_time_strings(objects: list[Any]) -> tuple[TimeString, ...]:
-    """Return the members of `objects` whose strings would give a column a time type."""
+    """Return the members of `objects` whose strings would give a column a time type.
+
+    Times in another notation are ignored, so that comparing them fails as in a later row.
+    """
     members: dict[tuple[str, ...], set[str]] = defaultdict(set)
     pending: list[tuple[tuple[str, ...], Any]] = [((), objects)]
     while pending:
@@ -146,8 +150,13 @@ def detect_time_strings(objects: list[Any]) -> tuple[TimeString, ...]:
             pending += [(path, item) for item in value]
         elif isinstance(value, str) and path:
             members[path].add(value)
+
+    def detect_time_type(texts: set[str]) -> str:
+        kept = [t for t in texts if _TIME_START.match(t) or not re.match(OTHER_NOTATION, t)]
+        return _detect_text_type(pa.array(kept, pa.string()), is_quoted=True)
+
     times = (
-        TimeString(path, _detect_text_type(pa.array(texts, pa.string()), is_quoted=True))
+        TimeString(path, detect_time_type(texts))
         for path, texts in sorted(members.items())
         if any(map(_TIME_START.match, texts))
     )

@@ -27,6 +27,7 @@ from scatterfit.config.sql.trees import (
 )
 from scatterfit.data.arrow.columns import replace_view_types, replace_views
 from scatterfit.data.arrow.lists import is_list_type
+from scatterfit.data.expressions.comparisons import OTHER_NOTATION
 from scatterfit.data.expressions.conversion import TIMESTAMP_REWRITES
 from scatterfit.data.expressions.empty_columns import bind_type
 from scatterfit.data.expressions.queries import parse_type, run_query, unify_types
@@ -46,6 +47,11 @@ _TIME_KEY = rf"""TRY(coalesce(
 """A string with the order of the time `__text`, or null if it is no time."""
 _NULL_TEXTS = ", ".join(f"'{marker.decode()}'" for marker in (b"", *NULL_MARKERS))
 _IS_NULL_TEXT = f"trim(__text) IN ({_NULL_TEXTS})"
+_HAS_OTHER_NOTATION = (
+    rf"regexp_matches(__text, '{OTHER_NOTATION}') AND NOT regexp_matches(__text, '^ *\d{{4}}-')"
+)
+_CHECKED_TEXT = f"if({_HAS_OTHER_NOTATION}, strptime(__text, '%Y-%m-%dT%H:%M:%S')::VARCHAR, __text)"
+"""Fails for a time in another notation, such as epoch seconds. `TRY` cannot contain `error`."""
 _SELECTING_FUNCTIONS = {"greatest": "list_max", "least": "list_min"}
 _COPYING_OPERATIONS = (
     *("CASE_EXPR", "OPERATOR_COALESCE", "OPERATOR_IS_NOT_NULL", "OPERATOR_IS_NULL", "OPERATOR_TRY"),
@@ -224,7 +230,11 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     whether `node` has changed.
     """
     members = [o for o in operands if any(group.is_member for group in o.marked)]
-    if not members or not all(map(_is_time, nodes, operands)):
+    if not members:
+        return False
+    if not all(map(_is_time, nodes, operands)):
+        for other, operand in zip(nodes, operands, strict=True):
+            _insert_notation_check(other, operand)
         return False
     kind, marked = members[0].kind, list(members[0].marked.values())
     assert kind is not None
@@ -259,6 +269,17 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     return True
 
 
+def _insert_notation_check(node: Node, operand: _Operand) -> None:
+    """Make the string `node`, which is compared with a member's text, fail in another notation."""
+    if operand.marked or str(operand.kind) != "VARCHAR":
+        return
+    if node["class"] == "CONSTANT":
+        sql = _apply_to_text(_HAS_OTHER_NOTATION, format_tree(node))
+        if not run_query(sql, [], 1).array.true_count:
+            return
+    replace_node(node, fill_template(_apply_to_text(_CHECKED_TEXT, "value"), value=node))
+
+
 def _is_time(node: Node, operand: _Operand) -> bool:
     """A literal such as `2026-03` is no time, and neither is a string that a function computes."""
     if node.get("literal", {}).get("kind") == "STRING":
@@ -276,7 +297,8 @@ def _format_key(sql: str, kind: DuckDBPyType, marked: Sequence[DuckDBPyType]) ->
     if all(str(other) == str(kind) for other in marked):
         return sql
     if str(kind) == "VARCHAR":
-        return _apply_to_text(f"if({_IS_NULL_TEXT}, NULL, coalesce({_TIME_KEY}, __text))", sql)
+        key = f"coalesce({_TIME_KEY}, {_CHECKED_TEXT})"
+        return _apply_to_text(f"if({_IS_NULL_TEXT}, NULL, {key})", sql)
     if kind.id not in ("list", "struct", "tuple"):
         return sql
     children = zip(*([child for _, child in _list_members(t)] for t in (kind, *marked)))  # noqa: B905
