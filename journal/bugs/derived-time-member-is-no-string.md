@@ -40,8 +40,15 @@ The same model found that an epoch number in such a member was compared as text,
 such as `'20260302'` or a column of epoch numbers. Both now fail in the query, and a member whose sample mixes the notations counts as times.
 The failure stops the job or the request. Unlike an invalid time of a top-level column, it does not count as a malformed row.
 
-**Cost:** Each compared time is parsed at each comparison, and the first batch binds a few queries for each operand. Neither was timed.
+Three wrong refusals are fixed too. A derived time beside a timestamp in `coalesce`, `if` or `least` is cast if the result is read as a time.
+`list_reduce` no longer counts as reading the text, and `list_position` and `list_contains` compare instants like `IN`, so both accept typed rows.
+The check for two orders takes `list_grade_up` as `list_sort`, since the grade of failed casts is not null.
+
+**Cost:** Each compared time is parsed at each comparison, also the loop invariants of a lambda. On 15,000 rows with 30 times each, compared with 785eb06d
+(measured by a model that tested the fix): `len([v for v in views if v.ts < time])` takes 2 to 2.6 times the CPU time in training and prediction, and
+`[v.sku for v in views if v.ts = list_max([w.ts for w in views])]` 7 to 10 times (60 s instead of 8 s). A derived column for the `list_max` is evaluated
+once for each row, and a cast to `VARCHAR` compares the text. The first batch also binds a few queries for each operand.
 An invalid time in a derived column stops the job at a function of times, as any failed cast does. A chain of an earlier release keeps comparing text
-where one of its features compares anything and names the member. `nullif`, `list_contains` and `list_distinct` compare the text, as at 785eb06d.
+where one of its features compares anything and names the member. `nullif` and `list_distinct` compare the text, as at 785eb06d.
 
 **Test:** `tests/data/expressions/test_member_times.py` has the generator, with ten of its seeds.

@@ -202,6 +202,13 @@ DERIVED = {"viewed": "item['at']", "latest": "list_max([x.at for x in views])"}
         ("viewed::VARCHAR > latest AND viewed > left(logged, 13)", True),
         ("date_diff('minute', viewed, latest) || right(latest, 1)", "90Z"),
         ("strftime(list_median([x.at for x in views]), '%H:%M')", "01:45"),
+        ("date_diff('minute', coalesce(viewed, logged), logged)", 90),
+        ("date_diff('minute', greatest(viewed, item['end']), logged)", 0),
+        ("date_diff('minute', if(id = 0, least(viewed, logged), latest), logged)", 90),
+        ("coalesce(viewed, logged) < logged - INTERVAL 1 HOUR", True),
+        ("coalesce(viewed, logged)", EARLY),
+        ("list_position([x.at for x in views], '2026-03-01 02:30:00')", 2),
+        ("list_contains([x.at for x in views], '2026-03')", False),
         ("epoch(logged - viewed) + hour(item['end'])", 5402),
     ],
 )
@@ -268,6 +275,16 @@ def test_null_marker_is_no_time(expression, marker):
     assert compute_rows([record], config) == [(0, True)]
 
 
+def test_grade_of_times_is_not_checked_as_numbers():
+    views = [{"at": LATE, "id": 1}, {"at": "2026-03-01T01:00:00Z", "id": 2}]
+    records = [record | {"views": views} for record in RECORDS]
+    derived = {"feature": "views[list_grade_up([x.at for x in views])[-1]].id"}
+    assert compute_rows(records[:1], inspect_records(records, derived, None)) == [(0, 1)]
+    records = [record | {"views": [{"at": "9"}, {"at": "10"}]} for record in RECORDS]
+    with pytest.raises(InvalidInputError, match="one result as numbers"):
+        inspect_records(records, {"feature": "list_grade_up([x.at for x in views])[1]"}, None)
+
+
 def test_export_orders_the_times_of_files_and_dicts_alike():
     records = [create_record(*[EARLY, LATE][:: 1 - i % 2 * 2], i) for i in range(ROW_COUNT)]
     derived = DERIVED | {"feature": "viewed < latest"}
@@ -300,7 +317,11 @@ def test_warm_start_from_an_earlier_release_changes_no_feature(feature, value, r
 @pytest.mark.parametrize(("zone", "list_type"), [("UTC", pa.list_), ("Asia/Tokyo", pa.list_view)])
 def test_model_of_strings_compares_the_timestamps_of_a_table(zone, list_type):
     records = [create_record(*[EARLY, LATE][:: 1 - i % 2 * 2], i) for i in range(ROW_COUNT)]
-    derived = DERIVED | {"feature": "viewed < logged AND hour(latest) = 2"}
+    derived = DERIVED | {
+        "times": "[x.at for x in views]",
+        "first": "list_position(times, list_reduce(times, lambda a, b: least(a, b)))",
+        "feature": "(viewed < logged AND hour(latest) = 2)::INTEGER + 2 * first",
+    }
     inspect_records(records, derived, None)
     scatterfit.train_reference(create_job("rows.jsonl", ["feature"], derived=derived), "model")
     model = scatterfit.load_model("model")

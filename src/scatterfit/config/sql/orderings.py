@@ -24,6 +24,8 @@ _ORDERING_LIST_FUNCTIONS = (
     *("grade_up", "list_grade_up", "list_max", "list_median", "list_min", "list_reverse_sort"),
     "list_sort",
 )
+SEARCHING_FUNCTIONS = ("list_contains", "list_has", "list_indexof", "list_position")
+"""They test the elements of a list for equality with a value."""
 _MERGING_OPERATIONS = (
     *("ARRAY_CONSTRUCTOR", "OPERATOR_COALESCE", "greatest", "least", "list_append"),
     *("list_cat", "list_concat", "list_prepend", "list_value"),
@@ -59,6 +61,11 @@ def list_orderings(sql: str) -> list[Ordering]:
     for node, scope in iterate_scoped_nodes(parse_tree(sql)):
         if indices := _merge_sources(_list_ordered_operands(node), scope):
             template = deepcopy(node)
+            if get_operation(node).endswith("grade_up"):  # Its result hides which casts are null.
+                template |= {
+                    "function_name": "list_sort",
+                    "qualified_name": {"path": ["list_sort"]},
+                }
             operands = []
             for index, operand in enumerate(_list_ordered_operands(template)):
                 text = format_tree(operand)
@@ -76,7 +83,9 @@ def find_source_columns(sql: str) -> frozenset[int] | None:
 
 def list_compared_operands(node: Node) -> list[Node]:
     """Return the operands that `node` orders or tests for equality."""
-    is_comparison = node["type"].startswith("COMPARE_")
+    is_comparison = (
+        node["type"].startswith("COMPARE_") or get_operation(node) in SEARCHING_FUNCTIONS
+    )
     return list_children(node) if is_comparison else _list_ordered_operands(node)
 
 

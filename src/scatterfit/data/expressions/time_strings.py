@@ -15,7 +15,11 @@ from duckdb.sqltypes import DuckDBPyType
 
 from scatterfit.config.features import InputType
 from scatterfit.config.sql.allowlist import CALENDAR_FUNCTIONS, TIME_FUNCTIONS
-from scatterfit.config.sql.orderings import get_operation, list_compared_operands
+from scatterfit.config.sql.orderings import (
+    SEARCHING_FUNCTIONS,
+    get_operation,
+    list_compared_operands,
+)
 from scatterfit.config.sql.scopes import Scope, format_in_scope, iterate_scoped_nodes
 from scatterfit.config.sql.trees import (
     Node,
@@ -53,6 +57,7 @@ _HAS_OTHER_NOTATION = (
 _CHECKED_TEXT = f"if({_HAS_OTHER_NOTATION}, strptime(__text, '%Y-%m-%dT%H:%M:%S')::VARCHAR, __text)"
 """Fails for a time in another notation, such as epoch seconds. `TRY` cannot contain `error`."""
 _SELECTING_FUNCTIONS = {"greatest": "list_max", "least": "list_min"}
+_BRANCHING_OPERATIONS = ("CASE_EXPR", "OPERATOR_COALESCE", "if", *_SELECTING_FUNCTIONS)
 _COPYING_OPERATIONS = (
     *("CASE_EXPR", "OPERATOR_COALESCE", "OPERATOR_IS_NOT_NULL", "OPERATOR_IS_NULL", "OPERATOR_TRY"),
     *("ARRAY_CONSTRUCTOR", "if", "list_value", "row", "struct_pack"),
@@ -62,6 +67,7 @@ _CONTAINER_OPERATIONS = (
     *("ARRAY_EXTRACT", "ARRAY_SLICE", "STRUCT_EXTRACT", "len", "length", "list_apply"),
     *("list_extract", "list_filter", "list_first", "list_last", "list_length", "list_reverse"),
     *("list_transform", "struct_extract"),
+    *("apply", "filter", "list_reduce", "reduce"),
 )
 """Likewise for the elements and members of their operands."""
 
@@ -170,8 +176,14 @@ def convert_times(
     root = parse_tree(sql)
     binder = _Binder(columns)
     text_groups: set[TimeGroup] = set()
+    time_node_ids = set(map(id, _iterate_time_branchings(root, binder)))
     for node, scope in iterate_scoped_nodes(root):
         name = get_operation(node)
+        if id(node) in time_node_ids:
+            branches = [(child, binder.bind_node(child, scope)) for child in list_children(node)]
+            if any(_has_time_type(operand) for _, operand in branches):
+                for child, operand in branches:
+                    _convert_argument(child, operand)
         if nodes := list_compared_operands(node):
             operands = [binder.bind_node(other, scope) for other in nodes]
             is_converted = _convert_comparison(node, nodes, operands)
@@ -223,6 +235,28 @@ class _Binder:
         return _Operand(parse_type(name), marked, has_input_times)
 
 
+def _iterate_time_branchings(root: Node, binder: _Binder) -> Iterator[Node]:
+    """Yield the `_BRANCHING_OPERATIONS` whose result an operation reads as a time."""
+
+    def iterate_branchings(parent: Node) -> Iterator[Node]:
+        for child in list_children(parent):
+            if get_operation(child) in _BRANCHING_OPERATIONS:
+                yield child
+                yield from iterate_branchings(child)
+
+    for node, scope in iterate_scoped_nodes(root):
+        name, branchings = get_operation(node), list(iterate_branchings(node))
+        if name in _TIME_OPERATIONS:
+            yield from branchings
+        elif branchings and name.startswith("COMPARE_"):
+            operands = (binder.bind_node(child, scope) for child in list_children(node))
+            yield from branchings if any(map(_has_time_type, operands)) else ()
+
+
+def _has_time_type(operand: _Operand) -> bool:
+    return operand.kind is not None and operand.kind.id.startswith(("date", "time"))
+
+
 def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand]) -> bool:
     """Make `node` compare the keys of its operands `nodes`, if all are times and one is a member.
 
@@ -245,6 +279,14 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
             return False
         for operand in nodes:
             replace_node(operand, fill_template(template, value=operand))
+        return True
+    if name in SEARCHING_FUNCTIONS:
+        if [str(operand.kind) for operand in operands] != ["VARCHAR[]", "VARCHAR"]:
+            return False
+        key = _format_key("value", parse_type("VARCHAR"), [parse_type("JSON")])
+        replace_node(nodes[1], fill_template(key, value=nodes[1]))
+        template = f"list_transform(items, lambda __item: {key})"
+        replace_node(nodes[0], fill_template(template, items=nodes[0], value=parse_tree("__item")))
         return True
     if name in _SELECTING_FUNCTIONS:
         values = parse_tree(f"[{', '.join(map(format_tree, nodes))}]")
@@ -285,10 +327,8 @@ def _is_time(node: Node, operand: _Operand) -> bool:
     if node.get("literal", {}).get("kind") == "STRING":
         sql = _apply_to_text(_TIME_KEY, format_tree(node))
         return not run_query(sql, [], 1).array.null_count
-    kind = operand.kind
-    return bool(operand.marked) or (
-        kind is not None and kind.id.startswith(("date", "time", "null"))
-    )
+    is_null = operand.kind is not None and operand.kind.id == "null"
+    return bool(operand.marked) or is_null or _has_time_type(operand)
 
 
 def _format_key(sql: str, kind: DuckDBPyType, marked: Sequence[DuckDBPyType]) -> str:
