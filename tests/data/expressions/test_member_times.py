@@ -237,7 +237,7 @@ def test_member_in_another_notation_is_refused(at):
     record = create_record(at, LATE) | {"views": []}
     with pytest.raises(InvalidInputError, match=str(at)):
         compute_rows([record], inspect_records(RECORDS, derived, None))
-    with pytest.raises(InvalidInputError, match="feature"):
+    with pytest.raises(InvalidInputError, match=str(at)):
         inspect_records([record, *RECORDS], derived, None)
     config = inspect_records(RECORDS, {"feature": "TRY(item['at'] < logged)"}, None)
     assert compute_rows([record], config) == [(0, None)]
@@ -256,8 +256,15 @@ def test_member_in_another_notation_is_refused(at):
 @pytest.mark.parametrize("logged", [1772330400, "1772330400"])
 def test_operand_in_another_notation_is_refused(condition, logged):
     records = [record | {"logged": logged} for record in RECORDS]
-    with pytest.raises(InvalidInputError, match=r"data\.filter"):
+    with pytest.raises(InvalidInputError, match=r"1772330400|20260301|03/01/2026"):
         inspect_records(records, DERIVED | {"feature": "id"}, f"{condition} OR id < 2")
+
+
+def test_column_of_times_is_not_ordered_against_epoch_numbers():
+    records = [record | {"epoch": 1772330400, "year": 2026} for record in RECORDS]
+    with pytest.raises(InvalidInputError, match="different notations"):
+        inspect_records(records, {"feature": "id"}, "logged > epoch")
+    inspect_records(records, {"feature": "id"}, "logged > year")
 
 
 @pytest.mark.parametrize("marker", ["", "NULL", "NA"])

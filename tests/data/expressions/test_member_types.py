@@ -327,3 +327,29 @@ def test_member_with_only_nulls_takes_a_type_that_its_expression_accepts(
     item = {"id": 2**60 + 1, "bid": 9.5, "deal": None}
     config = inspect_feature(expression, [item] * 50)
     assert evaluate_feature(config, [item, item | {"deal": deal}]) == (expected, [])
+
+
+@pytest.mark.parametrize(
+    ("selection", "expression"),
+    [("items[-1]", "selected['sku']"), ("items[-1:]", "[x.sku for x in selected][1]")],
+)
+def test_later_expression_selects_a_member_of_a_derived_object(selection, expression):
+    items = [{"sku": f"sku{index % 3}"} for index in range(50)]
+    write_items("rows.jsonl", items)
+    derived = {"selected": selection, "feature": expression}
+    job = create_job("rows.jsonl", ["feature"], derived=derived)
+    config = asyncio.run(inspect_inputs(job, None)).train.config
+    assert evaluate_feature(config, items) == ([item["sku"] for item in items], [])
+
+
+def test_member_with_only_nulls_keeps_a_column_of_floats():
+    rows = [
+        {"label": i % 2, "id": 0, "bid": i % 2 + 0.5, "user": {"deal": None}} for i in range(50)
+    ]
+    Path("rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    job = create_job("rows.jsonl", ["price"], derived={"price": "coalesce(user['deal'], bid)"})
+    scatterfit.train_reference(job, "model")
+    model = scatterfit.load_model("model")
+    expected = model.predict("rows.jsonl")[:2].tolist()
+    assert expected[0] != expected[1]
+    assert model.predict([rows[0], rows[0] | {"user": {"deal": 1.5}}]).tolist() == expected

@@ -173,7 +173,7 @@ def list_structures(
     have as a column. The second keeps the members that `sql` does not name as JSON, because a
     struct cannot hold all objects.
     The next two have DuckDB's types. A time is a string, except in the last variant, which
-    functions of times need. A selected member with only nulls adds a variant for a number and one
+    functions of times need. A selected member with only nulls adds variants for numbers and one
     for a Boolean.
     """
 
@@ -242,7 +242,8 @@ def list_structures(
             )
             # DOUBLE would round an identifier, and BIGINT only refuses a later fraction.
             is_float = value_kinds & {"BIGINT", "DOUBLE", "HUGEINT", "UBIGINT"} == {"DOUBLE"}
-            empty_types = ("DOUBLE" if is_float else "BIGINT", "BOOLEAN") * ("NULL" in value_kinds)
+            empty_types = ["DOUBLE" if is_float else "BIGINT", "BOOLEAN", "DOUBLE"]
+            empty_types *= "NULL" in value_kinds
             filled = [detect_members(sampled, objects, (), False, name) for name in empty_types]
     variants = (detected, skip_members(detected), sampled, skip_members(sampled), timed, *filled)
     return list(dict.fromkeys(map(json.dumps, variants))), bool(numeric_paths)

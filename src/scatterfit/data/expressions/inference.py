@@ -9,7 +9,7 @@ import math
 import operator
 import re
 from collections.abc import Callable, Collection, Mapping
-from functools import reduce
+from functools import partial, reduce
 from itertools import chain, islice, product
 from typing import Any
 
@@ -58,6 +58,7 @@ from scatterfit.data.expressions.evaluation import EvaluatedRows, Evaluator
 from scatterfit.data.expressions.member_types import inherit_members, trace_member_reads
 from scatterfit.data.expressions.queries import run_query, unify_types
 from scatterfit.data.expressions.readings import trace_orderings
+from scatterfit.data.expressions.time_strings import ISO_FORMAT
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.schema import list_job_steps
 from scatterfit.errors import InvalidInputError
@@ -120,7 +121,13 @@ def infer_types(
     """Return `features` with types that hold the samples of `failures`, and with which the
     expressions succeed on them if there are any such types."""
     steps = list_job_steps(config, has_label=True)
-    inferred = _infer_step_types(features, config, base, failures)
+    infer_steps = partial(_infer_step_types, features, config, base, failures)
+    inferred = infer_steps()
+    struct_inputs = _list_text_objects(steps, inferred)
+    if struct_inputs and not _has_valid_samples(steps, inferred, failures):
+        with_structs = infer_steps(struct_inputs=struct_inputs)
+        if _has_valid_samples(steps, with_structs, failures):
+            inferred, infer_steps = with_structs, partial(infer_steps, struct_inputs=struct_inputs)
     if base is None:
         return inferred
     base_steps = list_job_steps(base, has_label=False)
@@ -132,15 +139,26 @@ def infer_types(
         return len(new) >= len(old) and not any(map(differ, old, new))
 
     if open_keys := _list_text_orderings(base, config.column_types):
-        retyped = _infer_step_types(features, config, base, failures, open_keys)
+        retyped = infer_steps(open_keys)
         inferred = retyped if keeps_values(retyped, _has_other_text) else inferred
         open_keys = open_keys if inferred is retyped else set()
     new_sql = " ".join(step.expression.sql for step in steps if step not in base_steps)
     if new_sql and inferred.object_structures and not _has_valid_samples(steps, inferred, failures):
-        extended = _infer_step_types(features, config, base, failures, open_keys, new_sql)
+        extended = infer_steps(open_keys, new_sql)
         if _has_valid_samples(steps, extended, failures) and keeps_values(extended, operator.ne):
             return extended
     return inferred
+
+
+def _list_text_objects(steps: list[Step], features: FeatureSpec) -> set[tuple[str, str]]:
+    """Return (`Step.key`, column) for the strings of which a later step may select a member."""
+    return {
+        (step.key, name)
+        for step in steps
+        for name, input_type in features.expression_types[step.key].items()
+        if input_type.name.startswith("VARCHAR")
+        and any(r.path and r.column_index is None for r in trace_member_reads(step, name, steps))
+    }
 
 
 def _list_text_orderings(base: DataConfig, typed_names: Collection[str]) -> set[str]:
@@ -182,9 +200,10 @@ def _infer_step_types(
     failures: list[ExpressionError],
     open_keys: Collection[str] = (),
     new_sql: str = "",
+    struct_inputs: Collection[tuple[str, str]] = (),
 ) -> FeatureSpec:
     """The steps of `open_keys` inherit no types from `base`. An inherited struct gains the members
-    that `new_sql` names."""
+    that `new_sql` names. Each (`Step.key`, column) of `struct_inputs` prefers a struct."""
     steps = list_job_steps(config, has_label=True)
     column_types: dict[str, str] = {}
     candidates: dict[str, list[InputType]] = {}
@@ -232,6 +251,8 @@ def _infer_step_types(
             )
             for name in step.direct_input_names
         }
+        for name in (name for name in options if (step.key, name) in struct_inputs):
+            options[name] = sorted(options[name], key=lambda t: not t.name.startswith("STRUCT"))
         if empty_names.intersection(options):
             derived_types = _bind_derived_types(steps[: count - 1], features)
             is_exact = _has_large_integers(step, column_types, failures)
@@ -255,6 +276,8 @@ def _infer_step_types(
         features = _select_trial(needed, trials, failures) if len(trials) > 1 else trials[0]
         if inherited and features != trials[0]:
             _check_equal_values(needed, trials[0], features, failures)
+        if not inherited:
+            features = _restore_floats(needed, features, failures, options, structures)
         features = _adopt_json_lists(needed, features, failures, structures, config.column_types)
     struct_names = {
         name
@@ -287,6 +310,31 @@ def _has_large_integers(
     arguments = (convert_column(array, InputType("HUGEINT")) for array in arrays)
     sql = f"abs(c0) > {2**53}"
     return any(run_query(sql, [values], len(values.array)).array.true_count for values in arguments)
+
+
+def _restore_floats(
+    steps: list[Step],
+    features: FeatureSpec,
+    failures: list[ExpressionError],
+    options: Mapping[str, list[InputType]],
+    structures: Mapping[str, str],
+) -> FeatureSpec:
+    """If the last of `steps` reads floats as strings, try DOUBLE for its members without values."""
+    types = features.expression_types[steps[-1].key]
+    floats = {
+        name: first
+        for name, (first, *_) in options.items()
+        if (first.name, types[name].name) == ("DOUBLE", "VARCHAR")
+    }
+    structs = {
+        name: max(options[name], key=lambda option: option.name.count("DOUBLE"))
+        for name, input_type in types.items()
+        if input_type.name.startswith("STRUCT") and NULL_TYPE in structures.get(name, "")
+    }
+    if not floats or not structs:
+        return features
+    changed = features.expression_types | {steps[-1].key: types | floats | structs}
+    return _select_trial(steps, [replace(features, expression_types=changed), features], failures)
 
 
 def _adopt_json_lists(
@@ -498,20 +546,26 @@ def _select_trial(
 ) -> FeatureSpec:
     """Return the first of `trials` with which `steps` succeed on the most sampled rows.
 
-    Types with which half of the rows are malformed do not count.
+    Types with which half of the rows are malformed do not count. If all fail, a trial that has
+    found two notations of times has the most useful error.
     """
     row_count = sum(len(_list_rows(failure.sample)) for failure in failures)
     malformed_counts = []
+    notation_trials = []
     for trial in trials:
         count = 0.0
+        errors: list[str] = []
         for sample in (failure.sample for failure in failures):
-            if not (slices := _evaluate_sample(steps, trial, sample, _list_rows(sample))):
+            if not (slices := _evaluate_sample(steps, trial, sample, _list_rows(sample), errors)):
                 count = math.inf
+                notation_trials += [trial] * (ISO_FORMAT in errors[0])
                 break
             count += sum(len(failure.rows) for rows in slices for failure in rows.failures)
         if not count:
             return trial
         malformed_counts.append(min(count, row_count / 2))
+    if notation_trials and min(malformed_counts) == row_count / 2:
+        return notation_trials[0]
     return trials[malformed_counts.index(min(malformed_counts))]
 
 
@@ -551,9 +605,16 @@ def _list_rows(sample: Sample) -> range:
 
 
 def _evaluate_sample(
-    steps: list[Step], features: FeatureSpec, sample: Sample, rows: range
+    steps: list[Step],
+    features: FeatureSpec,
+    sample: Sample,
+    rows: range,
+    errors: list[str] | None = None,
 ) -> list[EvaluatedRows]:
-    """Return the last slice with the failures of all slices, or none if an expression fails."""
+    """Return the last slice with the failures of all slices, or none if an expression fails.
+
+    Its message is then appended to `errors`.
+    """
     arrays = {name: array for name, (array, _) in sample.items()}
     origins = {name: origin for name, (_, origin) in sample.items()}
     evaluator = Evaluator(
@@ -563,7 +624,9 @@ def _evaluate_sample(
     try:
         for evaluated in evaluator.evaluate_rows(arrays, rows):
             failures += evaluated.failures
-    except ExpressionError:
+    except ExpressionError as error:
+        if errors is not None:
+            errors.append(str(error))
         return []
     return [evaluated._replace(failures=failures)]
 

@@ -37,6 +37,9 @@ from scatterfit.data.expressions.empty_columns import bind_type
 from scatterfit.data.expressions.queries import parse_type, run_query, unify_types
 from scatterfit.data.features.notations import NULL_MARKERS
 
+ISO_FORMAT = "%Y-%m-%dT%H:%M:%S"
+"""The engine's error names it if a member's time meets another notation."""
+
 _TIME_OPERATIONS = (*CALENDAR_FUNCTIONS, *TIME_FUNCTIONS.split(), "strftime", "+", "-")
 _PARSED_TEXT = reduce(
     lambda sql, rule: f"regexp_replace({sql}, '{rule[0]}', '{rule[1]}')",
@@ -54,7 +57,7 @@ _IS_NULL_TEXT = f"trim(__text) IN ({_NULL_TEXTS})"
 _HAS_OTHER_NOTATION = (
     rf"regexp_matches(__text, '{OTHER_NOTATION}') AND NOT regexp_matches(__text, '^ *\d{{4}}-')"
 )
-_CHECKED_TEXT = f"if({_HAS_OTHER_NOTATION}, strptime(__text, '%Y-%m-%dT%H:%M:%S')::VARCHAR, __text)"
+_CHECKED_TEXT = f"if({_HAS_OTHER_NOTATION}, strptime(__text, '{ISO_FORMAT}')::VARCHAR, __text)"
 """Fails for a time in another notation, such as epoch seconds. `TRY` cannot contain `error`."""
 _SELECTING_FUNCTIONS = {"greatest": "list_max", "least": "list_min"}
 _BRANCHING_OPERATIONS = ("CASE_EXPR", "OPERATOR_COALESCE", "if", *_SELECTING_FUNCTIONS)

@@ -1,0 +1,12 @@
+# A column of times was ordered against epoch numbers as text
+
+**Found by:** a model that fixed the same bug for [JSON members](derived-time-member-is-no-string.md). Release 785eb06d has the bug too.
+
+**Symptom:** With ISO 8601 in `logged` and epoch seconds in `expires`, the filter `logged > expires` silently kept every row.
+
+**Cause:** The engine cannot compare a timestamp with an integer, so inference read both columns as strings. The check for two orders
+found no difference, because the time is no number.
+
+**Fix:** `check_orderings` refuses a row in which such columns have two notations of times. A year such as 2026 is a prefix and stays valid.
+
+**Test:** `test_column_of_times_is_not_ordered_against_epoch_numbers` in `tests/data/expressions/test_member_times.py`.
