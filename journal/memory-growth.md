@@ -60,3 +60,21 @@ Eleven jobs of 30 million parameters finished both nights, their gates and `scor
 The gate refused many of these models, because a few thousand rows teach them nothing. The first night's peak was up to 19% above the
 prediction. A `torch` module of 100 million parameters (seed 33) peaked at 2,729 of 3,008 MB, 20% above it, and was stopped in its
 second night for lack of disk space. Every module declared its `model.parameter_count`.
+
+Nine larger jobs then finished both nights, their gates and `score` (measured, one run each, 2 or 4 million values a night). Three were
+first killed for memory, and ran again after the fixes for [modules](bugs/large-module-exceeds-planned-memory.md) and for
+[packing](bugs/packing-exceeds-planned-memory.md). No invocation failed in the runs below. The peaks are in MB, for each night.
+
+| Seed | Type and update | Parameters | Shards | Widest input | Peak of memory size |
+| --- | --- | --- | --- | --- | --- |
+| 20 | `fm`, broadcast | 100 million | 1, then 2 | 1,000 columns, lists of 1,000 ids | 1,834 of 1,984, and 1,781 of 2,432 |
+| 90 | `fm`, broadcast | 200 million | 1, then 2 | Lists of 1,000 ids | 3,099 of 3,328, and 3,740 of 4,352 |
+| 95 | `fm`, working sets | 200 million | 5, then 1 | 1,000 columns, lists of 1,000 ids | 723 of 960, and 1,955 of 4,096 |
+| 116 | `deepfm`, broadcast | 100 million | 5, then 2 | 1,000 columns, lists of 1,000 ids | 1,341 of 1,600, and 1,624 of 2,240 |
+| 71 | `deepfm`, working sets | 200 million | 5, then 1 | 41 columns, lists of 1,000 ids | 787 of 1,216, and 2,050 of 4,416 |
+| 37 | `linear`, working sets | 200 million | 1, then 5 | 1,000 columns, lists of 1,000 ids | 2,446 of 2,560, and 2,214 of 3,584 |
+| 87 | `linear`, working sets | 320 million | 1, then 5 | Lists of 1,000 ids | 3,345 of 3,648, and 3,256 of 5,440 |
+| 74 | `dcn` | 100 million | 1, then 2 | 1,000 columns, lists of 1,000 ids | 3,557 of 3,968, and 2,746 of 3,968 |
+| 33 | `torch` | 100 million | 5, then 1 | 1,000 columns | 2,694 of 3,072, and 3,482 of 4,672 |
+
+These runs used the benchmark's jobs with a chosen parameter count, and pruned each night to save disk space.
