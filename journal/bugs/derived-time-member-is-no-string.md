@@ -51,4 +51,8 @@ once for each row, and a cast to `VARCHAR` compares the text. The first batch al
 An invalid time in a derived column stops the job at a function of times, as any failed cast does. A chain of an earlier release keeps comparing text
 where one of its features compares anything and names the member. `nullif` and `list_distinct` compare the text, as at 785eb06d.
 
+**Still open:** The notation of the other operand is not checked for a computed string such as `left(item['at'], 10)`, or if a sampled word
+such as `unknown` keeps the member from counting as times. `>= '20260301'` then orders text. No fix was tried.
+`test_text_of_a_member_is_not_ordered_against_another_notation` is expected to fail.
+
 **Test:** `tests/data/expressions/test_member_times.py` has the generator, with ten of its seeds.

@@ -260,6 +260,16 @@ def test_operand_in_another_notation_is_refused(condition, logged):
         inspect_records(records, DERIVED | {"feature": "id"}, f"{condition} OR id < 2")
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/derived-time-member-is-no-string.md")
+@pytest.mark.parametrize(
+    ("operand", "at"), [("left(item['at'], 10)", EARLY), ("item['at']", "n.d.")]
+)
+def test_text_of_a_member_is_not_ordered_against_another_notation(operand, at):
+    records = [create_record(at, LATE), *RECORDS]
+    with pytest.raises(InvalidInputError):
+        inspect_records(records, {"feature": f"{operand} >= '20260301'"}, None)
+
+
 def test_column_of_times_is_not_ordered_against_epoch_numbers():
     records = [record | {"epoch": 1772330400, "year": 2026} for record in RECORDS]
     with pytest.raises(InvalidInputError, match="different notations"):
