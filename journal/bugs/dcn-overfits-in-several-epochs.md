@@ -84,8 +84,8 @@ Of 40 further jobs of four modules with 2 and 4 epochs, none lost more than 0.00
 
 It was [undone](module-diverges-on-hundreds-of-fields.md) with the limit itself.
 
-**`fm`, `linear` and `deepfm`** with epochs that the job sets now get the [reduced rates](noise-fields-give-worse-than-constant.md) of one epoch. An earlier attempt had
-scored only the last block of the sample, which gives short-lived ids no credit. The trial now runs the job's epochs, up to 32, without the last block and without a fold of random rows. The rates stay
+**`fm`, `linear` and `deepfm`** with epochs that the job sets got, in an attempt that was undone, the [reduced rates](noise-fields-give-worse-than-constant.md) of one epoch. An earlier attempt had
+scored only the last block of the sample, which gives short-lived ids no credit. The trial ran the job's epochs, up to 32, without the last block and without a fold of random rows. The rates stay
 unless the folds are worse than a constant by a standard error, and the last block is not better by one. The best reduction on both then wins.
 
 Random jobs of 1,200 to 60,000 rows, 2 to 16 epochs and up to 16 shards, often with drift, sessions, an interaction, weights or two heads. The loss is the expected one on new rows, with the best
@@ -105,12 +105,14 @@ Such pairs now share a fold. And if all effects reverse at 46% to 50% of the row
 The cost is one more trial at submission, up to 9 for few positive rows, and five times as many if they are worse than a constant. The 234 jobs took about twice as long in one process on one
 core, and the slowest submission, a `deepfm` with two heads and 16 epochs, about 11 s more (measured once).
 
-**Status:** open without a holdout wherever no trial decides: for a module's table that feeds no hidden layer, `dcn`, a warm start, rates that the job sets, `training.tune = false`, under
-1,000 rows, and an input of which the sample has under three quarters. A part overfits sooner than the whole, so its trial would slow healthy jobs. The training rows cannot decide either,
+It was undone after a model had tested it. With one click among each request's rows and a user id, a scored row's user had trained on the opposite label. The rates fell by 8 to 16 times, and the
+holdout's gain from 0.0079 to 0.0018. Two days of aggregated rows lost likewise, from 0.0333 to 0.0098 (measured). Shuffled rows do not show which of them form a request, so no fold can keep them together.
+
+**Status:** open without a holdout, for every type. The training rows cannot decide,
 since the first epoch gains nothing and the last one much both on memorized noise and on a real interaction. A run [fails](holdout-check-accepts-worse-than-constant.md) if its holdout shows the loss.
 
 **Labels without a signal** gave a default `fm` 0.9% above a constant on 3,000 rows. Tuning now [reduces its rates](noise-fields-give-worse-than-constant.md).
 Two earlier attempts had failed: requiring a clear gain left 0.7%, and taking any gain, also of higher rates, up to 3.8%.
 
 **Test:** `tests/models/families/pytorch/test_served_model.py::test_dcn_with_several_epochs_is_not_worse_than_a_constant`, and
-`tests/models/families/pytorch/test_several_epochs.py`, whose linear module is expected to fail. The jobs with `epoch_count` in `tests/models/test_default_quality.py` show the reduction.
+`tests/models/families/pytorch/test_several_epochs.py`, whose linear module is expected to fail. The jobs with `epoch_count` in `tests/models/test_default_quality.py` are expected to fail.

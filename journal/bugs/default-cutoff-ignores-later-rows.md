@@ -13,6 +13,9 @@ at most 25 hours before the best cutoff (simulated).
 **Cost:** Such a job reads the time bounds of its files again, and samples the days after its ranges. If the logs end within the delay, the cutoff is some hours before
 their end, which on a large input depends on that sample. A filter or paths that select the days still hide the later rows.
 
+**Still open** for a job with a date. A model that tested the fix found that a late night then trained the next night's rows too, so that night failed or was refused.
+A limit at the run's date would not help, since a punctual night's cutoff stays a day before it. A chain trains the open rows one night later, so it loses none.
+
 **Tried and undone:** The percentile included the listed rows that follow the ranges by up to the delay and a day. If the logs ended with
 the ranges and 1% of the clocks were wrong by up to 7 days, those rows moved the cutoff 1.7 days past the end of the logs. Then 16,500 of
 29,831 immature rows were trained as negatives, which is worse than the bug. With times from daily paths, a delay of 36 hours was not fixed either.

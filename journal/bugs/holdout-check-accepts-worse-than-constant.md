@@ -14,10 +14,10 @@ entropy of 1.09 on 10,000 holdout rows.
 - A module passed, also on its training rows, if it had improved without yet fitting them.
 
 **Fix:** A head fails if its reported normalized entropy exceeds 1.05, and if with the best intercept it is worse than a constant by over 2% and by three
-standard errors of the rows' paired differences. The histogram of the logits gives that error. Every binary module is checked, and an undertrained one gets its own reason.
+standard errors of the rows' paired differences. The histogram of the logits gives that error. Every module that is trained with the log loss is checked, and an undertrained one gets its own reason.
 
 **Check:** The jobs have all five types, 300 to 30,000 training rows, 20 to 10,000 holdout rows, click rates from 0.4%, up to 8 epochs and 16 shards, and often drift,
-sessions, weights, a warm start or two heads. They decided nothing, and predate the [reduced rates for several epochs](dcn-overfits-in-several-epochs.md). The true loss is the expected one on 30,000 new rows, with the best intercept (measured):
+sessions, weights, a warm start or two heads. They decided nothing. The true loss is the expected one on 30,000 new rows, with the best intercept (measured):
 
 | True loss over a constant's | Jobs | Failed before | Fail now |
 | --- | --- | --- | --- |
@@ -33,7 +33,9 @@ probabilities, 2 fail, both with log-normal weights whose logarithm has a deviat
 models with 0.80 of a constant's loss on new rows (measured). The training rows therefore keep the wide margin. Only an undertrained module is judged without it,
 and passes if it beats a constant on the last tenth of the rows.
 
-**Status:** open for regression and multiclass tasks, whose holdout sums have no variance. Nothing was tried.
+A model that tested the fix found that it failed good modules with a margin or Dice loss, whose logits need not be calibrated. They are exempt again.
+
+**Status:** open for those, and for regression and multiclass tasks, whose holdout sums have no variance. Nothing was tried for the last two.
 
 **Cost:** A module that is still worse than a constant after a short trial run now fails, unless `training.divergence_check_fraction` is 0.
 

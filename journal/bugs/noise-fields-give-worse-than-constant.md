@@ -31,7 +31,7 @@ candidate has one epoch and is worse than a constant, from 1,000 rows. Three los
 Several epochs have no such loss. A first version reduced their rates by the last block alone, and a model found that short-lived ids then lost 85% of their
 gain (0.972 for 0.814). Requiring that the blocks show half of the first epoch's progressive gain repaired that case, and left 1 of the 8 bad jobs below.
 It was undone too, because 15 of the 18 random jobs that this model found worse had several epochs, and no time remained to check it as widely.
-They now have [trials of their own](dcn-overfits-in-several-epochs.md).
+[Trials of their own](dcn-overfits-in-several-epochs.md) were undone too.
 
 With nearly all rows, the best reduction wins without a test of significance. With an eighth of them, it is the highest rate that is not
 clearly worse than a constant, since more rows may reveal a signal. A smaller sample of very wide rows can only halve the rates. A warm start
@@ -56,7 +56,7 @@ weak signal or none. The loss is the expected one on new rows (measured). None f
 | --- | --- | --- | --- | --- |
 | 104 jobs with default epochs, before | 30 | 8 | 0 | 1.8% |
 | The same, now | 6 | 0 | 0 | 0.8% |
-| 16 jobs that set 2 to 8 epochs, before those trials | 15 | 14 | 8 | 35% |
+| 16 jobs that set 2 to 8 epochs, before and now | 15 | 14 | 8 | 35% |
 
 The 1,000 fields above now give 1.001 to 1.002 times a constant's loss. With 40,000 rows and a weaker signal they give 1.011 for 1.050, and with 100,000 rows 1.012.
 Criteo, iPinYou, Frappe and MovieLens-1M keep their digests with `fm` and `deepfm`, and so do ten subsets of 1,000 to 100,000 rows with `fm`.
@@ -64,7 +64,7 @@ Criteo, iPinYou, Frappe and MovieLens-1M keep their digests with `fm` and `deepf
 **Cost:** An input of 1,000 to 20,000 rows runs one trial at submission, and up to six if it is worse than a constant.
 
 **Status:** open where no trial decides: in a warm start, with under 1,000 rows, with counts, and if the sample has under an eighth of the rows,
-where the linear rate is at most halved.
+where the linear rate is at most halved. It is also open for several epochs.
 
 **Test:** `test_noise_fields_do_not_give_a_model_worse_than_a_constant` and the tests after it in `tests/models/test_default_quality.py`, of which
-those of a warm start, of 900 rows and of a large input are expected to fail, and `tests/models/families/pytorch/test_many_fields.py`.
+those of a warm start, of 900 rows, of several epochs and of a large input are expected to fail, and `tests/models/families/pytorch/test_many_fields.py`.

@@ -14,6 +14,8 @@ are still refused, because their logs equal those of a night that lost half of i
 
 A rise is not followed in the same way: a day that lost its clicks would then pass the gate.
 
+The first version visited every day up to a sentinel time in the year 9999, which stalled the run. A model that tested it found that, and logs of over 112 days are now exempt.
+
 **Cost:** If weekends have almost twice the click rate of weekdays, a job that ends on a weekday now predicts the weekdays' level instead
 of the week's. That night has no forecast, because the gate would judge it by the level of all rows.
 

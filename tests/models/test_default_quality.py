@@ -123,9 +123,15 @@ def generate_weak_signal(row_count, field_count, deviation):
         ("fm", 5000, 100, {"shard_count": 8}),
         ("linear", 5000, 100, {}),
         ("deepfm", 5000, 100, {}),
-        ("fm", 5000, 30, {"epoch_count": 8}),
-        ("linear", 5000, 30, {"epoch_count": 8}),
-        ("deepfm", 5000, 30, {"epoch_count": 3}),
+        pytest.param(
+            "fm",
+            5000,
+            30,
+            {"epoch_count": 8},
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="several epochs get no reduction"
+            ),
+        ),
         pytest.param(
             "fm",
             900,

@@ -238,8 +238,7 @@ def test_rows_with_open_labels_are_trained_in_a_later_night(run_night, cutoff, i
         write_rows("table", set().union(*map(draw_times, range(day))))
         night = run_night(day, train="table" if is_compacted else "logs", **data)
         times += night.trained | night.evaluated
-        # The default cutoff follows the later days, which only the directory has.
-        assert get_day(max(times)) == day - (2 if cutoff or is_compacted else 1)
+        assert get_day(max(times)) == day - 2
     assert sorted(times) == sorted(set().union(*map(draw_times, range(6))))[: len(times)]
 
 

@@ -164,7 +164,8 @@ def _create_model(
     training = replace(training, shard_count=shard_count)
     instance = create_model(model, training, summary, create_grid(shard_count))
     assert isinstance(instance, CompositeModel)
-    for exchange in instance.exchanges:  # Only the layouts are read, for a worker's whole life.
+    # Only the layouts are read, for a worker's whole life. Several heads can share an exchange.
+    for exchange in dict.fromkeys(instance.exchanges):
         if isinstance(exchange, InitializedExchange):
             exchange.discard_initial_values()
     return instance

@@ -6,6 +6,7 @@ from functools import reduce
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -182,6 +183,16 @@ def test_a_file_of_events_needs_one_name_of_a_renamed_column(name, suffix):
     events = {"clicked": table | {"derived": {name: "coalesce(other, old)"}}}
     with pytest.raises(InvalidInputError, match=rf"20\.{suffix}.*'other', 'old'"):
         join_streams(["clicked"], optional_columns=["other", "old"], events=events)
+
+
+def test_a_file_of_events_needs_one_name_although_the_filter_drops_its_first_events():
+    table = write_renamed_events("id", ["other", "old", "third"], "parquet")
+    events = pd.read_parquet("clicked/02.parquet")
+    dropped = events.sample(60_000, replace=True, random_state=0).assign(time=pd.Timestamp(0))
+    pd.concat([dropped, events]).to_parquet("clicked/02.parquet", index=False, row_group_size=1000)
+    table |= {"derived": {"id": "coalesce(other, old)"}, "filter": "year(time) > 2000"}
+    with pytest.raises(InvalidInputError, match=r"02\.parquet has none of .*'other', 'old'"):
+        join_streams(["clicked"], optional_columns=["other", "old"], events={"clicked": table})
 
 
 def test_an_input_of_the_filter_of_events_is_not_optional():

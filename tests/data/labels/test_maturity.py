@@ -198,6 +198,14 @@ def test_default_cutoff_includes_rows_after_the_ranges(tmp_path, input_size, suf
     assert (result.metrics.log_loss is None) == (day_count < 10)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next date needs new rows")
+def test_default_cutoff_of_a_dated_job_includes_rows_after_the_ranges(tmp_path):
+    logs = write_days(generate_rows(), tmp_path / "logs", "parquet")
+    job = create_job(logs, train_range=["2026-03-02", "{date-3}"], label_delay_seconds=DAY)
+    result = scatterfit.train_reference(load_job(job, START.date().replace(day=10)))
+    assert result.labels["label"].immature_row_count == 0
+
+
 def list_cutoff_errors(seed, directory):
     """Compare the default cutoff with the true end of logs that have cycles and wrong clocks."""
     random = np.random.default_rng(seed)

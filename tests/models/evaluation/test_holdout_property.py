@@ -18,12 +18,16 @@ class Model(nn.Sequential):
     def forward(self, numeric, hashes):
         return super().forward(hashes % 20_000)
 
-def build_model(summary, has_bias=True, deviation=0.01, is_regression=False):
+def compute_margin_loss(outputs, labels):
+    differences = outputs[labels > 0].reshape(-1, 1) - outputs[labels == 0].reshape(1, -1)
+    return (20 - differences).relu().mean() if differences.numel() else 0 * outputs.sum()
+
+def build_model(summary, has_bias=True, deviation=0.01, is_regression=False, is_ranking=False):
     table = nn.Embedding(20_000, 8)
     nn.init.normal_(table.weight, std=deviation)
     output = nn.Linear(8 * summary.field_count, 1, bias=has_bias)
     loss = nn.MSELoss() if is_regression else nn.BCEWithLogitsLoss()
-    return Model(table, nn.Flatten(), output), loss
+    return Model(table, nn.Flatten(), output), compute_margin_loss if is_ranking else loss
 """
 MODULE = {"type": "torch", "builder": "linear_module:build_model"}
 MODELS = {
@@ -86,6 +90,14 @@ def test_undertrained_module_fails(tmp_path, has_holdout):
         del job["data"]["holdout"]
     with pytest.raises(ModelError, match=r"does not fit its training rows .* training.epoch_count"):
         scatterfit.train_reference(job)
+
+
+def test_module_with_a_ranking_loss_need_not_be_calibrated(tmp_path):
+    model = MODULE | {"arguments": {"is_ranking": True}}
+    job, _ = create_job(tmp_path, model, np.random.default_rng(0), 1.5, epoch_count=4)
+    metrics = scatterfit.train_reference(job).metrics
+    assert metrics.auc > 0.7
+    assert metrics.normalized_entropy > 1.1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a binary task has this check")

@@ -1,5 +1,7 @@
 """A final step to a lower click rate needs `data.label_delay_seconds`, and other shapes do not."""
 
+from unittest.mock import create_autospec
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -9,6 +11,7 @@ from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.evaluation.cells import CELL_COUNT
 from scatterfit.models.evaluation.intercept import LogFacts
+from scatterfit.models.evaluation.later_level import _Days
 from scatterfit.models.evaluation.scored_rows import select_cell_times
 from tests.models.evaluation.test_intercept import DAYS, MODEL_ERROR, WEEKLY, fit_levels
 
@@ -136,3 +139,11 @@ def test_forecast_of_a_catch_up_starts_from_its_last_day(day_levels, ratio):
     facts = LogFacts(True, list_times(len(day_levels)), ratio, is_forecast_from_last_day=True)
     fit = fit_levels(0, levels, facts=facts)
     assert fit.offset + MODEL_ERROR == pytest.approx(day_levels[-1] + np.log(ratio), abs=0.05)
+
+
+def test_sentinel_time_does_not_make_the_fit_visit_each_day(monkeypatch):
+    times = np.append(list_times(14)[:-2], [parse_instant("9999-12-31")] * 2)
+    compute_level = create_autospec(_Days.compute_level, side_effect=[1.0] * CELL_COUNT)
+    monkeypatch.setattr(_Days, "compute_level", compute_level)
+    fit = fit_levels(0, 0, 0, facts=LogFacts(times=times))
+    assert fit.offset + MODEL_ERROR == pytest.approx(0, abs=0.05)

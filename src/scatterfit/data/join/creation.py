@@ -20,6 +20,7 @@ from scatterfit.data.join.reading import create_key_reader
 from scatterfit.data.join.record_kernels import PADDING_SIZE
 from scatterfit.data.join.renamed_columns import (
     check_first_events,
+    check_optional_inputs,
     list_incomplete_files,
     list_optional_inputs,
 )
@@ -108,7 +109,10 @@ def _create_events_input(
         stream_config = replace(stream_config, optional_columns=optional_names)
 
     def check_file(index: int) -> None:
-        check_first_events(stream_config, files[index], _read_head(stream, source, index)[2])
+        batches = _read_head(stream, source, index)[2]
+        check_first_events(stream_config, files[index], batches)
+        if not any(batch.row_count for batch in batches) and stream_config.filter:
+            check_optional_inputs(stream_config, files[index], source)
 
     stream = _create_input(stream_config, files, True, source)
     list(map_ahead(check_file, indices, 4))

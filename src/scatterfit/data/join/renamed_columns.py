@@ -39,6 +39,21 @@ def list_incomplete_files(
     return [index for index, is_whole in enumerate(map_ahead(has_inputs, files)) if not is_whole]
 
 
+def check_optional_inputs(stream: DataConfig, file: InputFile, source: FileSource) -> None:
+    """Raise `InvalidInputError` if `file` has none of the optional inputs of the key or the time.
+
+    This replaces `check_first_events` if the filter drops all events at the start of the file.
+    """
+    for name in (str(stream.row_id), str(stream.time)):
+        inputs = list_time_sources(replace(stream, time=name))
+        inputs = [other for other in inputs if other != name and is_optional(other, stream)]
+        if inputs and not any(has_column(file, other, stream, source) for other in inputs):
+            raise InvalidInputError(
+                f"{file.name} has none of the columns {', '.join(map(repr, inputs))}, from which "
+                f"{name!r} is read. If a column was renamed, read all its names with coalesce"
+            )
+
+
 def check_first_events(stream: DataConfig, file: InputFile, batches: Sequence[RowBatch]) -> None:
     """Raise `InvalidInputError` if the events at the start of `file` all lack the time, or all
     lack a key that is not optional itself. The columns may be optional only for the rows."""

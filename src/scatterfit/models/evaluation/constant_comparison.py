@@ -73,6 +73,15 @@ def check_holdout_loss(
         )
 
 
+def has_log_loss(last_rows: Sequence[SampleLoss]) -> bool:
+    """Return whether a user's binary module is trained with the log loss, as its values show."""
+    for part in last_rows:
+        if part.weight_sum and part.custom and part.custom.task == "binary":
+            log_loss = derive_metrics(sum_totals([part.sums])).log_loss
+            return math.isclose(log_loss or 0, part.custom.final, rel_tol=0.01)
+    return False
+
+
 def _is_undertrained(last_rows: Sequence[SampleLoss]) -> bool:
     """Return whether a user's module has improved, but does not yet fit even its training rows."""
     losses = [(part.weight_sum, part.custom) for part in last_rows if part.custom]

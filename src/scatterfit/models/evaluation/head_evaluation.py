@@ -24,7 +24,11 @@ from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.labels.maturity import has_window
 from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.errors import InvalidInputError, ModelError
-from scatterfit.models.evaluation.constant_comparison import check_all_rounds, check_holdout_loss
+from scatterfit.models.evaluation.constant_comparison import (
+    check_all_rounds,
+    check_holdout_loss,
+    has_log_loss,
+)
 from scatterfit.models.evaluation.daily_levels import DailyLevels, ShardProbes, score_probes
 from scatterfit.models.evaluation.divergence import beats_constant
 from scatterfit.models.evaluation.final_divergence import check_final_model
@@ -151,8 +155,8 @@ class HeadEvaluator:
         )
         check_final_model(losses, self._history, self._training, offset, fits_late_label)
         plan = self._plan if self._training.divergence_check_fraction else None
-        # A binary module without an intercept has no scored rows, but its holdout has logits.
-        has_logits = holdout or any(part.custom and part.custom.task == "binary" for part in losses)
+        # A module without an intercept has no scored rows, but its holdout may have logits.
+        has_logits = holdout or has_log_loss(losses)
         if has_logits and plan and plan.has_version_7_evaluation:
             totals = holdout or sum_totals(sums)
             if not fits_late_label:

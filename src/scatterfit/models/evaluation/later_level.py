@@ -149,7 +149,9 @@ def estimate_fall_after_peak(
 
     Most days, the last day and the holdout must each be far below the level of all rows.
     """
-    if times is None or holdout is None or (days := _Days(cells, times)).count_days() < 1:
+    if times is None or holdout is None:
+        return 0.0
+    if not 1 <= (days := _Days(cells, times)).count_days() <= CELL_COUNT:  # A day needs a cell.
         return 0.0
     levels = [days.compute_level(age + 1, age) for age in range(round(days.count_days()))]
     changes = median_high(levels) - 1, levels[0] - 1, holdout.change

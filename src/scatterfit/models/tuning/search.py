@@ -15,7 +15,6 @@ from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.tuning.crosses import MAX_CROSS_COUNT, propose_crosses
-from scatterfit.models.tuning.overfitting import choose_reduction
 from scatterfit.models.tuning.trials import BLOCK_COUNT, Candidate, Cross, Gain, Trials
 
 MIN_STANDARD_ERROR_COUNT = 2.5
@@ -43,8 +42,6 @@ class SearchSpace(NamedTuple):
     """The values of `Candidate.reduction` below 1, descending."""
     is_complete: bool = True
     """Whether the trials have nearly all rows of the input."""
-    checked_epoch_count: int = 1
-    """Of several epochs that the job sets, the trials of `reductions` run this many."""
 
     @property
     def is_empty(self) -> bool:
@@ -165,16 +162,12 @@ class _Search:
         return self._select_best(current, options, lambda _: 0, MAX_RISKED_SHARE)
 
     def reduce_rates(self, current: Candidate) -> Candidate:
-        """If `current` is worse than a constant, return it with a `reduction`.
+        """If `current` has one epoch and is worse than a constant, return it with a `reduction`.
 
         Its parameters then fit more label noise than signal, so the gain need not be clear.
         See journal/bugs/noise-fields-give-worse-than-constant.md.
         """
         trials, space = self._trials, self._space
-        if space.reductions and space.checked_epoch_count > 1:
-            checked = current._replace(epoch_count=space.checked_epoch_count)
-            reduction = choose_reduction(trials, checked, space.reductions, self._executor)
-            return current._replace(reduction=reduction)
         may_reduce = space.reductions and current.epoch_count == 1
         if not (may_reduce and self._is_worse_than_constant(current)):
             return current

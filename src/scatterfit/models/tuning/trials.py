@@ -5,13 +5,11 @@ on. Unlike the progressive loss, that gives no credit for memorizing the current
 """
 
 import math
-from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
 from scatterfit.core.rows import InputSummary, RowBatch
@@ -79,11 +77,6 @@ class Trials:
             self.offsets[:-1] = [end * index // count for index in range(count + 1)]
         self._blocks = [select_rows(rows, slice(*bounds)) for bounds in pairwise(self.offsets)]
 
-    def withhold_rows(self, is_scored: NDArray[np.bool_]) -> "Trials":
-        """Return trials whose last block has the rows with `is_scored`, in their order."""
-        rows = select_rows(self.rows, np.argsort(is_scored, kind="stable"))
-        return Trials(self._model, self._training, self._summary, rows, int(is_scored.sum()))
-
     def resolve_training(self, candidate: Candidate) -> ResolvedTraining:
         """Return the settings of a trial. A learning rate that the job sets is not scaled."""
         _, defaults = resolve_model(self._model, self._training, self._summarize(candidate))
@@ -148,18 +141,12 @@ class Trials:
 
         Otherwise the last rows of the previous block decide that mean, unlike in a run.
         """
-        blocks = [slice(*bounds) for bounds in pairwise(self.offsets[first_block:])]
-        return self.measure_centered_parts(logits, blocks)
-
-    def measure_centered_parts(self, logits: Floats, parts: Sequence[slice]) -> Gain:
-        """Like `measure_centered_gain`, for disjoint slices of the rows."""
-        rate = self._summary.positive_rate
-        centered = np.full_like(logits, compute_bias(rate))
-        for part in parts:
-            if (weights := self.weights[part]).any():
-                offset = solve_offset(logits[part], weights, rate)
-                centered[part] = logits[part] + np.float32(offset)
-        return self.compare_with_constant(centered, 0)
+        logits = logits.copy()
+        for start, end in pairwise(self.offsets[first_block:]):
+            if (weights := self.weights[start:end]).any():
+                offset = solve_offset(logits[start:end], weights, self._summary.positive_rate)
+                logits[start:end] += np.float32(offset)
+        return self.compare_with_constant(logits, first_block)
 
     def compare_with_constant(self, logits: Floats, first_block: int) -> Gain:
         constant = np.full_like(logits, compute_bias(self._summary.positive_rate))

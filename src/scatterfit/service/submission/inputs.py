@@ -197,8 +197,10 @@ def _inspect_selection(
     if has_delay or (config.label_cutoff and not config.events):
         from scatterfit.data.times.label_cutoff import resolve_cutoff
 
+        # A late run of a date would otherwise close the rows of the next date too.
+        listed_files = () if job.date else selection.all_rows
         config, holdout_files = resolve_cutoff(
-            config, *selection[:2], options, source, selection.all_rows
+            config, *selection[:2], options, source, listed_files
         )
     sampler = Sampler(selection.train, labelling.source)
     inspection = inspect_samples(sampler, config, options, job.training.seed, base)

@@ -56,8 +56,6 @@ MAX_NETWORK_SCALE = 2
 EPOCH_COUNTS = (1, 2, 4, 8)
 MAX_IMITATED_EPOCH_COUNT = 4
 """Of the epochs that a job sets itself, a trial runs this many."""
-MAX_CHECKED_EPOCH_COUNT = 32
-"""The trials that may reduce the rates run up to this many, within `MAX_COUNT_WORK`."""
 MAX_THREAD_COUNT = 4
 """Each has a table of up to 100 MB, also in the function that submits a scheduled job."""
 
@@ -273,31 +271,23 @@ def _define_space(job: Job, train: Dataset, row_count: int) -> SearchSpace | Non
         min_cross_share=MIN_CROSS_SHARE if is_representative else MIN_EXTRAPOLATED_CROSS_SHARE,
         epoch_counts=epoch_counts,
         is_sharded=(training.shard_count or 1) > 1,
-        reductions=_list_reductions(job, train.summary, row_count, fraction),
+        reductions=_list_reductions(job, train.summary, row_count, is_representative),
         is_complete=is_complete,
-        checked_epoch_count=_count_checked_epochs(job, train.summary, row_count),
     )
     if row_count < MIN_ROW_COUNT:
         return _keep_reductions(space)
     return None if space.is_empty else _limit_rates(job, space)
 
 
-def _count_checked_epochs(job: Job, summary: InputSummary, row_count: int) -> int:
-    work = row_count * (summary.mean_value_count + ROW_OVERHEAD)
-    max_count = max(int(MAX_COUNT_WORK / work), MAX_IMITATED_EPOCH_COUNT)
-    return min(job.training.epoch_count or 1, max_count, MAX_CHECKED_EPOCH_COUNT)
-
-
 def _list_reductions(
-    job: Job, summary: InputSummary, row_count: int, fraction: float
+    job: Job, summary: InputSummary, row_count: int, is_representative: bool
 ) -> Sequence[float]:
     """Counts have none, since each of their rows is a combination that no earlier row has."""
     work = row_count * (summary.mean_value_count + ROW_OVERHEAD)
-    if job.training.linear_learning_rate or job.data.weight_kind == "count":
+    has_one_epoch = (job.training.epoch_count or 1) == 1
+    if job.training.linear_learning_rate or job.data.weight_kind == "count" or not has_one_epoch:
         return ()
-    if (job.training.epoch_count or 1) > 1:  # A part of the rows overfits sooner than all of them.
-        return REDUCTIONS if fraction >= MIN_COMPLETE_FRACTION else ()
-    if fraction >= MIN_REPRESENTATIVE_FRACTION:
+    if is_representative:
         return REDUCTIONS
     # Another sample can halve the linear rate, but one of very wide rows is too short for that.
     return REDUCTIONS[:1] if row_count < MIN_ROW_COUNT and 2 * work >= MIN_SAMPLE_WORK else ()
