@@ -94,7 +94,7 @@ def test_undertrained_module_fails(tmp_path, has_holdout):
 
 def test_module_with_a_ranking_loss_need_not_be_calibrated(tmp_path):
     model = MODULE | {"arguments": {"is_ranking": True}}
-    job, _ = create_job(tmp_path, model, np.random.default_rng(0), 1.5, epoch_count=4)
+    job, _ = create_job(tmp_path, model, np.random.default_rng(0), 1.5, epoch_count=12)
     metrics = scatterfit.train_reference(job).metrics
     assert metrics.auc > 0.7
     assert metrics.normalized_entropy > 1.1

@@ -6,13 +6,12 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import format_time
-from scatterfit.core.input_files import InputFile, TailSource
+from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.dataset import describe_files
 from scatterfit.data.labels.maturity import get_open_start
 from scatterfit.data.order.times import MAX_TIME, exclude_times, get_time_kind
-from scatterfit.data.times.later_rows import find_later_cutoff
 from scatterfit.data.times.percentile import TimeSample, find_percentile
 from scatterfit.errors import InvalidInputError, InvalidJobError
 
@@ -22,14 +21,12 @@ def resolve_cutoff(
     train: Sequence[InputFile],
     holdout: list[InputFile],
     options: RowOptions,
-    source: TailSource,
-    listed_files: Sequence[InputFile] = (),
+    source: FileSource,
 ) -> tuple[DataConfig, list[InputFile]]:
     """Return `config` with its cutoff, and the holdout files that may have closed rows.
 
     A holdout is used whole if it has no times, or if labels of events have their own
-    windows. `listed_files` are those of `data.train` before `data.train_range` applies. Raises
-    `InvalidInputError` if all training rows are open.
+    windows. Raises `InvalidInputError` if all training rows are open.
     """
     _check_keys(config, train)
     if get_time_kind(holdout):
@@ -38,11 +35,7 @@ def resolve_cutoff(
     if has_holdout_times := get_time_kind(holdout) == "instant":
         samples.append(TimeSample(holdout, config, options, source))
     if config.label_cutoff is None:
-        cutoff = find_percentile(samples)
-        if listed_files and config.train_range:
-            later_cutoff = find_later_cutoff(listed_files, samples[0], config, options, source)
-            cutoff = max(cutoff, later_cutoff)
-        config = replace(config, label_cutoff=format_time(cutoff))
+        config = replace(config, label_cutoff=format_time(find_percentile(samples)))
         log_note(f"data.label_cutoff defaults to {config.label_cutoff}")
     config = replace(config, undelayed_labels=tuple(config.events))
     open_start = get_open_start(config)

@@ -134,9 +134,7 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
                 call_with_cache, select_files, _SelectedFiles, chain(*groups), (config, groups)
             )
     listed_rows = unite_ranges(train.values(), chain(*files)) if config.row_id else []
-    has_delay = config.label_delay_seconds and config.label_cutoff is None
-    needs_all_rows = (config.train_range and (events or has_delay)) or (events and config.filter)
-    all_rows = list(train.values()) if needs_all_rows else []
+    all_rows = list(train.values()) if events and (config.train_range or config.filter) else []
     return Selection(*files, table_schemas, listed_rows, events, all_rows=all_rows)
 
 
@@ -197,11 +195,7 @@ def _inspect_selection(
     if has_delay or (config.label_cutoff and not config.events):
         from scatterfit.data.times.label_cutoff import resolve_cutoff
 
-        # A late run of a date would otherwise close the rows of the next date too.
-        listed_files = () if job.date else selection.all_rows
-        config, holdout_files = resolve_cutoff(
-            config, *selection[:2], options, source, listed_files
-        )
+        config, holdout_files = resolve_cutoff(config, *selection[:2], options, source)
     sampler = Sampler(selection.train, labelling.source)
     inspection = inspect_samples(sampler, config, options, job.training.seed, base)
     train, rows = inspection[:2]

@@ -21,7 +21,7 @@ class Selection(NamedTuple):
     late_times: Mapping[int, Intervals] = {}
     """For these three, see `LabelJoin`."""
     all_rows: Sequence[InputFile] = ()
-    """All listed files of `data.train`, if the join or the default cutoff needs unselected rows."""
+    """All listed files of `data.train`, if a job with `data.events` has a range or a filter."""
 
 
 def unite_ranges(listing: Iterable[InputFile], selected: Iterable[InputFile]) -> list[InputFile]:
