@@ -7,6 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import scatterfit
+from scatterfit.errors import InvalidInputError
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.serving.logs import export_model, generate_rows
 
@@ -59,3 +60,43 @@ def test_kept_int96_timestamps_stay_instants(is_int96):
     time, click, views, click_time = (scores[name].chunk(0) for name in names)
     expected = times.cast(pa.timestamp("us", "UTC" if is_int96 else None))
     assert [time, click.field(0), views.flatten(), click_time] == [expected] * 4
+
+
+@pytest.mark.parametrize(
+    ("zones", "expected_zone"),
+    [
+        (["Asia/Tokyo", "Asia/Tokyo"], "Asia/Tokyo"),
+        (["Asia/Tokyo", "America/New_York"], "UTC"),
+        (["+00:00", "Etc/UTC"], "UTC"),
+    ],
+)
+def test_kept_instants_may_have_another_time_zone_in_each_file(zones, expected_zone):
+    export_model("model")
+
+    def create_columns(zone):
+        times = pa.array(range(100), pa.timestamp("us", zone))
+        return {
+            "time": times,
+            "click": pa.StructArray.from_arrays([times], ["time"]),
+            "views": pa.ListArray.from_arrays(range(101), times),
+        }
+
+    rows = generate_rows(100).to_dict("list")
+    for index, zone in enumerate(zones):
+        pq.write_table(pa.table(rows | create_columns(zone)), f"{index}.parquet")
+    expected = pa.concat_tables([pa.table(create_columns(expected_zone))] * 2)
+    options = {"keep_columns": expected.column_names, "platform": ToyPlatform()}
+    scatterfit.score("model", "?.parquet", "scores", **options)
+    assert pq.read_table("scores", columns=expected.column_names).equals(expected)
+
+
+def test_kept_column_with_instants_and_local_times_is_refused():
+    export_model("model")
+    rows = generate_rows(100).to_dict("list")
+    for index, zone in enumerate(["Asia/Tokyo", "UTC", None]):
+        times = pa.array(range(100), pa.timestamp("us", zone))
+        pq.write_table(pa.table(rows | {"time": times}), f"{index}.parquet")
+    with pytest.raises(InvalidInputError, match="a kept column has different types"):
+        scatterfit.score(
+            "model", "?.parquet", "scores", keep_columns=["time"], platform=ToyPlatform()
+        )

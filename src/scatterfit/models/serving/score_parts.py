@@ -1,6 +1,7 @@
 """Turns rows into Parquet files of their kept columns and predictions."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from itertools import chain, islice
 
 import numpy as np
@@ -36,7 +37,7 @@ def create_schema(
     schemas += (pa.schema((f.name, _get_plain_type(f.type)) for f in s.schema) for s in samples)
     schemas = _promote_to_strings(schemas)
     try:
-        kept = pa.unify_schemas(schemas, promote_options="permissive")
+        kept = [_unify_fields(name, schemas) for name in schemas[0].names]
     except pa.ArrowException as error:
         raise InvalidInputError(f"a kept column has different types: {error}") from None
     kind = pa.list_(pa.float64()) if description.model.task == "multiclass" else pa.float64()
@@ -89,16 +90,33 @@ def _open_writer(
     )
 
 
-def _get_plain_type(kind: pa.DataType) -> pa.DataType:
-    """Remove what depends on a file's encoding or on its reader."""
+def _unify_fields(name: str, schemas: Sequence[pa.Schema]) -> pa.Field:
+    """Return the common field of the column `name`. Instants in different time zones get UTC."""
+    kinds = [field.type for schema in schemas for field in schema if field.name == name]
+
+    def unify_types(time_zone: str | None) -> pa.Field:
+        columns = [pa.schema([(name, _get_plain_type(kind, time_zone))]) for kind in kinds]
+        return pa.unify_schemas(columns, promote_options="permissive").field(0)
+
+    try:
+        return unify_types(None)
+    except pa.ArrowException:
+        return unify_types("UTC")
+
+
+def _get_plain_type(kind: pa.DataType, time_zone: str | None = None) -> pa.DataType:
+    """Remove what depends on a file's encoding or reader. `time_zone` replaces that of instants."""
+    get_type = partial(_get_plain_type, time_zone=time_zone)
     if pa.types.is_dictionary(kind):
-        return _get_plain_type(kind.value_type)
+        return get_type(kind.value_type)
     if pa.types.is_struct(kind):
-        return pa.struct([(field.name, _get_plain_type(field.type)) for field in kind])
+        return pa.struct([(field.name, get_type(field.type)) for field in kind])
     if pa.types.is_map(kind):
-        return pa.map_(_get_plain_type(kind.key_type), _get_plain_type(kind.item_type))
+        return pa.map_(get_type(kind.key_type), get_type(kind.item_type))
     if is_list_type(kind):
-        return pa.list_(_get_plain_type(kind.value_type))
+        return pa.list_(get_type(kind.value_type))
+    if time_zone and pa.types.is_timestamp(kind) and kind.tz:
+        return pa.timestamp(kind.unit, time_zone)
     return _PLAIN_TYPES.get(kind, kind)
 
 
