@@ -75,3 +75,21 @@ def test_model_that_is_not_promoted_leaves_the_export(tmp_path, platform, caplog
     assert (result.state, result.promotion.is_promoted) == ("succeeded", False)
     assert read_digest("serving") == promoted.model_digest != result.model_digest
     assert "serving is unchanged" in caplog.text
+
+
+def test_resume_exports_no_model_that_a_rollback_has_undone(tmp_path, platform, caplog):
+    first, second = (scatterfit.train(create_job(tmp_path, d), platform=platform) for d in (1, 2))
+
+    def resume_and_read_digest(result):
+        scatterfit.resume(result.run_id, "serving", platform=platform)
+        return read_digest("serving")
+
+    assert resume_and_read_digest(second) == second.model_digest
+    assert resume_and_read_digest(first) == first.model_digest != second.model_digest
+    scatterfit.rollback("clicks", platform=platform)
+    assert resume_and_read_digest(second) == first.model_digest
+    assert "serving is unchanged, because a rollback has undone the model" in caplog.text
+    scatterfit.promote("clicks", second.run_id, platform=platform)
+    assert resume_and_read_digest(second) == second.model_digest
+    scatterfit.rollback("clicks", number=1, platform=platform)
+    assert resume_and_read_digest(first) == first.model_digest

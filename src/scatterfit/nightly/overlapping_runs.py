@@ -77,11 +77,11 @@ async def list_overlap_failures(run: Run, registry: Registry, last_number: int) 
             if (ancestor_id := model.spec.job.warm_start_run) is None:
                 return []
             run_id = ancestor_id
-            number = await _find_undone_number(registry, run_id, last_number)
+            number = await find_undone_number(registry, run_id, last_number)
     return []
 
 
-async def _find_undone_number(registry: Registry, run_id: str, last_number: int) -> int | None:
+async def find_undone_number(registry: Registry, run_id: str, last_number: int) -> int | None:
     """Return the number of a rolled-back model, whose weights a manual promotion can restore."""
     numbers = await registry.list_run_numbers(run_id)
     if not numbers or await registry.find_latest(

@@ -49,7 +49,7 @@ async def finish_run(
 ) -> RunResult:
     """Follow `run` to its end, add its bill and export its model."""
     from scatterfit.service.runs.export import export_run, preload_final_version
-    from scatterfit.service.runs.promotion import repair_and_promote
+    from scatterfit.service.runs.promotion import find_export_refusal, repair_and_promote
 
     on_progress = on_progress or (lambda _: None)
     launcher = connection.platform.create_launcher()
@@ -90,17 +90,15 @@ async def finish_run(
             with suppress(StoreError):  # Those of killed workers and of hedges are billed.
                 await abort_part_uploads(connection, run.spec.scoring)
         elif result.state == "succeeded" and output_directory is not None:
-            if result.promotion is None or result.promotion.is_promoted:  # It may be served.
-                async with (
-                    _add_run_note(run, "its export"),
-                    open_output(connection, output_directory) as directory,
-                ):
-                    await export_run(run, directory, await preload)
-            else:
-                _logger.warning(
-                    f"note: {output_directory} is unchanged, because the model is not promoted; "
-                    f"`scatterfit export {result.run_id} DIR` writes it elsewhere"
-                )
+            async with _add_run_note(run, "its export"):
+                if refusal := await find_export_refusal(run, result.promotion):
+                    _logger.warning(
+                        f"note: {output_directory} is unchanged, because {refusal}; "
+                        f"`scatterfit export {result.run_id} DIR` writes it elsewhere"
+                    )
+                else:
+                    async with open_output(connection, output_directory) as directory:
+                        await export_run(run, directory, await preload)
         await exits
     bill_deadline = get_monotonic_time() + OUTAGE_BILL_TIMEOUT_SECONDS
     if not result.is_version_lower_bound:  # A recorded stall may be due to a hanging bucket too.

@@ -6,10 +6,12 @@ from functools import partial
 from scatterfit.errors import CorruptObjectError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.nightly.missing_entries import restore_missing_entries
+from scatterfit.nightly.overlapping_runs import find_undone_number
 from scatterfit.nightly.promotion import promote_run
 from scatterfit.nightly.retention import apply_retention
 from scatterfit.nightly.verdicts import (
     Promotion,
+    open_registry,
     read_stored_promotion,
     write_open_cause,
 )
@@ -35,6 +37,18 @@ async def repair_and_promote(
     if outcome.is_promoted:
         await apply_retention(run)
     return outcome
+
+
+async def find_export_refusal(run: Run, outcome: Promotion | None) -> str | None:
+    """Return why the model of `run` must not replace an export that may be served, if at all."""
+    if outcome is None:
+        return None
+    if not outcome.is_promoted:
+        return "the model is not promoted"
+    registry = open_registry(run)
+    if await find_undone_number(registry, run.spec.run_id, await registry.find_last_number()):
+        return "a rollback has undone the model"
+    return None
 
 
 async def _repair_and_decide(
