@@ -55,10 +55,12 @@ The target alone was then checked on 71 jobs of six new seeds, with a start at 7
 
 **A small input** failed as diverged, for any model type, because the final check scored the unlabeled rows too. A head that beats a constant on the rows since its label started now passes
 that check and the one of all rounds. Of 10 such failures on two seeds, 4 now succeed, with shares from -0.12 to 0.61. The other 6 have shares below -0.4, and still fail (measured).
+A model that tested this found that it excused a diverged model which had memorized those rows, so the holdout must beat a constant too.
 
-**Status:** open in four cases, for which `data.train_range` excludes the unlabeled rows:
+**Status:** open in five cases, for which `data.train_range` excludes the unlabeled rows:
 
 - A start at 70% or later on many small shards can fail as diverged.
+- So can a small input without a holdout.
 - Without `data.time` or `data.shuffle = false`, a frequent label that starts late looks like rows that are grouped by the label, which are interleaved. The model then predicts the rate of all
   rows, or fails as diverged. A source of negative rows that precedes a mixed one gives the same input, and needs that rate.
 - A start in the first half is not detected, so the model predicts too low a rate, and the gate can refuse it. Nothing was tried.

@@ -154,12 +154,18 @@ def test_holdout_fraction_of_a_late_label_in_shuffled_rows_is_calibrated():
     assert scatterfit.train_reference(job).metrics.calibration == pytest.approx(1, abs=0.25)
 
 
-def test_small_deepfm_whose_label_starts_late_succeeds():
+UNSEEN_ROWS = pytest.mark.xfail(strict=True, raises=ModelError, reason="it may have memorized them")
+
+
+@pytest.mark.parametrize("has_holdout", [True, pytest.param(False, marks=UNSEEN_ROWS)])
+def test_small_deepfm_whose_label_starts_late_succeeds(has_holdout):
     random = np.random.default_rng(0)
     rows = known_truth.generate_table(random, 8000, [100, 20, 5], 0)
     logits = known_truth.sum_effects(random, rows.to_numpy().T) - 2
     labels = known_truth.draw_labels(random, logits)
     data = {"train": rows.assign(label=labels & (rows.index > 5600)), "categorical": list(rows)}
+    if has_holdout:
+        data["holdout"] = rows.assign(label=known_truth.draw_labels(random, logits))
     job = {"data": data, "model": {"type": "deepfm"}}
     assert scatterfit.train_reference(job, "model").state == "succeeded"
     assert known_truth.measure_gain_share(scatterfit.load_model("model").predict(rows), logits) > 0
@@ -178,6 +184,17 @@ def test_label_that_starts_in_the_first_half_gets_its_later_rate():
     assert predictions.mean() == pytest.approx(labels.mean(), rel=0.1)
 
 
+def test_late_label_does_not_excuse_a_model_that_has_memorized_its_rows():
+    random = np.random.default_rng(0)
+    rows = known_truth.generate_table(random, 10_000, [5, 50, 500, 3000, 3000] * 2, 0)
+    labels = known_truth.draw_labels(random, known_truth.sum_effects(random, rows.to_numpy().T) - 1)
+    train = rows.assign(label=labels & (rows.index > 7000))
+    training = {"shard_count": 1, "linear_learning_rate": 3.0, "factor_learning_rate": 1.0}
+    data = {"train": train, "categorical": list(rows), "shuffle": False}
+    with pytest.raises(ModelError, match="diverged"):
+        scatterfit.train_reference({"data": data, "training": training})
+
+
 UNTIMED_ROWS = pytest.mark.xfail(
     strict=True, raises=(AssertionError, ModelError), reason="the rows look grouped by the label"
 )
@@ -187,7 +204,8 @@ UNTIMED_ROWS = pytest.mark.xfail(
 def test_frequent_label_that_starts_in_the_last_tenth_gets_its_later_rate(shuffle):
     rows, logits, labels = generate_strong_signal(40_000, [200, 50, 5], -2)
     train = rows.assign(label=labels & (rows.index >= 0.93 * len(logits)))
-    data = {"train": train, "categorical": list(rows), "shuffle": shuffle}
+    holdout = rows.assign(label=known_truth.draw_labels(np.random.default_rng(1), logits))
+    data = {"train": train, "holdout": holdout, "categorical": list(rows), "shuffle": shuffle}
     scatterfit.train_reference({"data": data, "training": {"tune": False}}, "model")
     predictions = scatterfit.load_model("model").predict(rows)
     assert predictions.mean() == pytest.approx(labels.mean(), rel=0.25)

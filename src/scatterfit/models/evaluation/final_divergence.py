@@ -8,6 +8,7 @@ from itertools import accumulate
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.statistics import Statistics, sum_statistics
+from scatterfit.models.evaluation.constant_comparison import has_log_loss
 from scatterfit.models.evaluation.divergence import (
     DEVIATION_COUNT,
     MAX_FINAL_LOSS_RATIO,
@@ -30,8 +31,8 @@ def check_final_model(
 ) -> None:
     """Raise `ModelError` if the last version, whose intercept gets `offset`, has diverged.
 
-    With `fits_late_label`, it beats a constant on the rows since its label started. That replaces
-    its loss on `parts`, which may have earlier rows.
+    With `fits_late_label`, it beats a constant on the holdout and on the rows since its label
+    started. That replaces its loss on `parts`, which may have earlier rows.
     """
     totals = sum_first_epoch(history, training)
     parts = [part for part in parts if part.weight_sum]
@@ -69,14 +70,14 @@ def _sum_late_rounds(history: Sequence[Statistics], row_count: float) -> Statist
 
 
 def _has_lasting_excess(parts: Sequence[SampleLoss], last: Statistics) -> bool:
-    """Return whether a binary module's progressive loss is too high even in the `last` rounds.
+    """Return whether a module's progressive log loss is too high even in the `last` rounds.
 
     The noise of a module that sums many fields lasts, unlike the errors after a drift. Its loss
     must then exceed the fixed margin and the sampling noise, but not their sum.
     """
-    losses = [(part.weight_sum, part.custom) for part in parts if part.custom]
-    if not losses or losses[0][1].task != "binary":
+    if not has_log_loss(parts):
         return False
+    losses = [(part.weight_sum, part.custom) for part in parts if part.custom]
     constant = sum(w * loss.constant for w, loss in losses) / sum(w for w, _ in losses)
     return last.loss_sum > MAX_FINAL_LOSS_RATIO * constant * last.weight_sum
 

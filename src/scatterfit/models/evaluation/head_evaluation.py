@@ -150,8 +150,10 @@ class HeadEvaluator:
         offset = fit.offset if fit else 0.0
         losses = [shard.sample_loss for shard in shards if shard.sample_loss]
         # If the label starts late, the earlier rows say nothing about the model.
-        fits_late_label = len(labeled_rows) < len(rows) and beats_constant(
-            sum_scored_rows(labeled_rows), offset
+        # It may have memorized the later ones, so the holdout must agree.
+        fits_late_label = len(labeled_rows) < len(rows) and all(
+            totals is not None and beats_constant(totals, offset)
+            for totals in (sum_scored_rows(labeled_rows), holdout)
         )
         check_final_model(losses, self._history, self._training, offset, fits_late_label)
         plan = self._plan if self._training.divergence_check_fraction else None
