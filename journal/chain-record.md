@@ -117,7 +117,7 @@ A copy needs 8 shared rows, and half of the smaller side. That evidence only mak
 tasks 6 ns a row in batches of 65,536 rows, and 14 to 16 ns in batches of 4,096 (measured, three runs each on a loaded machine).
 
 With `data.time`, a second sample has the hashes of the times alone. It counts only if under 2% of them are equal. Two sources can have the same
-times, so it marks a copy only where trained rows are missing: beside a deletion, or under a new path on a day without a sample of values. It
+times, so it [never marks a copy](bugs/shared-times-drop-second-source.md). It shows that files beside a deletion are new, on a day without a sample of values. It
 adds up to 140 KB to the record (computed), and costs the tasks 70 to 77 ns a row in batches of 65,536 rows, and 37 to 39 ns in batches of 4,096
 (measured, three runs each on another loaded machine). The first sample has the same sort.
 

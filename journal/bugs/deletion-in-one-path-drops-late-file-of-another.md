@@ -18,13 +18,14 @@ would have given 8, and they are not if they have several.
 A model then showed that an archive with rounded times has none of the sampled rows either. So files within 25% of the lost row
 count stay ambiguous, and `registry.late_rows` decides. A row that the rounding moves before the first trained time is new.
 
-A move that changed the values of every row and over 25% of their number was trained again, and a change of features discarded the samples. With
-`data.time`, the record now also has a [sample of the times](../chain-record.md#sampled-rows). Files that have most of its times, and at most twice
-the lost rows at them, may be moved, so `registry.late_rows` decides. Files that have none of its times are judged as by the sample of values.
+A change of features discards the samples of values. With `data.time`, the record also has a [sample of the times](../chain-record.md#sampled-rows),
+and files that have none of its times are then judged as by the sample of values. Taking shared times for a move
+[lost the rows of a second source](shared-times-drop-second-source.md), and was reverted.
 
-**Still open:** A late file with the row count of a deleted day, and a move that changes over 25% of the number and every row's time, or without
-`data.time` every row's values. No fix is possible: the original rows are gone, and such a file shares no sampled row with them, exactly like the
-late file of 3,500 rows in `test_late_file_beside_a_large_deletion_in_another_path`, which must be trained. A fingerprint of every row would share none either.
+**Still open:** A late file with the row count of a deleted day, and a move that changes every row and over 25% of their number. No fix is possible: the
+original rows are gone, and such a file shares no sampled row with them, exactly like the late files of 3,500 rows in
+`test_late_file_beside_a_large_deletion_in_another_path` and `test_late_source_with_the_same_times_is_new_beside_a_deletion`, which must be trained.
+A fingerprint of every row would share none either.
 
 The counts alone decide for a day without a usable sample: one of an earlier release, before the last 32, with many equal rows, or of other features
 without distinct times. No sample can be drawn later from rows that are gone.

@@ -13,12 +13,11 @@ first copy with further rows needs `registry.late_rows` too.
 
 **Cost:** The submission reads the features of a lagging source's new files, up to the file that reaches 1 GiB, and no longer only their times.
 
-After a change of features, the day's sample of times takes the place of that of values. A lagging source that has the same distinct times as
-the trained one then needs `registry.late_rows` too.
+Using the day's sample of times after a change of features [lost the rows of a second source](shared-times-drop-second-source.md), and was reverted.
 
 **Still open:** That first copy is trained whole, as in 785eb06d, if its day has many equal rows or weights, was trained by an earlier release, or was
-trained with other features and has no distinct times. The record then has only row counts, in which the copy equals a larger second source, and deciding by those
+trained with other features. The record then has only row counts and times, in which the copy equals a larger second source, and deciding by those
 was the bug above. The job no longer selects the originals, which may be deleted.
 
 **Test:** `test_larger_source_that_lags_by_a_day_is_new` and `test_first_copy_with_further_rows_is_not_trained_again` in
-`tests/nightly/test_late_rows.py`. `test_sampled_rows.py` has the strict expected failure, for paths without `data.time`.
+`tests/nightly/test_late_rows.py`. `test_sampled_rows.py` has the strict expected failures.

@@ -125,9 +125,14 @@ def change_users(path):
     rows.assign(user=rows.user + 1).to_parquet(path)
 
 
+SHARED_TIMES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a second source on one time grid looks the same"
+)
+
+
+@SHARED_TIMES
 @pytest.mark.parametrize("kept_count", [1000, 3500])
-def test_moved_rows_with_changed_values_are_not_trained_again(run_night, kept_count, request):
-    expect_failure_without_times(request, run_night)
+def test_moved_rows_with_changed_values_are_not_trained_again(run_night, kept_count):
     get_path(0, "part").unlink()
     write_parts("archive", Random(0).sample(sorted(DAYS[0]), kept_count), 1)
     change_users(f"archive/dt={get_date(0)}/copy-0")
@@ -143,8 +148,11 @@ def test_moved_rows_with_changed_times_and_deletions_are_not_trained_again(run_n
 
 
 @pytest.mark.parametrize("run_night", [{"time": "ts"}], indirect=True)
-def test_late_source_with_the_same_times_is_new_beside_a_small_deletion(run_night):
-    write_rows(get_path(0, "part"), Random(0).sample(sorted(DAYS[0]), 4900))
+@pytest.mark.parametrize("kept_count", [0, 2500, 4900])
+def test_late_source_with_the_same_times_is_new_beside_a_deletion(run_night, kept_count):
+    get_path(0, "part").unlink()
+    if kept_count:
+        write_rows(get_path(0, "part"), Random(0).sample(sorted(DAYS[0]), kept_count))
     write_parts("partner", times := set(Random(1).sample(sorted(DAYS[0]), 3500)), 1)
     change_users(f"partner/dt={get_date(0)}/copy-0")
     night = run_night(2, train=["logs", "partner"], late_rows="skip")
@@ -161,14 +169,10 @@ def test_late_file_beside_a_deleted_day_of_other_features_is_trained(run_night, 
     assert late_rows <= get_rows(run_night(3, train=["logs", "partner"]))
 
 
-@pytest.mark.parametrize("is_copy", [False, True])
+@pytest.mark.parametrize("is_copy", [False, pytest.param(True, marks=SHARED_TIMES)])
 @pytest.mark.parametrize("keys", [{"time": "ts"}, {}], ids=["column", "paths"])
-def test_first_copy_with_further_rows_of_other_features_is_not_trained_again(
-    keys, is_copy, request
-):
+def test_first_copy_with_further_rows_of_other_features_is_not_trained_again(keys, is_copy):
     run_night = partial(idle_nights.run_night, IdlePlatform(), **RANGE | keys, late_rows="skip")
-    if is_copy:
-        expect_failure_without_times(request, run_night)
     for day in range(3):
         write_rows(get_path(day, "part"), draw_times(day, 400))
     run_night(1, train="logs/dt={date-1}")
@@ -178,3 +182,15 @@ def test_first_copy_with_further_rows_of_other_features_is_not_trained_again(
     train = ["logs/dt={date-1}", "archive/dt={date-3}"]
     rows = get_rows(run_night(3, train=train, categorical=["user", "ts"]))
     assert rows & times == (set() if is_copy else times)
+
+
+def test_lagging_source_with_the_same_times_is_new_after_a_change_of_features():
+    run_night = partial(idle_nights.run_night, IdlePlatform(), **RANGE, time="ts", late_rows="skip")
+    for day in range(3):
+        write_rows(get_path(day, "part"), draw_times(day, 400))
+    run_night(1, train="logs/dt={date-1}")
+    run_night(2, train="logs/dt={date-1}", categorical=["user", "ts"])
+    write_parts("partner", times := draw_times(0, 400) | draw_times(0, 300, seed=1), 1)
+    change_users(f"partner/dt={get_date(0)}/copy-0")
+    train = ["logs/dt={date-1}", "partner/dt={date-3}"]
+    assert times <= get_rows(run_night(3, train=train, categorical=["user", "ts"]))

@@ -154,12 +154,6 @@ class Recounter:
             {index: counts[index] for index in sorted(searched)},
             lambda indices: self._sample_files({index: times[index] for index in indices}),
         )
-        sampled |= find_sampled_copies(
-            self._get_fallback_samples(),
-            self._files,
-            {index: counts[index] for index in sorted(moved & searched - sampled)},
-            lambda indices: self._sample_files({i: times[i] for i in indices}, is_of_times=True),
-        )
         copies = Copies({}, {}, frozenset(moved - copied_hours.keys() - sampled))
         for index in sorted(moved | copied_hours.keys() | sampled):
             exact = {h for h in copied_hours.get(index, ()) if value_counts[index][h].has_checksum}
@@ -420,38 +414,32 @@ class Recounter:
                 sum(count for index, count in counts if index in indices),
             )
             times = _select_hours({index: foreign[index] for index in indices}, parts)
-            overlaps = self._measure_overlaps(times, day) if indices else (None, None)
-            if _is_independent(*overlaps, *row_counts):
+            overlap = self._measure_overlap(times, day) if indices else None
+            if _is_independent(overlap, *row_counts):
                 independent[day] = indices
         return independent
 
-    def _measure_overlaps(
-        self, times: FileTimes, day: int
-    ) -> tuple[Overlap | None, Overlap | None]:
-        """Compare the rows at `times` with the samples of `day`: that of values, and of times."""
-        values = self._counts.get_complete_sample(day)
-        instants = self._counts.get_complete_sample(day, is_of_times=True)
-        if values is None and instants is None:
-            return None, None
-        counts = self._read_counts(times).values()
-        return (
-            values and measure_overlap(values, merge_samples(c.samples for c in counts)[day]),
-            instants
-            and measure_overlap(instants, merge_samples(c.time_samples for c in counts)[day]),
-        )
+    def _measure_overlap(self, times: FileTimes, day: int) -> Overlap | None:
+        """Compare the rows at `times` with the sample of values of `day`, or else that of times.
+
+        Disjoint times prove that the rows differ. Shared ones prove nothing, because independent
+        sources can log on the same time grid.
+        """
+        if trained := self._counts.get_complete_sample(day):
+            return measure_overlap(trained, merge_samples(self._sample_files(times).values())[day])
+        if trained := self._counts.get_complete_sample(day, is_of_times=True):
+            listed = merge_samples(c.time_samples for c in self._read_counts(times).values())
+            overlap = measure_overlap(trained, listed[day])
+            if overlap.identifies_rows and not overlap.shared_count:
+                return overlap
+        return None
 
     def _get_identifying_samples(self) -> Mapping[int, HashSample]:
         """Aggregated logs have no duplicates, and yet the same rows as independent ones."""
         return {} if self._job_config.weight else self._counts.samples
 
-    def _get_fallback_samples(self) -> Mapping[int, HashSample]:
-        """Return the samples of times for the days that were trained with other features."""
-        samples = {} if self._job_config.weight else self._counts.time_samples
-        return {day: part for day, part in samples.items() if day not in self._counts.samples}
-
-    def _sample_files(self, times: FileTimes, is_of_times: bool = False) -> FileSamples:
-        counts = self._read_counts(times)
-        return {i: c.time_samples if is_of_times else c.samples for i, c in counts.items()}
+    def _sample_files(self, times: FileTimes) -> FileSamples:
+        return {index: counts.samples for index, counts in self._read_counts(times).items()}
 
     def _read_counts(self, times: FileTimes) -> dict[int, RowCounts]:
         if not (times := _select_times(times, self._counted_times)):
@@ -533,25 +521,14 @@ class Recounter:
 
 
 def _is_independent(
-    overlap: Overlap | None,
-    time_overlap: Overlap | None,
-    expected_count: int,
-    own_count: int,
-    foreign_count: int,
+    overlap: Overlap | None, expected_count: int, own_count: int, foreign_count: int
 ) -> bool:
     """Return whether files are new, although other paths have lost trained rows of their day.
 
     Those paths have replaced `expected_count` rows by `own_count`. The files have `foreign_count`
     rows, which `overlap` compares with the day's sample. Where that is silent, the counts decide.
-    `time_overlap` compares only their times, which two sources can also share.
     """
     missing_count = expected_count - own_count
-    if time_overlap and time_overlap.identifies_rows:
-        shared_count = time_overlap.shared_count / time_overlap.sampling_rate
-        if time_overlap.is_copy() and shared_count <= 2 * missing_count:
-            return False
-        if overlap is None and not shared_count:  # Rows with other times have other values too.
-            overlap = time_overlap
     # A move can also change every hash, as by rounding the times.
     may_be_moved = abs(foreign_count - missing_count) <= MAX_DELETED_SHARE * missing_count
     if overlap and overlap.excludes_rows(missing_count) and not may_be_moved:
