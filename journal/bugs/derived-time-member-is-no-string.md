@@ -18,7 +18,7 @@ The greatest or least of several times also stays a string if its result is read
 That left three regressions: an ordered derived member refused `contains`, `>= '2026-03'` and `<> ''`, and `array_to_string` saw another notation.
 One type for a member cannot serve two uses, so the final fix decides for each use. A member keeps its text, and `InputType.time_strings` records that
 its sampled values are times. `convert_times` replaces the operands of a comparison by sort keys if all of them are times, and sorts pairs of key and text
-for `greatest` and the functions of lists. A string that is no time is its own key, so no row is refused. A function of times casts a derived string.
+for `greatest` and the functions of lists. A string that is no time is its own key, unless it has another notation (see below). A function of times casts a derived string.
 
 To find the operands, the engine binds the expression with the type JSON for those members. A type from `CREATE TYPE` was tried first, but DuckDB 2.0
 reduces it to VARCHAR. Of the allowed functions, only the key of `json_object` accepted VARCHAR and not JSON in ten forms of arguments.
@@ -36,8 +36,19 @@ reduces it to VARCHAR. Of the allowed functions, only the key of `json_object` a
 A model that tested this fix found two regressions, which are fixed: a null marker such as `""` was its own key, so filters kept its rows, and
 `list_median` of pairs gave the lower middle time instead of the midpoint.
 
-**Cost:** Each compared time is parsed at each comparison, and the first batch binds a few queries for each operand. Neither was timed.
+The same model found that an epoch number in such a member was compared as text, which 7b54e922 had refused. In all releases, so was an operand
+such as `'20260302'` or a column of epoch numbers. Both now fail in the query, and a member whose sample mixes the notations counts as times.
+The failure stops the job or the request. Unlike an invalid time of a top-level column, it does not count as a malformed row.
+
+Three wrong refusals are fixed too. A derived time beside a timestamp in `coalesce`, `if` or `least` is cast if the result is read as a time.
+`list_reduce` no longer counts as reading the text, and `list_position` and `list_contains` compare instants like `IN`, so both accept typed rows.
+The check for two orders takes `list_grade_up` as `list_sort`, since the grade of failed casts is not null.
+
+**Cost:** Each compared time is parsed at each comparison, also the loop invariants of a lambda. On 15,000 rows with 30 times each, compared with 785eb06d
+(measured by a model that tested the fix): `len([v for v in views if v.ts < time])` takes 2 to 2.6 times the CPU time in training and prediction, and
+`[v.sku for v in views if v.ts = list_max([w.ts for w in views])]` 7 to 10 times (60 s instead of 8 s). A derived column for the `list_max` is evaluated
+once for each row, and a cast to `VARCHAR` compares the text. The first batch also binds a few queries for each operand.
 An invalid time in a derived column stops the job at a function of times, as any failed cast does. A chain of an earlier release keeps comparing text
-where one of its features compares anything and names the member. `nullif`, `list_contains` and `list_distinct` compare the text, as at 785eb06d.
+where one of its features compares anything and names the member. `nullif` and `list_distinct` compare the text, as at 785eb06d.
 
 **Test:** `tests/data/expressions/test_member_times.py` has the generator, with ten of its seeds.

@@ -17,6 +17,7 @@ from scatterfit.config.sql.members import MemberRead
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map
+from scatterfit.data.expressions.comparisons import OTHER_NOTATION
 from scatterfit.data.expressions.conversion import (
     NUMBER_PATTERN,
     InvalidValuesError,
@@ -135,7 +136,10 @@ def parse_objects(arrays: Sequence[pa.Array]) -> list[Any] | None:
 
 
 def detect_time_strings(objects: list[Any]) -> tuple[TimeString, ...]:
-    """Return the members of `objects` whose strings would give a column a time type."""
+    """Return the members of `objects` whose strings would give a column a time type.
+
+    Times in another notation are ignored, so that comparing them fails as in a later row.
+    """
     members: dict[tuple[str, ...], set[str]] = defaultdict(set)
     pending: list[tuple[tuple[str, ...], Any]] = [((), objects)]
     while pending:
@@ -146,8 +150,13 @@ def detect_time_strings(objects: list[Any]) -> tuple[TimeString, ...]:
             pending += [(path, item) for item in value]
         elif isinstance(value, str) and path:
             members[path].add(value)
+
+    def detect_time_type(texts: set[str]) -> str:
+        kept = [t for t in texts if _TIME_START.match(t) or not re.match(OTHER_NOTATION, t)]
+        return _detect_text_type(pa.array(kept, pa.string()), is_quoted=True)
+
     times = (
-        TimeString(path, _detect_text_type(pa.array(texts, pa.string()), is_quoted=True))
+        TimeString(path, detect_time_type(texts))
         for path, texts in sorted(members.items())
         if any(map(_TIME_START.match, texts))
     )
@@ -164,7 +173,7 @@ def list_structures(
     have as a column. The second keeps the members that `sql` does not name as JSON, because a
     struct cannot hold all objects.
     The next two have DuckDB's types. A time is a string, except in the last variant, which
-    functions of times need. A selected member with only nulls adds a variant for a number and one
+    functions of times need. A selected member with only nulls adds variants for numbers and one
     for a Boolean.
     """
 
@@ -233,7 +242,8 @@ def list_structures(
             )
             # DOUBLE would round an identifier, and BIGINT only refuses a later fraction.
             is_float = value_kinds & {"BIGINT", "DOUBLE", "HUGEINT", "UBIGINT"} == {"DOUBLE"}
-            empty_types = ("DOUBLE" if is_float else "BIGINT", "BOOLEAN") * ("NULL" in value_kinds)
+            empty_types = ["DOUBLE" if is_float else "BIGINT", "BOOLEAN", "DOUBLE"]
+            empty_types *= "NULL" in value_kinds
             filled = [detect_members(sampled, objects, (), False, name) for name in empty_types]
     variants = (detected, skip_members(detected), sampled, skip_members(sampled), timed, *filled)
     return list(dict.fromkeys(map(json.dumps, variants))), bool(numeric_paths)
