@@ -11,7 +11,8 @@ interval on its first day, and on every later one. A job with a range trains tho
 
 **Fix:** While the lineage has no model of the run's hour, the submission lists that interval and those of the last 3 models on each of the
 3 days before. The spec stores the median ratio of their bytes for each model. The baseline is the smallest product of a model's rows and its ratio.
-Entries and logs decide, so retention changes nothing.
+It is at most the rows of the largest recent model, because a model that tested the fix found that a peak of the earlier days got a complete
+interval of a weekend refused. Entries and logs decide, so retention changes nothing.
 
 | Option | Result |
 | --- | --- |
@@ -22,7 +23,8 @@ Entries and logs decide, so retention changes nothing.
 
 **Cost:** Such a submission reads the lineage's entries of up to 7 days, and makes up to 12 more listings until its hour has a model.
 Without earlier logs, a quiet interval equals one that has lost four fifths of its rows, and is refused on its first day. A loss at one hour
-on most of the listed days, with healthy intervals between, equals a quiet interval and passes.
+on most of the listed days, with healthy intervals between, equals a quiet interval and passes. While only quiet intervals have models, a busy
+interval that has lost rows down to their level equals one without its peak, and passes as in 785eb06d. A strict expected failure shows that.
 
 **Still open:** A filter's dates select no files, so no listing shows the size of its interval. `data.train_range` avoids that. With any other filter,
 the bytes include dropped rows: a model that tested the fix found that a daily crawler then got a complete interval refused, so such a job has no ratios.

@@ -119,7 +119,9 @@ async def list_input_failures(
     if is_hourly := run.spec.job.hour is not None:
         failures = await _compare_with_earlier_days(config, run, own, registry, last_number)
     if failures is None and (usual_count := await _estimate_from_traffic_ratios(run, own, entries)):
-        failures = list_hourly_row_failures(config, own.row_count, usual_count)
+        # The earlier days may have had a peak that today lacks, as before a weekend.
+        max_count = max(scale_row_counts(own, promoted))
+        failures = list_hourly_row_failures(config, own.row_count, min(usual_count, max_count))
     if failures is None:
         failures = list_row_failures(config, own, promoted, is_hourly)
     for entry in reversed(entries):
