@@ -11,6 +11,6 @@ every request without `price`, and blamed a partition directory. So did 0.5 for 
 is no second rule. It refuses a value only if the same row is accepted with a missing value instead. The check is no part of
 decoding, so stored specs and exports still open.
 
-**Limit:** The row's other columns are null, so a value that only another branch of an expression casts is not checked.
+**Limit:** A value that an expression reads together with another column is [not checked](guarded-cast-refuses-serving-value.md).
 
 **Test:** `test_submission_refuses_exactly_the_values_that_the_export_would` in `tests/models/serving/test_serving_values.py`.

@@ -121,3 +121,27 @@ def test_submission_refuses_exactly_the_values_that_the_export_would(name, data,
         else:
             scatterfit.plan(job)
     assert refusals
+
+
+@pytest.mark.parametrize(
+    ("expression", "other_values"),
+    [
+        ("CASE WHEN is_top THEN 0 ELSE CAST(slot AS INT) END", {}),
+        ("CASE WHEN is_top THEN 0 ELSE CAST(slot AS INT) END", {"is_top": False}),
+        ("CASE WHEN is_first THEN 0 ELSE CAST(slot AS INT) END", {}),
+        ("CASE WHEN is_top THEN '0' ELSE slot END", {}),
+    ],
+)
+def test_submission_accepts_a_value_whose_error_depends_on_another_column(expression, other_values):
+    rows = create_rows()
+    rows["slot"] = np.where(rows["is_top"], "banner", rows["position"].astype(str))
+    model = train_model(
+        rows,
+        numeric=["rank"],
+        categorical=["ad", "is_first"],
+        derived={"rank": expression, "is_first": "is_top"},
+        serving_values={"slot": "banner", **other_values},
+    )
+    request = {"ad": ADS, "is_top": [True] * 3}
+    expected = model.predict(request | {"slot": ["banner"] * 3})
+    np.testing.assert_array_equal(model.predict(request), expected)

@@ -4,9 +4,10 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig
+from scatterfit.config.sql.program import list_input_names
 from scatterfit.core.rows import RowOptions
 from scatterfit.data.profile.observed_values import apply_profile
-from scatterfit.data.schema import list_source_names
+from scatterfit.data.schema import list_job_steps, list_source_names
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.interface.family import get_row_options
 from scatterfit.models.serving.serving_input import iterate_input_batches
@@ -16,12 +17,18 @@ def check_serving_values(config: DataConfig, model: ModelConfig) -> None:
     """Raise `InvalidJobError` for a value that an export would refuse. `config` has its features.
 
     A value is the cause only if the same row is accepted with a missing value instead.
+    One that an expression reads with another column is not checked, since the error may depend on
+    that column.
     """
     config, options = apply_profile(config, {}), get_row_options(model)
     missing_config = replace(config, serving_values=dict.fromkeys(config.serving_values, ""))
     if not _find_read_error(config, options) or _find_read_error(missing_config, options):
         return
+    steps = list_job_steps(config, has_label=False)
+    combined_names = list_input_names(step for step in steps if len(step.input_names) > 1)
     for name, value in config.serving_values.items():
+        if name in combined_names:
+            continue
         values = missing_config.serving_values | {name: value}
         if error := _find_read_error(replace(config, serving_values=values), options):
             raise InvalidJobError(
