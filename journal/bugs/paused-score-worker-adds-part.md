@@ -37,7 +37,8 @@ has the id of the earlier run. So a completion that was delayed across a cancell
 Now a worker writes an empty marker with the part's name to the store, after it has created the upload and before it reads `_RUN`. The next owner
 lists the markers of its URL, and then the uploads of each such key. Each attempt has its own marker, so a duplicate that succeeds deletes no marker of a paused worker.
 That costs one more PUT and one DELETE for each part, and two more listings for each run (from the code). A killed worker leaves an empty marker until
-the next `score` or `resume` at its URL. `test_upload_from_before_a_restart_of_minio_adds_no_part` restarts a real MinIO during the pause.
+its run succeeds, the next `score` or `resume` at its URL, or a `prune --all` over a day later, when no worker can be alive.
+`test_upload_from_before_a_restart_of_minio_adds_no_part` restarts a real MinIO during the pause.
 
 **Still open:** The markers are in the first bucket of the earlier run's store, so a run of another store does not find them after such a restart.
 The two runs share only the URL's prefix, which the user has emptied. MinIO then offers no request that reveals the upload without its key, and a run must
@@ -47,3 +48,4 @@ write nowhere else in that bucket. `verify` reports the part. That case of `test
 lets it delete nothing. It replaces an expected failure that repeated a plain create, which no worker sends there any more.
 `test_exiting_worker_removes_its_late_part_from_the_next_output` and `test_verify_reports_a_part_of_another_run_at_the_url` in
 `tests/service/serving/test_score_ownership.py` cover the first fix.
+`test_prune_all_deletes_only_expired_upload_markers` in `tests/service/maintenance/test_every_object.py` covers the markers' deletion.

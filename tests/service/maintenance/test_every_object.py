@@ -12,8 +12,12 @@ from msgspec.structs import replace
 
 import scatterfit
 from scatterfit.errors import InvalidJobError, RepairError, StoreError
+from scatterfit.service.api import finishing
 from scatterfit.service.connection import Connection
-from tests.platforms.test_toy_platform import ToyPlatform
+from scatterfit.service.maintenance import orphans
+from scatterfit.storage.interface import Location
+from scatterfit.storage.memory import MemoryStore
+from tests.platforms.test_toy_platform import ToyPlatform, ToyUploader
 from tests.proxy import flip_bit
 from tests.service import test_restarted_run
 from tests.service.damage import DAMAGE_ACTIONS, damage_object
@@ -26,7 +30,9 @@ UNNEEDED_KEY = re.compile(
         | clock | queued | silent-worker  # Only a slow run has them, and only while it is live.
         | read/[0-9]+  # Only tells a lost manifest from an uncommitted one.
         | promotion/(verdict-[0-9]+\.json|attempts/.*)  # The outcome has replaced them.
-    )""",
+    )
+    | score-uploads/[0-9a-f]{32}/part-[^/]+/[0-9a-f]{32}  # Only names an upload to abort.
+    """,
     re.VERBOSE,
 )
 
@@ -244,3 +250,59 @@ def test_each_object_of_a_scoring_run_is_verified_and_never_delivered_wrongly(mo
         else:
             scatterfit.resume(run_id, f"scores-{index}", platform=platform)
             assert scatterfit.verify(run_id, platform=platform).problems == [], location
+
+
+class RetryingUploadStore(MemoryStore):
+    """Each upload has two attempts, so its worker deletes no marker, as if it were killed."""
+
+    async def put_revocably(self, location, data, check_permission):
+        await check_permission()
+        await check_permission()
+        await self.put(location, data)
+
+
+def list_upload_markers(platform):
+    return [key for key in platform.store.objects if key.key.startswith("score-uploads/")]
+
+
+def score_with_remaining_markers(monkeypatch):
+    """Return the platform and the run id. The client ends before it deletes the markers."""
+
+    async def list_no_uploads(uploader, bucket, key=""):
+        return []
+
+    monkeypatch.setattr(ToyUploader, "list_incomplete_uploads", list_no_uploads)
+    platform = TwoBucketPlatform()
+    platform.store = RetryingUploadStore()
+    logs.export_model("model")
+    logs.generate_rows(500).to_parquet("rows.parquet")
+    with monkeypatch.context() as patch:
+        patch.setattr(finishing, "abort_part_uploads", lambda *_: asyncio.sleep(0))
+        result = scatterfit.score("model", "rows.parquet", "s3://toy/scores", platform=platform)
+    assert list_upload_markers(platform)
+    return platform, result.run_id
+
+
+def test_each_object_of_a_scoring_run_at_a_url_is_verified_and_repaired(monkeypatch):
+    platform, run_id = score_with_remaining_markers(monkeypatch)
+    assert scatterfit.verify(run_id, platform=platform).is_valid
+    locations = list_objects(platform, ["scores/"])  # The output belongs to the user.
+    for location, action in iterate_damaged_stores(platform, locations):
+        is_valid = scatterfit.verify(run_id, platform=platform).is_valid
+        assert not is_valid or (action == "delete" and location in platform.store.objects), location
+        scatterfit.resume(run_id, platform=platform)
+        assert scatterfit.verify(run_id, platform=platform).problems == [], location
+        assert list_upload_markers(platform) == []
+
+
+def test_prune_all_deletes_only_expired_upload_markers(monkeypatch):
+    platform, run_id = score_with_remaining_markers(monkeypatch)
+    markers = list_upload_markers(platform)
+    scatterfit.prune_all(platform=platform)
+    assert list_upload_markers(platform) == markers
+    monkeypatch.setattr(orphans, "UNLEASED_TIMEOUT_SECONDS", -60)
+    user_file = Location("toy", "score-uploads/today/_SUCCESS")
+    asyncio.run(platform.store.put(user_file, b""))
+    scatterfit.prune_all(platform=platform)
+    assert list_upload_markers(platform) == [user_file]
+    assert scatterfit.verify(run_id, platform=platform).is_valid

@@ -9,6 +9,7 @@ from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.protocol.keys import (
     RUN_ID_PATTERN,
     RUN_INDEX_PREFIX,
+    UPLOAD_MARKER_PREFIX,
     KeyLayout,
     parse_input_generation,
 )
@@ -40,6 +41,7 @@ _FIRST_RECORD_KEY = re.compile(
     r"runs/[^/]+/(spec\.json|manifests/0000\.json|backups/(run|commit-0000))"
 )
 """All that it may write from then until its first control record."""
+_UPLOAD_MARKER_KEY = re.compile(rf"{UPLOAD_MARKER_PREFIX}[0-9a-f]{{32}}/[^/]+/[0-9a-f]{{32}}")
 
 Objects = dict[Location, ObjectInfo]
 
@@ -101,7 +103,19 @@ async def prune_orphans(connection: Connection) -> list[PruneResult]:
         )
 
     results = await map_concurrently(prune_orphan, sorted({*objects_by_run, *uploads_by_run}))
+    await _delete_expired_upload_markers(client, connection.buckets[0])
     return [result for result in results if result is not None]
+
+
+async def _delete_expired_upload_markers(client: StoreClient, bucket: str) -> None:
+    """A scoring run that did not succeed leaves them, unless another run uses its URL."""
+    markers = await client.list_objects(Location(bucket, UPLOAD_MARKER_PREFIX))
+    await client.delete(
+        Location(bucket, info.key)
+        for info in markers
+        if _UPLOAD_MARKER_KEY.fullmatch(info.key)
+        and time.time() > info.modified_time + UNLEASED_TIMEOUT_SECONDS
+    )
 
 
 def _has_expired(upload: IncompleteUpload) -> bool:
