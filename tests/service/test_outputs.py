@@ -7,7 +7,7 @@ import pytest
 
 import scatterfit
 from scatterfit.emulator.launcher import open_local_emulator
-from scatterfit.errors import InvalidJobError
+from scatterfit.errors import InvalidJobError, RepairError
 from scatterfit.service.connection import Connection
 from scatterfit.storage.interface import Location
 from tests.released.sample_store import EMULATOR, create_job
@@ -93,3 +93,23 @@ def test_resume_exports_no_model_that_a_rollback_has_undone(tmp_path, platform, 
     assert resume_and_read_digest(second) == second.model_digest
     scatterfit.rollback("clicks", number=1, platform=platform)
     assert resume_and_read_digest(first) == first.model_digest
+
+
+@pytest.mark.xfail(strict=True, raises=RepairError, reason="a repair reads no registry's copy")
+def test_resume_restores_a_pruned_run_whose_base_has_expired(tmp_path, platform):
+    registry = {"max_log_loss_ratio": 1.05, "keep_count": 2}
+    jobs = (create_job(tmp_path, day, registry=registry) for day in (1, 2, 3))
+    _, result, _ = (scatterfit.train(job, platform=platform) for job in jobs)
+    scatterfit.prune(result.run_id, platform=platform)
+
+    async def delete_final_version(connection):
+        for bucket in connection.buckets:
+            prefix = Location(bucket, f"runs/{result.run_id}/versions/")
+            infos = await connection.client.list_objects(prefix)
+            await connection.client.delete([Location(bucket, info.key) for info in infos])
+
+    asyncio.run(delete_final_version(Connection(platform)))
+    scatterfit.export_promoted("clicks", "copy", number=2, platform=platform)
+    assert read_digest("copy") == result.model_digest
+    scatterfit.resume(result.run_id, "model", platform=platform)
+    assert read_digest("model") == result.model_digest

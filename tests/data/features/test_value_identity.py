@@ -151,6 +151,25 @@ def test_version_3_has_one_hash_for_a_value_and_its_text(tmp_path, value, text):
     assert list_hashes(config, pd.DataFrame({"value": [value]})) == list_hashes(config, path)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text has a token of its own")
+@pytest.mark.parametrize(
+    ("value", "text"),
+    [
+        pytest.param(pd.Timedelta(seconds=2), '"00:00:02"', id="duckdb-seconds"),
+        pytest.param(pd.Timedelta(hours=25), '"1 day 01:00:00"', id="duckdb-day"),
+        pytest.param(pd.Timedelta(seconds=2), '"PT2S"', id="polars"),
+        pytest.param(pd.Timedelta(seconds=2), '"P0DT0H0M2S"', id="pandas-iso"),
+        pytest.param(np.float32(0.3), "0.3000000119", id="pandas-float32"),
+    ],
+)
+def test_typed_category_has_the_hash_of_its_json_value(tmp_path, value, text):
+    frame = pd.DataFrame({"value": [value]})
+    config = inspect_night(tmp_path / "logs.csv", [str(value)])
+    path = tmp_path / "rows.jsonl"
+    path.write_text(f'{{"label": 0, "value": {text}}}\n')
+    assert list_hashes(config, frame) == list_hashes(config, path)
+
+
 def test_kept_long_fraction_has_one_hash_with_and_without_an_exponent(tmp_path):
     values = [0.3, 0.1 + 0.2, 1e-5 / 3, 1e-9 / 3]
     path = tmp_path / "logs.csv"

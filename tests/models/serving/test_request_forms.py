@@ -75,3 +75,10 @@ def test_empty_long_and_repetitive_lists(model_type):
     model = export_model("model", data, {"type": model_type, "parameter_count": 8000})
     rows = rows[:130].assign(viewed=[list(range(500)), *rows.viewed[1:130]])
     assert model.predict(rows.to_dict("list")).tolist() == predict_file(model, rows)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the shape of a column of ids")
+def test_unread_nested_list_does_not_set_the_row_count():
+    model = export_model("model")
+    row = generate_rows(1).to_dict("records")[0] | {"user": {"tags": [1, 2, 3]}}
+    assert model.predict(row).tolist() == model.predict([row]).tolist()
