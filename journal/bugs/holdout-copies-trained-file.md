@@ -16,7 +16,18 @@ A copy of a part of a file is found by the [sample](../chain-record.md#sampled-r
 
 Still open are a larger holdout, a copy of under about 3% of a day, a copy after a change of features or bins, and a copy of
 what a run without a registry, a base and a range has trained on. Counting in every job was tried, and closes the last case. The model's digest
-stays, and a `linear` job of 2 million rows and 12 fields took 3.8 to 4.3 s of CPU instead of 3.2 to 4.0 s (measured alternately, six warm runs each). It
-changes the work of every task, and was not yet checked with the fault tests and the planner's, so it is not applied.
+stays, and a `linear` job of 2 million rows and 12 fields took 3.8 to 4.3 s of CPU instead of 3.2 to 4.0 s (measured alternately, six warm runs each).
+
+With that change, `tests/planner` and `tests/released` pass, and seven plain `linear` jobs keep their digests and have no refusal: without times, with missing times and
+the years 1 and 9999, with 1,000 files, and with up to 6,000 hours and 300 shards. The manifests keep their size. It is not applied because of these costs, which the planner omits
+(measured on the emulator, one run each):
+
+| Job | Figure | Without counts | With counts |
+| --- | --- | --- | --- |
+| 600,000 rows of 6,000 hours, 300 shards | `result.json` | 1,091 bytes | 457,519 bytes |
+| 4 million rows of 768 hours, 300 shards, 2 workers | Peak memory, planned as 550 MB | 668 MB | 763 MB |
+| The same with 4,096 hours | Peak memory, planned as 550 MB | 670 MB | 760 MB |
+
+Those runs preceded the [merge in groups](final-merge-of-row-counts-exceeds-memory.md). The fault tests, frames, Criteo text and the other model types were not compared.
 `test_converted_copy_of_the_first_run_of_a_manual_chain_is_no_holdout` in
 `tests/nightly/test_open_chain_bugs.py` is expected to fail.

@@ -17,6 +17,7 @@ from scatterfit.core.level_history import LevelHistory
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.model import Model, WorkingSet
 from scatterfit.core.profile import InputProfile
+from scatterfit.core.row_counts import PROFILE_KEY
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics, combine_segments, detach_segment_sums
@@ -35,6 +36,9 @@ from scatterfit.models.evaluation.logit_sums import sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics
 from scatterfit.models.evaluation.unlabeled_holdout import HoldoutMarker, LabelIndices
 from scatterfit.models.interface.composite import get_intercept_learner
+
+DECODED_SHARD_COUNT = 16
+"""The number of shards whose `RowCounts` are decoded at a time, since each can take megabytes."""
 
 
 class ShardEvaluation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -118,7 +122,7 @@ class Evaluator:
 
     def combine_shards(self, model: Model, payloads: Sequence[Buffer]) -> FinalEvaluation:
         """Raises `ModelError` if the model has diverged, or `InvalidInputError` for the holdout."""
-        shards = [msgspec.msgpack.decode(payload, type=ShardEvaluation) for payload in payloads]
+        shards = decode_shards(payloads)
         counts = merge_profiles([shard.profile for shard in shards])
         profile = finish_profile(counts, ProfiledRun(self.data, self.training, self.history))
         holdout_row_count = sum(shard.holdout_row_count for shard in shards)
@@ -171,6 +175,21 @@ class Evaluator:
             train_sample.add_encoded(shard.train_overlap_sample)
             holdout_sample.add_encoded(shard.holdout_overlap_sample)
         check_overlap(train_sample, holdout_sample, size_ratio)
+
+
+def decode_shards(payloads: Sequence[Buffer]) -> list[ShardEvaluation]:
+    """Moves the `RowCounts` of all shards to the last one. No grouping changes their sum."""
+    shards: list[ShardEvaluation] = []
+    total: InputProfile = {}
+    for start in range(0, len(payloads), DECODED_SHARD_COUNT):
+        counts = [total]
+        for payload in payloads[start : start + DECODED_SHARD_COUNT]:
+            shards.append(shard := msgspec.msgpack.decode(payload, type=ShardEvaluation))
+            if PROFILE_KEY in shard.profile:
+                counts.append({PROFILE_KEY: shard.profile.pop(PROFILE_KEY)})
+        total = merge_profiles(counts)
+    shards[-1].profile.update(total)
+    return shards
 
 
 def _select_holdout_sums(
