@@ -280,8 +280,8 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
         template = _format_key("value", kind, marked)
         if str(kind) != "VARCHAR" and any(operand.kind != kind for operand in operands):
             return False
-        for operand in nodes:
-            replace_node(operand, fill_template(template, value=operand))
+        for operand_node in nodes:
+            replace_node(operand_node, fill_template(template, value=operand_node))
         return True
     if name in SEARCHING_FUNCTIONS:
         if [str(operand.kind) for operand in operands] != ["VARCHAR[]", "VARCHAR"]:
