@@ -37,7 +37,9 @@ A model that tested this fix found two regressions, which are fixed: a null mark
 `list_median` of pairs gave the lower middle time instead of the midpoint.
 
 The same model found that an epoch number in such a member was compared as text, which 7b54e922 had refused. In all releases, so was an operand
-such as `'20260302'` or a column of epoch numbers. Both now fail in the query, and a member whose sample mixes the notations counts as times.
+such as `'20260302'` or a column of epoch numbers. Both now fail in the query, and a member whose sample has epoch numbers among its times counts as times.
+The first version ignored every other notation there, so one date among postal codes or versions refused `= '94107'`. A test of equality now only
+refuses an operand such as `'20260302'`, since `<> '01/01/1900'` looks for a placeholder.
 The failure stops the job or the request. Unlike an invalid time of a top-level column, it does not count as a malformed row.
 
 Three wrong refusals are fixed too. A derived time beside a timestamp in `coalesce`, `if` or `least` is cast if the result is read as a time.
@@ -52,7 +54,7 @@ An invalid time in a derived column stops the job at a function of times, as any
 where one of its features compares anything and names the member. `nullif` and `list_distinct` compare the text, as at 785eb06d.
 
 **Still open:** The notation of the other operand is not checked for a computed string such as `left(item['at'], 10)`, or if a sampled word
-such as `unknown` keeps the member from counting as times. `>= '20260301'` then orders text. No fix was tried.
+or date such as `unknown` or `03/01/2026` keeps the member from counting as times. `>= '20260301'` then orders text. No fix was tried.
 `test_text_of_a_member_is_not_ordered_against_another_notation` is expected to fail.
 
 **Test:** `tests/data/expressions/test_member_times.py` has the generator, with ten of its seeds.

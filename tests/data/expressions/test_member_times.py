@@ -237,8 +237,6 @@ def test_member_in_another_notation_is_refused(at):
     record = create_record(at, LATE) | {"views": []}
     with pytest.raises(InvalidInputError, match=str(at)):
         compute_rows([record], inspect_records(RECORDS, derived, None))
-    with pytest.raises(InvalidInputError, match=str(at)):
-        inspect_records([record, *RECORDS], derived, None)
     config = inspect_records(RECORDS, {"feature": "TRY(item['at'] < logged)"}, None)
     assert compute_rows([record], config) == [(0, None)]
 
@@ -247,7 +245,8 @@ def test_member_in_another_notation_is_refused(at):
     "condition",
     [
         "item['at'] >= '20260301'",
-        "viewed = '03/01/2026'",
+        "viewed = '20260301'",
+        "viewed > '03/01/2026'",
         "len([x for x in views if x.at BETWEEN '2026' AND '1772330400']) > 0",
         "item['at'] < logged",
         "greatest(latest, logged) IS NOT NULL",
@@ -262,12 +261,32 @@ def test_operand_in_another_notation_is_refused(condition, logged):
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/derived-time-member-is-no-string.md")
 @pytest.mark.parametrize(
-    ("operand", "at"), [("left(item['at'], 10)", EARLY), ("item['at']", "n.d.")]
+    ("operand", "at"),
+    [("left(item['at'], 10)", EARLY), ("item['at']", "n.d."), ("item['at']", "03/01/2026")],
 )
 def test_text_of_a_member_is_not_ordered_against_another_notation(operand, at):
     records = [create_record(at, LATE), *RECORDS]
     with pytest.raises(InvalidInputError):
         inspect_records(records, {"feature": f"{operand} >= '20260301'"}, None)
+
+
+@pytest.mark.parametrize("at", [1772330400, 1772330400000, "1772330400.5"])
+def test_sampled_epoch_number_among_times_is_refused(at):
+    records = [create_record(at, LATE) | {"views": []}, *RECORDS]
+    with pytest.raises(InvalidInputError, match=str(at)):
+        inspect_records(records, {"feature": "item['at'] < logged"}, None)
+
+
+@pytest.mark.parametrize("code", ["94107", "2.10.1", "20260301"])
+def test_member_may_have_codes_beside_dates(code):
+    records = [create_record(code, "2026-03-20", index) for index in range(ROW_COUNT)]
+    conditions = [
+        f"views[1].at = '{code}' AND list_contains([x.at for x in views], '{code}')",
+        "len([x for x in views if x.id = 'end' AND x.at >= '2026-03-15']) = 1",
+        "item['end'] <> '01/01/1900'",
+    ]
+    config = inspect_records(records, {"feature": " AND ".join(conditions)}, None)
+    assert compute_rows(records[:1], config) == [(0, True)]
 
 
 def test_column_of_times_is_not_ordered_against_epoch_numbers():

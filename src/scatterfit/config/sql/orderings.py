@@ -95,6 +95,11 @@ def has_comparisons(sql: str) -> bool:
     return any(map(list_compared_operands, iterate_nodes(parse_tree(sql))))
 
 
+def is_ordering(node: Node) -> bool:
+    """Return whether the result of `node` depends on the order of its operands."""
+    return bool(_list_ordered_operands(node))
+
+
 def get_operation(node: Node) -> str:
     """Return the type of `node`, or the name of its function with `list_` for `array_`."""
     return get_function_name(node).replace("array_", "list_") or str(node["type"])
@@ -104,8 +109,8 @@ def _list_ordered_operands(node: Node) -> list[Node]:
     name = get_operation(node)
     if name in _ORDERING_LIST_FUNCTIONS:
         return list_children(node)[:1]
-    is_ordering = "THAN" in name or name in ("COMPARE_BETWEEN", "greatest", "least")
-    return list_children(node) if is_ordering else []
+    orders_all = "THAN" in name or name in ("COMPARE_BETWEEN", "greatest", "least")
+    return list_children(node) if orders_all else []
 
 
 def _find_sources(node: Node, scope: Scope) -> frozenset[int] | None:

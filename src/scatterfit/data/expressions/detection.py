@@ -17,7 +17,6 @@ from scatterfit.config.sql.members import MemberRead
 from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError
 from scatterfit.data.arrow.lists import is_list_type
 from scatterfit.data.arrow.maps import flatten_map
-from scatterfit.data.expressions.comparisons import OTHER_NOTATION
 from scatterfit.data.expressions.conversion import (
     NUMBER_PATTERN,
     InvalidValuesError,
@@ -55,6 +54,7 @@ TIME_PATTERNS = {
     "TIMESTAMP WITH TIME ZONE": rf"{_DATE}.*",
     "TIME": r"([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d+)?",
 }
+_EPOCH_NUMBER = re.compile(r"1\d{9}(\d{3})*(\.\d*)?")
 _TIME_START = re.compile(rf"\s*({_DATE}|\d\d:\d\d:)")
 
 
@@ -138,7 +138,7 @@ def parse_objects(arrays: Sequence[pa.Array]) -> list[Any] | None:
 def detect_time_strings(objects: list[Any]) -> tuple[TimeString, ...]:
     """Return the members of `objects` whose strings would give a column a time type.
 
-    Times in another notation are ignored, so that comparing them fails as in a later row.
+    Epoch numbers among them are ignored, so that comparing them fails as in a later row.
     """
     members: dict[tuple[str, ...], set[str]] = defaultdict(set)
     pending: list[tuple[tuple[str, ...], Any]] = [((), objects)]
@@ -152,7 +152,7 @@ def detect_time_strings(objects: list[Any]) -> tuple[TimeString, ...]:
             members[path].add(value)
 
     def detect_time_type(texts: set[str]) -> str:
-        kept = [t for t in texts if _TIME_START.match(t) or not re.match(OTHER_NOTATION, t)]
+        kept = [t for t in texts if not _EPOCH_NUMBER.fullmatch(t)]
         return _detect_text_type(pa.array(kept, pa.string()), is_quoted=True)
 
     times = (

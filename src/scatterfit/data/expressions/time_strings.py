@@ -18,6 +18,7 @@ from scatterfit.config.sql.allowlist import CALENDAR_FUNCTIONS, TIME_FUNCTIONS
 from scatterfit.config.sql.orderings import (
     SEARCHING_FUNCTIONS,
     get_operation,
+    is_ordering,
     list_compared_operands,
 )
 from scatterfit.config.sql.scopes import Scope, format_in_scope, iterate_scoped_nodes
@@ -57,7 +58,8 @@ _IS_NULL_TEXT = f"trim(__text) IN ({_NULL_TEXTS})"
 _HAS_OTHER_NOTATION = (
     rf"regexp_matches(__text, '{OTHER_NOTATION}') AND NOT regexp_matches(__text, '^ *\d{{4}}-')"
 )
-_CHECKED_TEXT = f"if({_HAS_OTHER_NOTATION}, strptime(__text, '{ISO_FORMAT}')::VARCHAR, __text)"
+_IS_COMPACT_DATE = r"regexp_full_match(__text, '20\d\d[01]\d[0-3]\d')"
+_NOTATION_ERROR = f"strptime(__text, '{ISO_FORMAT}')::VARCHAR"
 """Fails for a time in another notation, such as epoch seconds. `TRY` cannot contain `error`."""
 _SELECTING_FUNCTIONS = {"greatest": "list_max", "least": "list_min"}
 _BRANCHING_OPERATIONS = ("CASE_EXPR", "OPERATOR_COALESCE", "if", *_SELECTING_FUNCTIONS)
@@ -270,8 +272,10 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     if not members:
         return False
     if not all(map(_is_time, nodes, operands)):
+        # A test of equality may look for a placeholder such as 01/01/1900.
+        condition = _HAS_OTHER_NOTATION if is_ordering(node) else _IS_COMPACT_DATE
         for other, operand in zip(nodes, operands, strict=True):
-            _insert_notation_check(other, operand)
+            _insert_notation_check(other, operand, condition)
         return False
     kind, marked = members[0].kind, list(members[0].marked.values())
     assert kind is not None
@@ -314,15 +318,16 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     return True
 
 
-def _insert_notation_check(node: Node, operand: _Operand) -> None:
-    """Make the string `node`, which is compared with a member's text, fail in another notation."""
+def _insert_notation_check(node: Node, operand: _Operand, condition: str) -> None:
+    """Make the string `node`, which is compared with a member's text, fail if `condition`."""
     if operand.marked or str(operand.kind) != "VARCHAR":
         return
     if node["class"] == "CONSTANT":
-        sql = _apply_to_text(_HAS_OTHER_NOTATION, format_tree(node))
+        sql = _apply_to_text(condition, format_tree(node))
         if not run_query(sql, [], 1).array.true_count:
             return
-    replace_node(node, fill_template(_apply_to_text(_CHECKED_TEXT, "value"), value=node))
+    template = _apply_to_text(f"if({condition}, {_NOTATION_ERROR}, __text)", "value")
+    replace_node(node, fill_template(template, value=node))
 
 
 def _is_time(node: Node, operand: _Operand) -> bool:
@@ -340,7 +345,7 @@ def _format_key(sql: str, kind: DuckDBPyType, marked: Sequence[DuckDBPyType]) ->
     if all(str(other) == str(kind) for other in marked):
         return sql
     if str(kind) == "VARCHAR":
-        key = f"coalesce({_TIME_KEY}, {_CHECKED_TEXT})"
+        key = f"coalesce({_TIME_KEY}, if({_HAS_OTHER_NOTATION}, {_NOTATION_ERROR}, __text))"
         return _apply_to_text(f"if({_IS_NULL_TEXT}, NULL, {key})", sql)
     if kind.id not in ("list", "struct", "tuple"):
         return sql
