@@ -10,6 +10,10 @@ if that result depends on no other column.
 
 **Fix:** The check omits a value that an expression reads together with another column, also through derived columns.
 
+The same cause refused every value of `items.position` for `list_min(items.position)`: the checked row has no list whose elements take the value,
+so it was a scalar. The check also omits a dotted name that is a list or that an expression reads.
+
 **Cost:** An invalid value of such a column is refused only by the trained model, as in 785eb06d.
 
-**Test:** `test_submission_accepts_a_value_whose_error_depends_on_another_column` in `tests/models/serving/test_serving_values.py`.
+**Test:** `test_submission_accepts_a_value_whose_error_depends_on_another_column` and
+`test_submission_accepts_a_value_for_the_elements_of_a_list` in `tests/models/serving/test_serving_values.py`.

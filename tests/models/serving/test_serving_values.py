@@ -145,3 +145,15 @@ def test_submission_accepts_a_value_whose_error_depends_on_another_column(expres
     request = {"ad": ADS, "is_top": [True] * 3}
     expected = model.predict(request | {"slot": ["banner"] * 3})
     np.testing.assert_array_equal(model.predict(request), expected)
+
+
+@pytest.mark.parametrize("derived", [{"best": "list_min(items.position)"}, {}])
+def test_submission_accepts_a_value_for_the_elements_of_a_list(derived):
+    rows = create_rows()
+    rows["items"] = [[{"id": 1, "position": rank}] for rank in rows["position"].tolist()]
+    names = ["ad", *(derived or ["items.position"])]
+    values = {"items.position": 1}
+    model = train_model(rows, categorical=names, derived=derived, serving_values=values)
+    items = [{"id": 1}, {"id": 1, "position": 1}, {"id": 1, "position": 2}]
+    absent, first, second = model.predict([{"ad": 1, "items": [item]} for item in items])
+    assert absent == first != second
