@@ -408,3 +408,26 @@ def test_pairs_are_a_map_for_a_function_that_reads_it_whole(expression, members,
     scatterfit.train_reference(create_job("logs.jsonl", ["x"], derived={"x": expression}), "model")
     model = scatterfit.load_model("model")
     assert model.predict([create_record([("k0", 1)])]) == model.predict(records[:1])
+
+
+@pytest.mark.parametrize(
+    "derived",
+    [
+        {"x": "concat(slot->>'$.geo.country', slot->>'$.history.geo[0][1]')"},
+        {"x": "concat(slot->>'/geo/country', slot->'history'->>'geo')"},
+        {"x": "concat(page->>'$.history.geo.country', slot->>'$.history.geo[0][1]')"},
+        {"geo": "slot->'geo'", "x": "concat(geo->>'country', slot->>'$.history.geo[0][1]')"},
+    ],
+)
+def test_pairs_are_an_array_although_another_path_has_an_object_with_their_key(derived):
+    geo = {"geo": {"country": "US"}}
+    slots = (geo | {"history": {"geo": [("city", index % 2)]}} for index in range(300))
+    records = [
+        {"label": index % 2, "id": 1, "slot": slot, "page": {"history": geo}}
+        for index, slot in enumerate(slots)
+    ]
+    Path("logs.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
+    scatterfit.train_reference(create_job("logs.jsonl", ["x"], derived=derived), "model")
+    model = scatterfit.load_model("model")
+    expected = model.predict("logs.jsonl")[:2].tolist()
+    assert model.predict(records[:2]).tolist() == expected != expected[::-1]

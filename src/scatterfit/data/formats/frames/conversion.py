@@ -157,16 +157,26 @@ def _convert_member(
     if features.column_types.get(name, "").endswith("[][]"):  # Its pairs are lists, and no map.
         values = [list(map(list, v)) if is_pair_list(v) else v for v in values]
     if name in features.column_types and is_json_column(features, name):
-        from scatterfit.config.sql.json_parents import list_parent_keys  # Loads DuckDB.
+        from scatterfit.config.sql.json_parents import (  # Loads DuckDB.
+            format_root_path,
+            list_parent_suffixes,
+        )
 
         is_list = features.column_types[name].endswith("]")
-        keys = list_parent_keys(list_job_steps(config, has_label), name)
-        keys.update(k for path in features.json_keys.get(name, ()) for k in path.split(".")[:-1])
+        root = format_root_path(name)
+        parents = {key.rpartition(".")[0] for key in features.json_keys.get(name, ()) if "." in key}
+        suffixes = (
+            *list_parent_suffixes(list_job_steps(config, has_label), name),
+            *(f"{root}.{parent}" for parent in parents),
+        )
         paths = select_paths(features.object_paths, name)
         may_be_array = NESTED_ARRAY_PATH in paths or JSON_OBJECT_PATH not in paths
         fields = get_object_fields(features, name)
         values = values if is_list else map(convert_map_entries, values)
-        values = [format_objects(convert_pair_lists(v, fields, may_be_array, keys)) for v in values]
+        values = [
+            format_objects(convert_pair_lists(v, fields, may_be_array, suffixes, root))
+            for v in values
+        ]
     return convert_named_column(values, name, config)
 
 

@@ -42,13 +42,14 @@ def convert_pair_lists(
     value: Any,
     fields: Mapping[str, Any] | str,
     may_be_array: bool,
-    parent_keys: Collection[str],
+    parent_suffixes: tuple[str, ...],
+    path: str,
     is_parent: bool = False,
 ) -> Any:
     """Return `value` with a dict for each map that pandas has as a list of pairs.
 
     If such a list `may_be_array`, it is a map only where `fields`, an `ObjectFields`, has members,
-    or if it `is_parent`, as the value of one of `parent_keys` is.
+    or if it `is_parent`, as a member is whose `path` ends with one of `parent_suffixes`.
     """
     members = fields if isinstance(fields, Mapping) else {}
     is_map = (members or is_parent or not may_be_array) and is_pair_list(value)
@@ -56,13 +57,20 @@ def convert_pair_lists(
     if isinstance(value, Mapping):
         return {
             key: convert_pair_lists(
-                member, members.get(key, {}), may_be_array, parent_keys, key in parent_keys
+                member,
+                members.get(key, {}),
+                may_be_array,
+                parent_suffixes,
+                member_path := f"{path}.{key}",
+                member_path.endswith(parent_suffixes),
             )
             for key, member in value.items()
         }
     value = value.tolist() if isinstance(value, np.ndarray) else value
     if isinstance(value, list):
-        return [convert_pair_lists(item, fields, may_be_array, parent_keys) for item in value]
+        return [
+            convert_pair_lists(item, fields, may_be_array, parent_suffixes, path) for item in value
+        ]
     return value
 
 
