@@ -9,6 +9,10 @@ a list whose only element omitted a member that 30% of the training elements lac
 
 **Fix:** Such a member, and every member of a list, is required only beside a key that the model does not read and, after training on JSON, that training did not have.
 
+That fix first counted a key as known if any level of the object had it, so `items.id` instead of `items.item_id` was scored as missing beside
+`items.seller.id`. Whole paths are compared now, and an unknown path that ends with the member's key counts as its new name.
+`test_key_that_is_read_at_another_level_is_unknown` shows it.
+
 **Limit:** A model of Parquet records no unread members, so one of them beside the absent member still causes the refusal, which names the keys.
 
 **Test:** `test_rarely_missing_member_is_required_only_beside_an_unknown_key` in `tests/service/serving/test_request_invariance.py`.

@@ -368,6 +368,27 @@ def test_rarely_missing_member_is_required_only_beside_an_unknown_key(file_forma
         model.predict([create_row({"country": "a", "town": "c"}), row])
 
 
+def test_key_that_is_read_at_another_level_is_unknown():
+    item = {"item_id": "a", "seller": {"id": 1, "rank": 2}}
+    records = [{"label": index % 2, "items": [item]} for index in range(2000)]
+    pq.write_table(pa.Table.from_pylist(records), "train.parquet")
+    names = ["items.item_id", "items.seller.id", "items.seller.rank"]
+    model = export_model("model", {"train": "train.parquet", "numeric": [], "categorical": names})
+    for name, renamed in [
+        ("items.item_id", {"id": "a", "seller": {"id": 1, "rank": 2}}),
+        ("items.item_id", {"seller": {"id": 1, "rank": 2, "item_id": "a"}}),
+        ("items.seller.id", {"item_id": "a", "id": 1, "seller": {"rank": 2}}),
+    ]:
+        with pytest.raises(InvalidInputError, match=f"'{name}'"):
+            model.predict([{"items": [renamed]}])
+    for omitted, null in [
+        ({"seller": item["seller"]}, item | {"item_id": None}),
+        (item | {"seller": {"rank": 2}}, item | {"seller": {"id": None, "rank": 2}}),
+        ({"item_id": "a"}, item | {"seller": None}),
+    ]:
+        assert model.predict([{"items": [omitted]}]) == model.predict([{"items": [null]}])
+
+
 def test_all_rows_of_a_request_may_lack_a_sparse_key():
     rows = generate_rows(2000)
     model = export_model("model", {"train": rows.assign(site=rows.site[600:])})

@@ -35,8 +35,8 @@ class MemberSelector:
     has_value: bool = False
     lacking_object: Mapping[Any, Any] | None = None
     """An object that has other keys, but not this one."""
-    sibling_keys: set[Any] = field(default_factory=set)
-    """The keys of all such objects."""
+    sibling_keys: set[tuple[str, Any]] = field(default_factory=set)
+    """The keys of all such objects, each after the rest of the path that its object lacks."""
     scalar_parent: Any = None
     """A value that is neither missing nor an object. Unparsed JSON takes precedence."""
 
@@ -88,7 +88,7 @@ class MemberSelector:
                     return nested
         if member is ABSENT and value and not is_map:
             self.lacking_object = value
-            self.sibling_keys.update(value)
+            self.sibling_keys.update((path, sibling) for sibling in value)
         return ABSENT
 
     def _convert_entries(self, items: Any, path: str) -> dict[Any, Any] | None:

@@ -108,7 +108,7 @@ def select_members(
     if has_label and default is not None and selector.has_key:
         return select_members(values, name, path, config, None, has_label)
     may_lack_key = default is not None or is_optional(name, config)
-    is_required = not may_lack_key and _is_required(config, name, selector, known_keys)
+    is_required = not may_lack_key and _is_required(config, name, path, selector, values)
     _check_parents(selector, name, is_required, accepts_scalars=is_json or may_lack_key)
     if path in known_keys and not may_lack_key:
         if not selector.has_value:
@@ -120,7 +120,7 @@ def select_members(
 
 
 def _is_required(
-    config: DataConfig, name: str, selector: MemberSelector, known_keys: Collection[str]
+    config: DataConfig, name: str, path: str, selector: MemberSelector, values: Collection[Any]
 ) -> bool:
     """The known keys of JSON reveal the new name of a column that has no profile.
 
@@ -134,12 +134,24 @@ def _is_required(
         return True
     if selector.has_key or not is_rarely_missing(config, name):
         return False
-    root = fold_name(name.partition(".")[0])
-    paths = (fold_name(other).split(".") for other in list_source_names(config, has_label=True))
-    known_parts = {part for first, *rest in paths if first == root for part in rest}
-    known_parts.update(part for key in known_keys for part in fold_name(key).split("."))
-    parts = (part for key in selector.sibling_keys for part in fold_name(str(key)).split("."))
-    return selector.scalar_parent is not None or not known_parts.issuperset(parts)
+    if selector.scalar_parent is not None:
+        return True
+    root = name.removesuffix(f".{path}")
+    known_names = [f"{root}.{key}" for key in features.json_keys.get(root, ())]
+    known_names += list_source_names(config, has_label=True)
+    prefixes = [f"{fold_name(known_name)}." for known_name in known_names]
+    # The member may have another name in its object, or its own name in another object.
+    candidates = {name.removesuffix(rest) + str(key) for rest, key in selector.sibling_keys}
+    candidates.update(
+        f"{root}.{key}"
+        for keys in list_object_keys(values)
+        for key in keys
+        if key.rpartition(".")[2] == path.rpartition(".")[2]
+    )
+    return not all(
+        any(prefix.startswith(f"{fold_name(candidate)}.") for prefix in prefixes)
+        for candidate in candidates
+    )
 
 
 def _check_parents(
