@@ -17,10 +17,12 @@ read is a member in rows to score, and none is in training.
 
 **Cost:** A batch of JSON lines with a null object that an expression reads is searched once more for flat keys.
 
-An expression such as `page IS NULL` names no key, so scoring refused an unread column such as `page.id`. Training now records the keys of such
-an object, which costs one scan of its text, and only those are members.
+An expression such as `page IS NULL` names no key, so scoring refuses an unread column such as `page.id` beside a null `page`. Counting only the
+recorded keys of training as members was tried and undone, after a model found that a flattened object with only new keys was then
+scored as null (0.07 instead of 0.94, measured). `{"page": null, "page.id": 1}` is either such a row or one with an unrelated column.
+`test_flattened_member_of_a_whole_json_object_is_refused_also_if_training_lacked_it` shows it.
 
-**Still open:** Training reads flattened rows as null for such an expression, as DuckDB does, and earlier exports refuse the unread column. No rule can
-fix the former. `{"page": null, "page.kind": "a"}` is a flattened row in one log, and in another a row without a page beside a
+**Still open:** That refusal stays, and training reads flattened rows as null for such an expression, as DuckDB does. No rule can
+fix the latter either. `{"page": null, "page.kind": "a"}` is a flattened row in one log, and in another a row without a page beside a
 [filled copy](filtered-rows-are-refused-as-flattened.md), for which null is right and a refusal would be a regression.
-One case of `test_keys_of_a_whole_json_object_tell_its_flattened_members` is expected to fail.
+`test_keys_of_a_whole_json_object_tell_its_flattened_members` is expected to fail for both.

@@ -135,9 +135,22 @@ def test_parquet_parent_without_objects_is_refused_in_any_type(dtype):
 
 
 MAY_BE_FILLED = pytest.mark.xfail(strict=True, reason="a flat copy may have a fill value")
+MAY_BE_NEW_KEY = pytest.mark.xfail(
+    strict=True, raises=scatterfit.InvalidInputError, reason="it may be a new key of the object"
+)
 
 
-@pytest.mark.parametrize("flat_name", [pytest.param("page.kind", marks=MAY_BE_FILLED), "page.id"])
+@pytest.mark.parametrize("key", ["kind", "voucher"])
+def test_flattened_member_of_a_whole_json_object_is_refused_also_if_training_lacked_it(key):
+    model = train_model(write_input("jsonl", RECORDS[:300]), "page IS NULL")
+    with pytest.raises(scatterfit.InvalidInputError, match=f"flattened column 'page.{key}'"):
+        model.predict(pd.json_normalize([{"ad": 1, "page": {key: "a"}}, {"ad": 1, "page": None}]))
+
+
+@pytest.mark.parametrize(
+    "flat_name",
+    [pytest.param("page.kind", marks=MAY_BE_FILLED), pytest.param("page.id", marks=MAY_BE_NEW_KEY)],
+)
 def test_keys_of_a_whole_json_object_tell_its_flattened_members(flat_name):
     source = write_input("jsonl", [*RECORDS[:300], {"label": 0, "ad": 1, flat_name: "a"}])
     if flat_name == "page.kind":

@@ -94,9 +94,7 @@ def _is_member(config: DataConfig, name: str, path: str) -> bool:
     is_scored = config.features is not None and config.features.accepts_any_format
     source_names = map(fold_name, list_source_names(config, has_label=True))
     is_unread = f"{fold_name(name)}.{path}" not in source_names
-    keys = config.features.json_keys.get(name) if config.features else None
-    is_known = keys is None or path in map(fold_name, keys)
-    return is_scored and is_unread and is_known and _is_object_column(config, name)
+    return is_scored and is_unread and _is_object_column(config, name)
 
 
 def _list_type_names(config: DataConfig, name: str) -> list[str]:
