@@ -30,6 +30,8 @@ _ANY_DATE = (
     r"|[12]\d{9}(\d{3})*(\.\d*)?$"  # Since the Unix epoch.
     rf"|([a-z]+,? )?(\d\d?[-/. ]*{_MONTH_NAME}|{_MONTH_NAME})[-/., ]+\d)"  # Tue, 17 Mar 2026
 )
+OTHER_NOTATION = rf"(?i){_ANY_DATE}|^ *-?[1-9]\d{{4,}}(\.\d*)?$"
+"""Unless it starts with a year and a hyphen, such a time has no text order with ISO 8601."""
 _UNPADDED_DATE = r"^\d{4}/(\d/\d\d?|\d\d/\d)( |$)"
 _OFFSET_TIME = re.compile(rf"{_ISO_DATE}[T ][\d:.]+ ?[+-][0:]*[1-9][\d:]*")
 
@@ -85,6 +87,17 @@ def check_date_comparisons(
                     f"column {name!r} has no time zone, so the offset of {literal!r} would be "
                     'ignored; remove it, or give the column the type "timestamp" if it is in UTC'
                 )
+
+
+def find_mixed_notations(arrays: Sequence[pa.Array]) -> int:
+    """Return the first row in which the strings `arrays` have times in ISO 8601 and in another
+    notation, or -1."""
+    has_iso = has_other = pa.repeat(False, len(arrays[0]))
+    for strings in map(decode_strings, arrays):
+        is_iso = pc.match_substring_regex(strings, _ISO_DATE)
+        is_other = pc.and_not(pc.match_substring_regex(strings, OTHER_NOTATION), is_iso)
+        has_iso, has_other = pc.or_kleene(has_iso, is_iso), pc.or_kleene(has_other, is_other)
+    return int(pc.index(pc.and_(has_iso, has_other), True).as_py())
 
 
 def _check_digit_count(name: str, array: pa.Array, literal: str) -> None:
