@@ -11,13 +11,14 @@ The chain's record already had the trained times of each file version. It now ha
 with the cutoffs that the run's join has committed. Times that all heads have trained on are skipped, and the reader flags
 the others for each head. Storing the trained ids instead would take at least 60 GB for 5 billion rows.
 
-The join covers the whole range, including trained times, so it finds a late duplicate. Three cases needed more:
+The join covers the whole range, including trained times, so it finds a late duplicate. Four cases needed more:
 
 | Case | Without a rule | Rule |
 | --- | --- | --- |
 | The late record has a lower time, or comes first in the listing | It wins, and is trained again | A trained record wins |
 | The earlier record was listed, but only in the holdout day | The first version let it win too, which changed 1 of 7,039 clicks | Only records before the end of the trained times win |
 | A late file arrives together with a compaction | It counted as a rewritten file, and 4 of 19,842 rows were trained twice | A file without a row at trained times is new |
+| The cutoff of a second head is between a late record and the trained one | The late one wins a night later, and that head omits the row | The record that was [trained first](bugs/late-earlier-duplicate-loses-row-of-second-head.md) wins |
 
 The counts that detect late rows in rewritten files are taken before the join, in the run that closes a row's first label.
 

@@ -101,20 +101,3 @@ def test_event_that_arrives_after_its_row_was_trained_is_trained(stream_rows):
     second = train_night(platform, 10, ["clicked"])[0]
     positive_count = sum(night.labels["clicked"].positive_count for night in (first, second))
     assert positive_count == (clicks.ts < START + 9 * DAY).sum()
-
-
-@pytest.mark.parametrize(
-    "has_duplicates",
-    [False, pytest.param(True, marks=expect_failure("the record lacks the order of arrival"))],
-)
-def test_second_head_trains_a_row_whose_earlier_duplicate_is_late(stream_rows, has_duplicates):
-    """The conversion window is 7 days, so night 10 closes the duplicates but not the originals."""
-    platform = ToyPlatform()
-    ROWS[ROWS.converted].to_parquet("converted")
-    is_selected = ROWS.clicked & ROWS.ts.between(START + 3.1 * DAY, START + 3.5 * DAY)
-    originals = stream_rows[is_selected][::10]
-    nights = [train_night(platform, 9, BOTH_LABELS, label_cutoff="{date}")]
-    if has_duplicates:
-        originals.assign(ts=originals.ts - DAY / 2).to_parquet("rows/late")
-    nights += [train_night(platform, day, BOTH_LABELS, label_cutoff="{date}") for day in (10, 11)]
-    assert set(originals.id) <= set().union(*(ids["converted"] for _, ids in nights))

@@ -131,6 +131,53 @@ def test_late_duplicates_in_a_compacted_file_with_a_trained_row_are_dropped(name
     assert sorted(first_ids + ids) == list(rows.id[rows.ts < START + 9 * DAY])
 
 
+UNKNOWN_ORDER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rewritten file has no arrival time"
+)
+
+
+@pytest.mark.parametrize(
+    ("earlier_day", "later_day", "is_rewritten"),
+    [
+        (10, 9, False),
+        (9, 9, False),
+        (9, 10, False),
+        (10, 10, False),
+        (10, 10, True),
+        pytest.param(10, 9, True, marks=UNKNOWN_ORDER),
+    ],
+)
+def test_second_head_trains_once_if_its_cutoff_separates_duplicates(
+    earlier_day, later_day, is_rewritten
+):
+    """The conversion window is 7 days, so night 10 closes only the earlier record of each pair."""
+    platform = ToyPlatform()
+    Path("rows").mkdir()
+    rows = ROWS.copy()
+    indices = rows.index[rows.clicked & rows.ts.between(START + 3 * DAY, START + 4 * DAY)][::10]
+    rows.loc[indices, "ts"] = START + 3 * DAY + pd.to_timedelta(rows.id[indices], "us")
+    for name in BOTH_LABELS:
+        rows[rows[name]].to_parquet(name)
+    rows = rows.drop(columns=BOTH_LABELS)
+    later = rows.loc[indices]
+    rows.drop(indices).to_parquet("rows/main")
+    nights = []
+    for day in (9, 10, 11):
+        if day == earlier_day:
+            later.assign(ts=later.ts - pd.Timedelta(1, "s")).to_parquet("rows/earlier")
+        if day == later_day:
+            later.to_parquet("rows/later")
+        if day == 11 and is_rewritten:
+            later.to_parquet("rows/later", compression="zstd")
+        nights.append(train_night(platform, day, BOTH_LABELS, label_cutoff="{date}")[1])
+    expected_ids = {
+        "clicked": ROWS.id[ROWS.ts < START + 10 * DAY],
+        "converted": ROWS.id[ROWS.clicked & (ROWS.ts <= START + 4 * DAY)],
+    }
+    for name, ids in expected_ids.items():
+        assert sorted(value for night in nights for value in night[name]) == list(ids)
+
+
 def compact_rows(max_arrival_day):
     for path in Path("rows").iterdir():
         path.unlink()

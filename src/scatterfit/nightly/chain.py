@@ -90,6 +90,8 @@ class TrainedFile(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tr
     """The times of the trained rows that no later file of the record has taken over."""
     expired_pattern: str = ""
     """If the entry stands for expired files, a pattern that selects them. `name` is the last."""
+    arrival_time: int | None = None
+    """See `LabelJoin.arrival_times`. None for a rewritten file, whose rows have several."""
 
 
 class Chain(msgspec.Struct, frozen=True):
@@ -138,11 +140,13 @@ def add_run(
             rows.append(TrainedRows(intervals, (reading_index,), is_finished))
         return rows
 
+    arrival_times = _get_arrival_times(inputs)
     added = []
     for file in files:
         closed = tuple(_extend_closed_times(config, file, times) for times in closed_times)
         rows = describe_rows(file.excluded_intervals, file.max_holdout_fraction, closed)
-        added.append(describe_file(spec.job, file, rows))
+        entry = describe_file(spec.job, file, rows)
+        added.append(replace(entry, arrival_time=arrival_times.get(file.name)))
     times = _get_range_times(config) or unite_instants(added)
     intervals = {
         name: merge_intervals(chain.intervals.get(name, ()), intersect_intervals(times, closed))
@@ -161,6 +165,17 @@ def add_run(
         counts=chain_counts.add_counts(counts, unite_instants(added) if is_finished else ()),
         copy_patterns=chain.copy_patterns,
     )
+
+
+def _get_arrival_times(inputs: Inputs) -> dict[str, int]:
+    """Return `TrainedFile.arrival_time` by name for the files that are new in the run's join.
+
+    With one label, a row is trained in one run, so the choice among trained records has no effect.
+    """
+    join = inputs.join
+    if not (join and join.events and len(inputs.train.config.label_names) > 1):
+        return {}
+    return {file.name: join.trained_end_time for file in join.rows.files[join.trained_file_count :]}
 
 
 def _extend_closed_times(config: DataConfig, file: InputFile, closed: Intervals) -> Intervals:
@@ -333,6 +348,7 @@ def combine_files(files: Sequence[TrainedFile]) -> TrainedFile:
         files[-1],
         rows=merge_rows(frozenset(part for file in files for part in file.rows)),
         intervals=merge_intervals(*known_times) if known_times else ALL_TIMES,
+        arrival_time=next((f.arrival_time for f in files if f.arrival_time is not None), None),
     )
 
 

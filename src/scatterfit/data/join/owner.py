@@ -61,7 +61,12 @@ class Owner:
         self._config = config
         self._parts = list(map(_PART_DECODER.decode, parts))
         self._sent_flag_count = count_sent_flags(join)
-        self._first_new_entry = join.trained_file_count << (join.file_shift + self._sent_flag_count)
+        self._file_shift = join.file_shift + self._sent_flag_count
+        self._first_new_entry = join.trained_file_count << self._file_shift
+        self._arrival_times = np.array(
+            [join.arrival_times.get(i, MISSING_TIME) for i in range(join.trained_file_count)],
+            np.int64,
+        )
         self._trained_end_time = join.trained_end_time
         self._late_flag = get_late_flag(join)
         self._stream_indices = {name: index for index, name in enumerate(join.events, 1)}
@@ -138,6 +143,8 @@ class Owner:
                     self._first_new_entry,
                     self._trained_end_time,
                     self._late_flag,
+                    self._arrival_times,
+                    self._file_shift,
                 )
                 duplicates.append(entries)
                 for name, rule in self._rules.items():

@@ -101,9 +101,12 @@ def insert_rows(
     first_new_entry: int,
     trained_end_time: int,
     late_flag: int,
+    arrival_times: Integers,
+    file_shift: int,
 ) -> tuple[int, Integers]:
     """Add the candidates among `records` to `count` others, and clear their entries in `records`.
 
+    `arrival_times[entry >> file_shift]` is that of `LabelJoin` for a file, or `MISSING_TIME`.
     Returns the new count, and the entries of the rows that an earlier row has superseded.
     """
     words, slots, rows = candidates
@@ -132,6 +135,12 @@ def insert_rows(
                 supersedes = False
             elif is_stored_new and not is_new and records[index, TIME] < trained_end_time:
                 supersedes = True
+            elif not (is_new or is_stored_new):
+                # A record was first trained when both its time and its file had been reached.
+                time = max(records[index, TIME], arrival_times[records[index, ENTRY] >> file_shift])
+                stored_time = max(rows[row, TIME], arrival_times[rows[row, ENTRY] >> file_shift])
+                if time != stored_time and max(time, stored_time) != MISSING_TIME:
+                    supersedes = time < stored_time
             selected[duplicate_count] = rows[row, ENTRY] if supersedes else records[index, ENTRY]
             duplicate_count += 1
             if not supersedes:

@@ -69,6 +69,9 @@ class LabelJoin(msgspec.Struct, frozen=True):
     """By the index of one of the trained files, the times of its records that are not trained."""
     low_traffic_labels: tuple[str, ...] = ()
     """The `events` that are few in the interval of the selected rows, but have their usual rate."""
+    arrival_times: dict[int, int] = {}
+    """By the index of one of the trained files, the `trained_end_time` of the join in which it was
+    new. Of two records in such files, the one that the chain has trained on first supersedes."""
 
     def list_inputs(self) -> list[KeyInput]:
         """Return the streams by their index, of which 0 is the rows."""

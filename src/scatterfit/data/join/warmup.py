@@ -24,7 +24,7 @@ def compile_join_kernels() -> None:
     record_kernels.look_up_flags(values, values, np.zeros(1, np.uint8))
     candidates = owner_kernels.Candidates(values.copy(), np.zeros(2, np.uint32), records)
     owner_kernels.mark_keys(candidates.words, records)
-    owner_kernels.insert_rows(candidates, 0, records, 0, 0, 0)
+    owner_kernels.insert_rows(candidates, 0, records, 0, 0, 0, np.empty(0, np.int64), 0)
     rule = owner_kernels.LabelRule(2, 0, 0, 0, 0)
     owner_kernels.match_events(candidates, rule, records, values.copy())
     owner_kernels.count_hours(values)

@@ -4,6 +4,7 @@ import logging
 import math
 from collections.abc import Mapping, Sequence
 from functools import cache, reduce
+from os.path import normpath
 
 from msgspec.structs import replace
 
@@ -26,6 +27,7 @@ from scatterfit.nightly.chain import (
     describe_row_filter,
     get_comparable_kind,
     get_file_times,
+    list_last_files,
     unite_instants,
 )
 from scatterfit.nightly.chain_matching import (
@@ -225,11 +227,19 @@ class Continuation:
         late = {
             self._selection.train[i].name: t for i, t in trained.select_late_times(end_time).items()
         }
+        entries = list_last_files(self._matcher.update_record(self._job))
+        arrival_times = {entry.name: entry.arrival_time for entry in entries}
         self._selection = self._selection._replace(
             listed_rows=files,
             trained_file_count=sum(file.name in names for file in files),
             trained_end_time=end_time,
             late_times={i: late[file.name] for i, file in enumerate(files) if file.name in late},
+            arrival_times={
+                index: time
+                for index, file in enumerate(files)
+                if file.name in names
+                and (time := arrival_times.get(normpath(file.name))) is not None
+            },
         )
 
     def _exclude_trained_times(self, trained: TrainedTimes, repeated_times: FileTimes) -> None:

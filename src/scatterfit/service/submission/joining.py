@@ -47,6 +47,7 @@ def prepare_labels(
         trained_file_count=selection.trained_file_count,
         trained_end_time=selection.trained_end_time,
         late_times=dict(selection.late_times),
+        arrival_times=dict(selection.arrival_times),
     )
     size = sum(stream.size * stream.layout.read_fraction for stream in join.list_inputs())
     record_count = sum(stream.row_count for stream in join.list_inputs())

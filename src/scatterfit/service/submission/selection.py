@@ -22,6 +22,8 @@ class Selection(NamedTuple):
     """For these three, see `LabelJoin`."""
     all_rows: Sequence[InputFile] = ()
     """All listed files of `data.train`, if a job with `data.events` has a range or a filter."""
+    arrival_times: Mapping[int, int] = {}
+    """See `LabelJoin`."""
 
 
 def unite_ranges(listing: Iterable[InputFile], selected: Iterable[InputFile]) -> list[InputFile]:
