@@ -6,7 +6,9 @@
 
 **Cause:** The forecast is the change from the last trained day, but it multiplied the level of all trained days.
 
-**Fix:** With `data.time`, it multiplies the level of the last day, unless that equals the level of all rows within three standard errors. A run on one day
-is unchanged, and so is the forecast for delayed labels, which already refers to all rows.
+**Fix:** For a job with a range, the forecast is divided by the mean level that earlier weeks give the dates since its base, relative to the last one. The days count
+equally. A run on one day is unchanged, and so is the forecast for delayed labels, which already refers to all rows.
 
-**Test:** `tests/models/evaluation/test_plateau.py::test_forecast_of_a_catch_up_starts_from_its_last_day`
+**Tried and undone:** Measuring the last day's level in the rows. A model that tested it found that a sale on that day was then served, with a calibration of 1.69.
+
+**Test:** `test_forecast_of_a_catch_up_starts_from_the_mean_level_of_its_days` in `tests/nightly/test_level_forecast.py`.

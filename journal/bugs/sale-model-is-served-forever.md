@@ -12,8 +12,11 @@ the holdout's rate, the gate uses their calibration instead. That also applies t
 model would not do, because a night that lost half of its clicks can have the level of a low weekend. The first usual night is now promoted (measured
 once each, with dated paths and with a range).
 
-A model that tested this fix found that weekends are a third of a young registry, so that lost clicks passed. The matching models must now be of three
-days of the week. A sale in a chain's first three days, and one of an hourly job, therefore still need `registry promote`.
+A model that tested this fix found that weekends are a third of a young registry, so that lost clicks passed. Another found the same for three low days in every
+week. The matching models must now be of four days of the week.
+
+**Still open:** A sale in a chain's first four days, and one of an hourly or a weekly job, need `registry promote`. The original case had only two usual nights, so it is
+one of them, and passes with four. The test has it as an expected failure.
 
 **Cost:** Lost clicks pass if they return the rate to that of a third of those models, so the promoted model has a recently served level. Entries of
 earlier releases have no rate and do not count. A lasting step to a level that is really new still needs `registry promote`.

@@ -21,7 +21,8 @@ from tests.nightly.idle_nights import IdlePlatform, create_job, draw_times, get_
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.idle_runs import commit_result
 
-SALE = [1, 1, 1, 1.3, 1.6, 2, 2]
+SALE = [1, 1, 1, 1, 1.3, 1.6, 2, 2]
+FEW_MODELS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a weekend")
 WEEKS = [1, 1, 1, 1, 1, 0.6, 0.6] * 2 + [1]
 
 
@@ -53,12 +54,14 @@ async def list_last_failures(factors, has_closed_holdout):
     ("factors", "is_refused"),
     [
         pytest.param([*SALE, 1], False, id="end of a sale"),
-        pytest.param([1, 1, 1, 0.7, 0.5, 1], False, id="end of a holiday"),
+        pytest.param([1, 1, 1, 1, 0.7, 0.5, 1], False, id="end of a holiday"),
+        pytest.param([*SALE[2:], 1], False, id="end of an early sale", marks=FEW_MODELS),
         pytest.param([*SALE, 0.5], True, id="lost clicks after a sale"),
         pytest.param([1, 1, 1, 0.5], True, id="lost clicks"),
         pytest.param([*WEEKS, 0.5], True, id="lost clicks at the level of weekends"),
         pytest.param([0.6, 0.6, 1, 0.5], True, id="lost clicks after a first weekend"),
         pytest.param([0.6, 0.6, *WEEKS[:8], 0.5], True, id="lost clicks after two weekends"),
+        pytest.param([0.6, 0.6, 0.6, 1, 1, 0.5], True, id="lost clicks after a long weekend"),
         pytest.param([1, 1.5, 2, 2, 2, 2, 1], True, id="lost clicks after a lasting rise"),
     ],
 )

@@ -120,7 +120,7 @@ class RegistryConfig(ConfigSection, frozen=True, kw_only=True):
     """Below this AUC of the incumbent on the new holdout, the labels count as corrupt."""
     max_incumbent_calibration_ratio: Annotated[float, msgspec.Meta(ge=1, le=1e12)] = 1.75
     """The same for the factor between its mean prediction and the positive rate. It is waived
-    if a third of the last 28 models predicted that rate within `max_calibration_ratio`, on three
+    if a third of the last 28 models predicted that rate within `max_calibration_ratio`, on four
     or more days of the week."""
     max_first_positive_rate: Probability = 0.6
     """Without an incumbent to compare with, a higher positive rate counts as flipped labels."""

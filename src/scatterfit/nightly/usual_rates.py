@@ -17,8 +17,8 @@ from scatterfit.protocol.run import Run
 
 COMPARED_MODEL_COUNT = 28
 MIN_USUAL_SHARE = 1 / 3
-MIN_WEEKDAY_COUNT = 3
-"""That share of those models must have the rate, and more days of the week than a weekend has."""
+MIN_WEEKDAY_COUNT = 4
+"""That share of those models must have the rate, on most days of the week."""
 
 
 async def read_positive_rates(run: Run) -> dict[str, float]:

@@ -132,15 +132,6 @@ def test_weekend_is_no_sale(weekend_level, first_weekday):
     assert fit.offset + MODEL_ERROR == pytest.approx(np.log(np.exp(levels).mean()), abs=0.05)
 
 
-@pytest.mark.parametrize("day_levels", [[0.3], [-0.35, 0], [0, 0.35], [0.3, 0.3, 0], [0, 0, 0]])
-@pytest.mark.parametrize("ratio", [0.7, 1.0])
-def test_forecast_of_a_catch_up_starts_from_its_last_day(day_levels, ratio):
-    levels = np.array(day_levels)[(DAYS * len(day_levels) // 14).astype(int)]
-    facts = LogFacts(True, list_times(len(day_levels)), ratio, is_forecast_from_last_day=True)
-    fit = fit_levels(0, levels, facts=facts)
-    assert fit.offset + MODEL_ERROR == pytest.approx(day_levels[-1] + np.log(ratio), abs=0.05)
-
-
 def test_sentinel_time_does_not_make_the_fit_visit_each_day(monkeypatch):
     times = np.append(list_times(14)[:-2], [parse_instant("9999-12-31")] * 2)
     compute_level = create_autospec(_Days.compute_level, side_effect=[1.0] * CELL_COUNT)

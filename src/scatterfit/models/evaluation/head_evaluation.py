@@ -194,7 +194,7 @@ class HeadEvaluator:
         assert plan is not None
         times = None
         history = None
-        daily_ratio = None
+        ratio = None if self._index else plan.forecast_ratio
         if encoded_times := join_rounds([shard.sample_times for shard in shards], training):
             labels = PERIOD_LABELS[self._index].get_value(profile)
             rows, times = sort_by_time(rows, np.frombuffer(encoded_times), labels)
@@ -202,9 +202,8 @@ class HeadEvaluator:
                 base = self._base_levels or LevelHistory()
                 levels = DailyLevels(base, probes, rows, times, self._totals.positive_count)
                 delay = get_label_delay_seconds(data, data.label_names[self._index])
-                daily_ratio = levels.forecast_ratio(delay)
+                ratio = levels.forecast_ratio(delay) or ratio
                 history = levels.create_history()
-        ratio = daily_ratio or (None if self._index else plan.forecast_ratio)
         start = 0
         if plan.has_version_7_evaluation and ratio is None and len(rows):
             start = count_unlabeled_rows(rows, self._totals.positive_count)
@@ -214,7 +213,6 @@ class HeadEvaluator:
             ratio,
             any(field.cycle_hour_count > 24 for field in get_features(data).fields),
             plan.has_version_7_evaluation,
-            is_forecast_from_last_day=plan.has_version_7_evaluation and not daily_ratio,
         )
         fit = fit_intercept(
             rows[start:],

@@ -31,7 +31,6 @@ from scatterfit.models.evaluation.later_level import (
     estimate_weekly_change,
     estimate_weekly_trend,
     limit_change,
-    measure_last_day,
 )
 from scatterfit.models.evaluation.logit_sums import LogitTotals
 from scatterfit.models.evaluation.metrics import compute_probabilities
@@ -70,8 +69,6 @@ class LogFacts(NamedTuple):
     """Whether a timestamp is a feature, and is binned by the hour of the week."""
     has_version_7_evaluation: bool = True
     """`InputSummary.has_version_7_evaluation`."""
-    is_forecast_from_last_day: bool = False
-    """Whether `forecast_ratio` is relative to the last day of the rows, instead of all of them."""
 
 
 NO_FACTS = LogFacts()
@@ -134,7 +131,6 @@ def fit_intercept(
 
 
 def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -> _Level:
-    base_level = measure_last_day(cells, facts.times) if facts.is_forecast_from_last_day else 1.0
     if facts.has_weekly_field and facts.times is not None:
         cells = average_weeks(cells, facts.times)
     may_be_cycle = may_end_in_first_cycle(facts.times)
@@ -147,7 +143,7 @@ def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -
     if fall and facts.has_version_7_evaluation:
         return _Level("holdout", fall)
     if facts.forecast_ratio is not None:
-        return _Level("earlier weeks", base_level * facts.forecast_ratio - 1)
+        return _Level("earlier weeks", facts.forecast_ratio - 1)
     is_fall_real = facts.are_labels_complete and not may_be_cycle
     change = estimate_lasting_change(cells, holdout, is_fall_real)
     weekly_change = estimate_weekly_change(cells, facts.times, facts.has_weekly_field)

@@ -134,14 +134,6 @@ def estimate_weekly_trend(cells: Cells, times: Reals | None) -> float:
     return 0.0 if days.has_monthly_cycle(level) else level - 1
 
 
-def measure_last_day(cells: Cells, times: Reals | None) -> float:
-    """Return the level of the last of several days, or 1 if it is that of all rows within noise."""
-    if times is None or (days := _Days(cells, times)).count_days() < 1:
-        return 1.0
-    level = days.compute_level(1, 0)
-    return level if abs(level - 1) > DEVIATION_COUNT * days.compute_error(1, 0) else 1.0
-
-
 def estimate_fall_after_peak(
     cells: Cells, times: Reals | None, holdout: HoldoutLevel | None
 ) -> float:
