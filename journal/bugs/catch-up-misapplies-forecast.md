@@ -11,4 +11,8 @@ equally. A run on one day is unchanged, and so is the forecast for delayed label
 
 **Tried and undone:** Measuring the last day's level in the rows. A model that tested it found that a sale on that day was then served, with a calibration of 1.69.
 
+**Still open:** A sale among the trained days still raises the level of all rows, and the gate judges that level without the forecast. That case, a Sunday and a Monday with 1.7 times
+the click rate, now has 1.43 for one night. It had 1.20 only because this bug's error had the opposite sign (measured once each). A lasting rise on the last day gives the same training rows.
+`test_forecast_of_a_catch_up_ignores_a_sale_on_its_last_day` in `tests/models/evaluation/test_plateau.py` is expected to fail.
+
 **Test:** `test_forecast_of_a_catch_up_starts_from_the_mean_level_of_its_days` in `tests/nightly/test_level_forecast.py`.
