@@ -35,7 +35,8 @@ and passes if it beats a constant on the last tenth of the rows.
 
 A model that tested the fix found that it failed good modules with a margin or Dice loss, whose logits need not be calibrated. They are exempt again.
 
-**Status:** open for those, and for regression and multiclass tasks, whose holdout sums have no variance. Nothing was tried for the last two.
+**Status:** open for those, and for regression and multiclass tasks, whose holdout sums have no variance. Nothing was tried for the last two, or for an
+undertrained module with neither an intercept nor a holdout, whose training rows are not scored.
 
 **Cost:** A module that is still worse than a constant after a short trial run now fails, unless `training.divergence_check_fraction` is 0.
 

@@ -12,6 +12,7 @@ optional, and the first events of each such file must have a time and a key. The
 A model that tested this fix found that a file without any of the names lost its clicks if the filter dropped all its first events. Such a file now needs one of the columns.
 
 **Cost:** Such a job opens each file of events at submission. A file that lacks one name is refused if all its first events have a null key, as every such file was before.
+`test_a_file_of_a_renamed_key_may_have_only_events_without_one` is expected to fail.
 
 **Tried and undone:** A table of events with a filter or a derived column got all optional columns, except a time that is not derived. But a
 column that was optional for the rows could also be the input of the events' time. A file of events without it then lost all its clicks

@@ -195,6 +195,15 @@ def test_a_file_of_events_needs_one_name_although_the_filter_drops_its_first_eve
         join_streams(["clicked"], optional_columns=["other", "old"], events={"clicked": table})
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="null keys look like a third name")
+def test_a_file_of_a_renamed_key_may_have_only_events_without_one():
+    table = write_renamed_events("id", ["other", "old"], "parquet")
+    events = pd.read_parquet("clicked/01.parquet")[:1]
+    events.assign(old=pd.array([None], "Int64")).to_parquet("clicked/02.parquet", index=False)
+    table |= {"derived": {"id": "coalesce(other, old)"}}
+    join_streams(["clicked"], optional_columns=["other", "old"], events={"clicked": table})
+
+
 def test_an_input_of_the_filter_of_events_is_not_optional():
     table = write_renamed_events("id", ["other", "old"], "parquet")
     table |= {"derived": {"id": "coalesce(other, old)"}, "filter": "other >= 0"}

@@ -82,9 +82,15 @@ def test_run_fails_only_with_a_bad_model_and_succeeds_only_with_a_usable_one(
     assert ratio > 1.02 if has_failed else ratio < 1.07
 
 
-@pytest.mark.parametrize("has_holdout", [False, True])
-def test_undertrained_module_fails(tmp_path, has_holdout):
-    model = MODULE | {"arguments": {"deviation": 2.0}}
+NO_ROWS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no rows are scored")
+
+
+@pytest.mark.parametrize(
+    ("has_holdout", "has_bias"),
+    [(False, True), (True, True), (True, False), pytest.param(False, False, marks=NO_ROWS)],
+)
+def test_undertrained_module_fails(tmp_path, has_holdout, has_bias):
+    model = MODULE | {"arguments": {"deviation": 2.0, "has_bias": has_bias}}
     job, _ = create_job(tmp_path, model, np.random.default_rng(0), 0.5)
     if not has_holdout:
         del job["data"]["holdout"]
