@@ -37,9 +37,8 @@ A model that tested this fix found two regressions, which are fixed: a null mark
 `list_median` of pairs gave the lower middle time instead of the midpoint.
 
 The same model found that an epoch number in such a member was compared as text, which 7b54e922 had refused. In all releases, so was an operand
-such as `'20260302'` or a column of epoch numbers. Both now fail in the query, and a member whose sample has epoch numbers among its times counts as times.
-The first version ignored every other notation there, so one date among postal codes or versions refused `= '94107'`. A test of equality now only
-refuses an operand such as `'20260302'`, since `<> '01/01/1900'` looks for a placeholder.
+such as `'20260302'` or a column of epoch numbers. Both now fail in an ordering. The first version also checked equality, and ignored other notations in the sample.
+One date among postal codes or versions then refused `= '94107'`, and `<> '01/01/1900'` failed too, so both parts were undone.
 The failure stops the job or the request. Unlike an invalid time of a top-level column, it does not count as a malformed row.
 
 Three wrong refusals are fixed too. A derived time beside a timestamp in `coalesce`, `if` or `least` is cast if the result is read as a time.
@@ -53,8 +52,9 @@ once for each row, and a cast to `VARCHAR` compares the text. The first batch al
 An invalid time in a derived column stops the job at a function of times, as any failed cast does. A chain of an earlier release keeps comparing text
 where one of its features compares anything and names the member. `nullif` and `list_distinct` compare the text, as at 785eb06d.
 
-**Still open:** The notation of the other operand is not checked for a computed string such as `left(item['at'], 10)`, or if a sampled word
-or date such as `unknown` or `03/01/2026` keeps the member from counting as times. `>= '20260301'` then orders text. No fix was tried.
-`test_text_of_a_member_is_not_ordered_against_another_notation` is expected to fail.
+**Still open:** Another notation is compared as text in a test of equality, against a computed string such as `left(item['at'], 10)`, and if
+a sampled word, epoch number or date such as `03/01/2026` keeps the member from counting as times. A sampled epoch number looks like an id in a
+member of mixed attributes. `test_text_of_a_member_is_not_ordered_against_another_notation` and
+`test_sampled_epoch_number_or_equality_with_another_notation_is_refused` are expected to fail.
 
 **Test:** `tests/data/expressions/test_member_times.py` has the generator, with ten of its seeds.

@@ -54,7 +54,6 @@ TIME_PATTERNS = {
     "TIMESTAMP WITH TIME ZONE": rf"{_DATE}.*",
     "TIME": r"([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d+)?",
 }
-_EPOCH_NUMBER = re.compile(r"1\d{9}(\d{3})*(\.\d*)?")
 _TIME_START = re.compile(rf"\s*({_DATE}|\d\d:\d\d:)")
 
 
@@ -136,10 +135,7 @@ def parse_objects(arrays: Sequence[pa.Array]) -> list[Any] | None:
 
 
 def detect_time_strings(objects: list[Any]) -> tuple[TimeString, ...]:
-    """Return the members of `objects` whose strings would give a column a time type.
-
-    Epoch numbers among them are ignored, so that comparing them fails as in a later row.
-    """
+    """Return the members of `objects` whose strings would give a column a time type."""
     members: dict[tuple[str, ...], set[str]] = defaultdict(set)
     pending: list[tuple[tuple[str, ...], Any]] = [((), objects)]
     while pending:
@@ -150,13 +146,8 @@ def detect_time_strings(objects: list[Any]) -> tuple[TimeString, ...]:
             pending += [(path, item) for item in value]
         elif isinstance(value, str) and path:
             members[path].add(value)
-
-    def detect_time_type(texts: set[str]) -> str:
-        kept = [t for t in texts if not _EPOCH_NUMBER.fullmatch(t)]
-        return _detect_text_type(pa.array(kept, pa.string()), is_quoted=True)
-
     times = (
-        TimeString(path, detect_time_type(texts))
+        TimeString(path, _detect_text_type(pa.array(texts, pa.string()), is_quoted=True))
         for path, texts in sorted(members.items())
         if any(map(_TIME_START.match, texts))
     )

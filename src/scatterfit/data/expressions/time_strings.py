@@ -58,8 +58,7 @@ _IS_NULL_TEXT = f"trim(__text) IN ({_NULL_TEXTS})"
 _HAS_OTHER_NOTATION = (
     rf"regexp_matches(__text, '{OTHER_NOTATION}') AND NOT regexp_matches(__text, '^ *\d{{4}}-')"
 )
-_IS_COMPACT_DATE = r"regexp_full_match(__text, '20\d\d[01]\d[0-3]\d')"
-_NOTATION_ERROR = f"strptime(__text, '{ISO_FORMAT}')::VARCHAR"
+_CHECKED_TEXT = f"if({_HAS_OTHER_NOTATION}, strptime(__text, '{ISO_FORMAT}')::VARCHAR, __text)"
 """Fails for a time in another notation, such as epoch seconds. `TRY` cannot contain `error`."""
 _SELECTING_FUNCTIONS = {"greatest": "list_max", "least": "list_min"}
 _BRANCHING_OPERATIONS = ("CASE_EXPR", "OPERATOR_COALESCE", "if", *_SELECTING_FUNCTIONS)
@@ -272,16 +271,17 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     if not members:
         return False
     if not all(map(_is_time, nodes, operands)):
-        # A test of equality may look for a placeholder such as 01/01/1900.
-        condition = _HAS_OTHER_NOTATION if is_ordering(node) else _IS_COMPACT_DATE
-        for other, operand in zip(nodes, operands, strict=True):
-            _insert_notation_check(other, operand, condition)
+        if is_ordering(node):  # A test of equality may look for a placeholder such as 01/01/1900.
+            for other, operand in zip(nodes, operands, strict=True):
+                _insert_notation_check(other, operand)
         return False
     kind, marked = members[0].kind, list(members[0].marked.values())
     assert kind is not None
     name = get_operation(node)
     if name.startswith("COMPARE_"):
-        template = _format_key("value", kind, marked)
+        template = _format_key(
+            "value", kind, marked, _CHECKED_TEXT if is_ordering(node) else "__text"
+        )
         if str(kind) != "VARCHAR" and any(operand.kind != kind for operand in operands):
             return False
         for operand_node in nodes:
@@ -290,7 +290,7 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     if name in SEARCHING_FUNCTIONS:
         if [str(operand.kind) for operand in operands] != ["VARCHAR[]", "VARCHAR"]:
             return False
-        key = _format_key("value", parse_type("VARCHAR"), [parse_type("JSON")])
+        key = _format_key("value", parse_type("VARCHAR"), [parse_type("JSON")], "__text")
         replace_node(nodes[1], fill_template(key, value=nodes[1]))
         template = f"list_transform(items, lambda __item: {key})"
         replace_node(nodes[0], fill_template(template, items=nodes[0], value=parse_tree("__item")))
@@ -318,15 +318,15 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     return True
 
 
-def _insert_notation_check(node: Node, operand: _Operand, condition: str) -> None:
-    """Make the string `node`, which is compared with a member's text, fail if `condition`."""
+def _insert_notation_check(node: Node, operand: _Operand) -> None:
+    """Make the string `node`, which is ordered against a member's text, fail in another notation."""
     if operand.marked or str(operand.kind) != "VARCHAR":
         return
     if node["class"] == "CONSTANT":
-        sql = _apply_to_text(condition, format_tree(node))
+        sql = _apply_to_text(_HAS_OTHER_NOTATION, format_tree(node))
         if not run_query(sql, [], 1).array.true_count:
             return
-    template = _apply_to_text(f"if({condition}, {_NOTATION_ERROR}, __text)", "value")
+    template = _apply_to_text(_CHECKED_TEXT, "value")
     replace_node(node, fill_template(template, value=node))
 
 
@@ -339,22 +339,24 @@ def _is_time(node: Node, operand: _Operand) -> bool:
     return bool(operand.marked) or is_null or _has_time_type(operand)
 
 
-def _format_key(sql: str, kind: DuckDBPyType, marked: Sequence[DuckDBPyType]) -> str:
-    """Return the sort key of the value `sql`. Any other string than a time or a null marker is its
-    own key."""
+def _format_key(
+    sql: str, kind: DuckDBPyType, marked: Sequence[DuckDBPyType], text: str = _CHECKED_TEXT
+) -> str:
+    """Return the sort key of the value `sql`. Any other string than a time or a null marker has
+    the key `text`, which applies to `__text`."""
     if all(str(other) == str(kind) for other in marked):
         return sql
     if str(kind) == "VARCHAR":
-        key = f"coalesce({_TIME_KEY}, if({_HAS_OTHER_NOTATION}, {_NOTATION_ERROR}, __text))"
+        key = f"coalesce({_TIME_KEY}, {text})"
         return _apply_to_text(f"if({_IS_NULL_TEXT}, NULL, {key})", sql)
     if kind.id not in ("list", "struct", "tuple"):
         return sql
     children = zip(*([child for _, child in _list_members(t)] for t in (kind, *marked)))  # noqa: B905
     if kind.id == "list":
         element, *others = next(children)
-        return f"list_transform({sql}, lambda __value: {_format_key('__value', element, others)})"
+        return f"list_transform({sql}, lambda __value: {_format_key('__value', element, others, text)})"
     keys = (
-        _format_key(f"struct_extract_at(__value, {index})", member, others)
+        _format_key(f"struct_extract_at(__value, {index})", member, others, text)
         for index, (member, *others) in enumerate(children, 1)
     )
     key = f"if(__value IS NULL, NULL, row({', '.join(keys)}))"
