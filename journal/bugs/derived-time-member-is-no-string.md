@@ -34,7 +34,8 @@ reduces it to VARCHAR. Of the allowed functions, only the key of `json_object` a
 7b54e922 failed 64 of the jobs that 785eb06d got right. The two remaining refusals compare dates such as `2026-2-28` as text with a padded literal.
 
 A model that tested this fix found two regressions, which are fixed: a null marker such as `""` was its own key, so filters kept its rows, and
-`list_median` of pairs gave the lower middle time instead of the midpoint.
+`list_median` of pairs gave the lower middle time instead of the midpoint. The marker was then null in comparisons only, so
+`seen IS NULL OR seen < time` dropped its rows. Now `IS NULL` and `coalesce` take it for null too, and count as comparisons for a chain of an earlier release.
 
 The same model found that an epoch number in such a member was compared as text, which 7b54e922 had refused. In all releases, so was an operand
 such as `'20260302'` or a column of epoch numbers. Both now fail in an ordering. The first version also checked equality, and ignored other notations in the sample.

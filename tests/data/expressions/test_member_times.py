@@ -304,6 +304,8 @@ def test_column_of_times_is_not_ordered_against_epoch_numbers():
     [
         "(item['at'] < logged) IS NULL AND (viewed > logged - INTERVAL 7 DAY) IS NULL",
         "least(viewed, item['end']) = logged AND greatest(viewed, item['end']) = logged",
+        "item['at'] IS NULL AND NOT (viewed IS NOT NULL) AND coalesce(viewed, logged) = logged",
+        "coalesce(item['at'], '2026-03-01T10:00:00+09:00') < item['end']",
         "list_min([x.at for x in views]) = logged AND latest = logged",
     ],
 )

@@ -26,6 +26,7 @@ _ORDERING_LIST_FUNCTIONS = (
 )
 SEARCHING_FUNCTIONS = ("list_contains", "list_has", "list_indexof", "list_position")
 """They test the elements of a list for equality with a value."""
+NULL_TESTS = ("OPERATOR_COALESCE", "OPERATOR_IS_NOT_NULL", "OPERATOR_IS_NULL")
 _MERGING_OPERATIONS = (
     *("ARRAY_CONSTRUCTOR", "OPERATOR_COALESCE", "greatest", "least", "list_append"),
     *("list_cat", "list_concat", "list_prepend", "list_value"),
@@ -91,8 +92,9 @@ def list_compared_operands(node: Node) -> list[Node]:
 
 @lru_cache(maxsize=1024)
 def has_comparisons(sql: str) -> bool:
-    """Return whether any node of `sql` has `list_compared_operands`."""
-    return any(map(list_compared_operands, iterate_nodes(parse_tree(sql))))
+    """Return whether any node of `sql` has `list_compared_operands` or is among `NULL_TESTS`."""
+    nodes = iterate_nodes(parse_tree(sql))
+    return any(list_compared_operands(node) or node["type"] in NULL_TESTS for node in nodes)
 
 
 def is_ordering(node: Node) -> bool:

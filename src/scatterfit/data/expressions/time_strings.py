@@ -16,6 +16,7 @@ from duckdb.sqltypes import DuckDBPyType
 from scatterfit.config.features import InputType
 from scatterfit.config.sql.allowlist import CALENDAR_FUNCTIONS, TIME_FUNCTIONS
 from scatterfit.config.sql.orderings import (
+    NULL_TESTS,
     SEARCHING_FUNCTIONS,
     get_operation,
     is_ordering,
@@ -188,6 +189,8 @@ def convert_times(
             if any(_has_time_type(operand) for _, operand in branches):
                 for child, operand in branches:
                     _convert_argument(child, operand)
+        if name in NULL_TESTS:
+            _replace_null_markers(node, scope, binder)
         if nodes := list_compared_operands(node):
             operands = [binder.bind_node(other, scope) for other in nodes]
             is_converted = _convert_comparison(node, nodes, operands)
@@ -257,6 +260,19 @@ def _iterate_time_branchings(root: Node, binder: _Binder) -> Iterator[Node]:
             yield from branchings if any(map(_has_time_type, operands)) else ()
 
 
+def _replace_null_markers(node: Node, scope: Scope, binder: _Binder) -> None:
+    """Make the null test `node` of a member's time agree with its comparisons about `""`."""
+    children = list_children(node)
+    operands = [binder.bind_node(child, scope) for child in children]
+    if not any(group.is_member for operand in operands for group in operand.marked):
+        return
+    # Without the cast of `_apply_to_text`, the result keeps its marked type.
+    template = f"list_transform([value], lambda __text: if({_IS_NULL_TEXT}, NULL, __text))[1]"
+    for child, operand in zip(children[:-1] or children, operands, strict=False):
+        if operand.marked and str(operand.kind) == "VARCHAR":
+            replace_node(child, fill_template(template, value=child))
+
+
 def _has_time_type(operand: _Operand) -> bool:
     return operand.kind is not None and operand.kind.id.startswith(("date", "time"))
 
@@ -319,7 +335,7 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
 
 
 def _insert_notation_check(node: Node, operand: _Operand) -> None:
-    """Make the string `node`, which is ordered against a member's text, fail in another notation."""
+    """Make the string `node`, which is ordered against a member, fail in another notation."""
     if operand.marked or str(operand.kind) != "VARCHAR":
         return
     if node["class"] == "CONSTANT":
@@ -354,7 +370,8 @@ def _format_key(
     children = zip(*([child for _, child in _list_members(t)] for t in (kind, *marked)))  # noqa: B905
     if kind.id == "list":
         element, *others = next(children)
-        return f"list_transform({sql}, lambda __value: {_format_key('__value', element, others, text)})"
+        key = _format_key("__value", element, others, text)
+        return f"list_transform({sql}, lambda __value: {key})"
     keys = (
         _format_key(f"struct_extract_at(__value, {index})", member, others, text)
         for index, (member, *others) in enumerate(children, 1)
