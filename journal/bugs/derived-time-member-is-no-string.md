@@ -58,4 +58,7 @@ a sampled word, epoch number or date such as `03/01/2026` keeps the member from 
 member of mixed attributes. `test_text_of_a_member_is_not_ordered_against_another_notation` and
 `test_sampled_epoch_number_or_equality_with_another_notation_is_refused` are expected to fail.
 
+Casting the elements of every `list_median` refused `left(list_median(...), 10)`. So a median that is no direct operand of a comparison or function
+of times, as in a derived column, is the lower middle string, and `test_derived_median_of_times_is_their_midpoint` is expected to fail.
+
 **Test:** `tests/data/expressions/test_member_times.py` has the generator, with ten of its seeds.

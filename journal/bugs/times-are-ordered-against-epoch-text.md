@@ -7,6 +7,7 @@
 **Cause:** The engine cannot compare a timestamp with an integer, so inference read both columns as strings. The check for two orders
 found no difference, because the time is no number.
 
-**Fix:** `check_orderings` refuses a row in which such columns have two notations of times. A year such as 2026 is a prefix and stays valid.
+**Still open:** A check of all rows in `check_orderings` was tried and undone. It ignored the conditions around an ordering, so it refused
+`CASE WHEN expires = '99999999' THEN true ELSE expires >= day END`. A fix must check only the rows that the ordering evaluates.
 
-**Test:** `test_column_of_times_is_not_ordered_against_epoch_numbers` in `tests/data/expressions/test_member_times.py`.
+**Test:** `test_column_of_times_is_not_ordered_against_epoch_numbers` in `tests/data/expressions/test_member_times.py` is expected to fail.

@@ -209,6 +209,9 @@ DERIVED = {"viewed": "item['at']", "latest": "list_max([x.at for x in views])"}
         ("coalesce(viewed, logged)", EARLY),
         ("list_position([x.at for x in views], '2026-03-01 02:30:00')", 2),
         ("list_contains([x.at for x in views], '2026-03')", False),
+        ("list_median([x.at for x in views]) = '2026-03-01 01:45:00'", True),
+        ("left(list_median([x.at for x in views]), 10)", "2026-03-01"),
+        ("list_median([x.at for x in views]) > '2026-03'", True),
         ("epoch(logged - viewed) + hour(item['end'])", 5402),
     ],
 )
@@ -291,6 +294,7 @@ def test_member_may_have_codes_beside_dates(code):
     assert compute_rows(records[:1], config) == [(0, True)]
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/times-are-ordered-against-epoch-text.md")
 def test_column_of_times_is_not_ordered_against_epoch_numbers():
     records = [record | {"epoch": 1772330400, "year": 2026} for record in RECORDS]
     with pytest.raises(InvalidInputError, match="different notations"):
@@ -313,6 +317,12 @@ def test_null_marker_is_no_time(expression, marker):
     record = create_record(marker, LATE)
     config = inspect_records([record, *RECORDS], DERIVED | {"feature": expression}, None)
     assert compute_rows([record], config) == [(0, True)]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/derived-time-member-is-no-string.md")
+def test_derived_median_of_times_is_their_midpoint():
+    derived = {"middle": "list_median([x.at for x in views])", "feature": "minute(middle)"}
+    assert compute_rows(RECORDS[:1], inspect_records(RECORDS, derived, None)) == [(0, 45)]
 
 
 def test_grade_of_times_is_not_checked_as_numbers():

@@ -89,17 +89,6 @@ def check_date_comparisons(
                 )
 
 
-def find_mixed_notations(arrays: Sequence[pa.Array]) -> int:
-    """Return the first row in which the strings `arrays` have times in ISO 8601 and in another
-    notation, or -1."""
-    has_iso = has_other = pa.repeat(False, len(arrays[0]))
-    for strings in map(decode_strings, arrays):
-        is_iso = pc.match_substring_regex(strings, _ISO_DATE)
-        is_other = pc.and_not(pc.match_substring_regex(strings, OTHER_NOTATION), is_iso)
-        has_iso, has_other = pc.or_kleene(has_iso, is_iso), pc.or_kleene(has_other, is_other)
-    return int(pc.index(pc.and_(has_iso, has_other), True).as_py())
-
-
 def _check_digit_count(name: str, array: pa.Array, literal: str) -> None:
     """Refuse to order 20260228235959 and '20260301' as numbers."""
     lower, upper = map(str, pc.min_max(array).as_py().values())

@@ -10,7 +10,6 @@ from scatterfit.config.features import FeatureSpec, InputType
 from scatterfit.config.sql.analysis import list_untyped_comparisons
 from scatterfit.config.sql.orderings import Ordering, find_source_columns, list_orderings
 from scatterfit.config.sql.program import Step
-from scatterfit.data.expressions.comparisons import find_mixed_notations
 from scatterfit.data.expressions.conversion import decode_strings
 from scatterfit.data.expressions.queries import TypedArray, run_query
 from scatterfit.errors import InvalidInputError
@@ -93,8 +92,7 @@ def check_orderings(
     arguments: Sequence[TypedArray],
     file_name: str,
 ) -> None:
-    """Raise `InvalidInputError` if one of `orderings` has another result on numbers for a row, or
-    orders a number against a time."""
+    """Raise `InvalidInputError` if one of `orderings` has another result on numbers for a row."""
     names = {f"c{index}": name for index, name in enumerate(step.expression.column_names)}
     for ordering, source in orderings.items():
         row_count = len(arguments[0].array)
@@ -104,16 +102,6 @@ def check_orderings(
             continue
         if ordering.is_in_lambda:
             operands = [TypedArray(o.array.flatten(), str(o.type_name)[:-2]) for o in operands]
-        columns = [
-            o.array for sql, o in zip(ordering.operands, operands, strict=True) if sql in names
-        ]
-        are_strings = len(columns) > 1 and all(o.type_name == "VARCHAR" for o in operands)
-        if are_strings and (row := find_mixed_notations(columns)) >= 0:
-            times = " and ".join(f"{array[row].as_py()!r:.40}" for array in columns)
-            raise InvalidInputError(
-                f"{file_name}: {step.key}: the times {times} have different notations, and would "
-                f"be compared as strings; parse {source[0]!r} with to_timestamp or strptime"
-            )
         if (row := _find_reordered_row(ordering.sql, operands)) >= 0:
             values = (
                 f"{names.get(sql, 'an operand')} = {operand.array[row].as_py()!r:.40}"

@@ -181,6 +181,7 @@ def convert_times(
     root = parse_tree(sql)
     binder = _Binder(columns)
     text_groups: set[TimeGroup] = set()
+    median_ids = set(map(id, _iterate_time_medians(root, binder)))
     time_node_ids = set(map(id, _iterate_time_branchings(root, binder)))
     for node, scope in iterate_scoped_nodes(root):
         name = get_operation(node)
@@ -193,7 +194,7 @@ def convert_times(
             _replace_null_markers(node, scope, binder)
         if nodes := list_compared_operands(node):
             operands = [binder.bind_node(other, scope) for other in nodes]
-            is_converted = _convert_comparison(node, nodes, operands)
+            is_converted = _convert_comparison(node, nodes, operands, id(node) in median_ids)
             has_only_times = all(
                 str(o.kind).rstrip("[]") == "VARCHAR" for o in operands if o.marked
             )
@@ -260,6 +261,18 @@ def _iterate_time_branchings(root: Node, binder: _Binder) -> Iterator[Node]:
             yield from branchings if any(map(_has_time_type, operands)) else ()
 
 
+def _iterate_time_medians(root: Node, binder: _Binder) -> Iterator[Node]:
+    """Yield each `list_median` that is an operand of a function or a comparison of times."""
+    for node, scope in iterate_scoped_nodes(root):
+        name, children = get_operation(node), list_children(node)
+        medians = [child for child in children if get_operation(child) == "list_median"]
+        if name in _TIME_OPERATIONS and not name.endswith("strptime"):
+            yield from medians
+        elif medians and name.startswith("COMPARE_"):
+            operands = (binder.bind_node(child, scope) for child in children)
+            yield from medians if all(map(_is_time, children, operands)) else ()
+
+
 def _replace_null_markers(node: Node, scope: Scope, binder: _Binder) -> None:
     """Make the null test `node` of a member's time agree with its comparisons about `""`."""
     children = list_children(node)
@@ -277,7 +290,9 @@ def _has_time_type(operand: _Operand) -> bool:
     return operand.kind is not None and operand.kind.id.startswith(("date", "time"))
 
 
-def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand]) -> bool:
+def _convert_comparison(
+    node: Node, nodes: list[Node], operands: list[_Operand], is_time_median: bool
+) -> bool:
     """Make `node` compare the keys of its operands `nodes`, if all are times and one is a member.
 
     `greatest` and the functions of lists still return the original strings. The result says
@@ -319,7 +334,7 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
         kind, *marked = (_list_members(other)[0][1] for other in (kind, *marked))
     else:
         return False
-    if name == "list_median" and str(kind) == "VARCHAR":  # It may lie between two elements.
+    if is_time_median and str(kind) == "VARCHAR":  # It may lie between two elements.
         template = f"list_transform(items, lambda __item: {_format_cast('__item', members[0])})"
         replace_node(nodes[0], fill_template(template, items=nodes[0]))
         return True
