@@ -16,6 +16,7 @@ from duckdb.sqltypes import DuckDBPyType
 from scatterfit.config.features import InputType
 from scatterfit.config.sql.allowlist import CALENDAR_FUNCTIONS, TIME_FUNCTIONS
 from scatterfit.config.sql.orderings import (
+    NULL_TESTS,
     SEARCHING_FUNCTIONS,
     get_operation,
     is_ordering,
@@ -58,8 +59,7 @@ _IS_NULL_TEXT = f"trim(__text) IN ({_NULL_TEXTS})"
 _HAS_OTHER_NOTATION = (
     rf"regexp_matches(__text, '{OTHER_NOTATION}') AND NOT regexp_matches(__text, '^ *\d{{4}}-')"
 )
-_IS_COMPACT_DATE = r"regexp_full_match(__text, '20\d\d[01]\d[0-3]\d')"
-_NOTATION_ERROR = f"strptime(__text, '{ISO_FORMAT}')::VARCHAR"
+_CHECKED_TEXT = f"if({_HAS_OTHER_NOTATION}, strptime(__text, '{ISO_FORMAT}')::VARCHAR, __text)"
 """Fails for a time in another notation, such as epoch seconds. `TRY` cannot contain `error`."""
 _SELECTING_FUNCTIONS = {"greatest": "list_max", "least": "list_min"}
 _BRANCHING_OPERATIONS = ("CASE_EXPR", "OPERATOR_COALESCE", "if", *_SELECTING_FUNCTIONS)
@@ -181,6 +181,7 @@ def convert_times(
     root = parse_tree(sql)
     binder = _Binder(columns)
     text_groups: set[TimeGroup] = set()
+    median_ids = set(map(id, _iterate_time_medians(root, binder)))
     time_node_ids = set(map(id, _iterate_time_branchings(root, binder)))
     for node, scope in iterate_scoped_nodes(root):
         name = get_operation(node)
@@ -189,9 +190,11 @@ def convert_times(
             if any(_has_time_type(operand) for _, operand in branches):
                 for child, operand in branches:
                     _convert_argument(child, operand)
+        if name in NULL_TESTS:
+            _replace_null_markers(node, scope, binder)
         if nodes := list_compared_operands(node):
             operands = [binder.bind_node(other, scope) for other in nodes]
-            is_converted = _convert_comparison(node, nodes, operands)
+            is_converted = _convert_comparison(node, nodes, operands, id(node) in median_ids)
             has_only_times = all(
                 str(o.kind).rstrip("[]") == "VARCHAR" for o in operands if o.marked
             )
@@ -258,11 +261,38 @@ def _iterate_time_branchings(root: Node, binder: _Binder) -> Iterator[Node]:
             yield from branchings if any(map(_has_time_type, operands)) else ()
 
 
+def _iterate_time_medians(root: Node, binder: _Binder) -> Iterator[Node]:
+    """Yield each `list_median` that is an operand of a function or a comparison of times."""
+    for node, scope in iterate_scoped_nodes(root):
+        name, children = get_operation(node), list_children(node)
+        medians = [child for child in children if get_operation(child) == "list_median"]
+        if name in _TIME_OPERATIONS and not name.endswith("strptime"):
+            yield from medians
+        elif medians and name.startswith("COMPARE_"):
+            operands = (binder.bind_node(child, scope) for child in children)
+            yield from medians if all(map(_is_time, children, operands)) else ()
+
+
+def _replace_null_markers(node: Node, scope: Scope, binder: _Binder) -> None:
+    """Make the null test `node` of a member's time agree with its comparisons about `""`."""
+    children = list_children(node)
+    operands = [binder.bind_node(child, scope) for child in children]
+    if not any(group.is_member for operand in operands for group in operand.marked):
+        return
+    # Without the cast of `_apply_to_text`, the result keeps its marked type.
+    template = f"list_transform([value], lambda __text: if({_IS_NULL_TEXT}, NULL, __text))[1]"
+    for child, operand in zip(children[:-1] or children, operands, strict=False):
+        if operand.marked and str(operand.kind) == "VARCHAR":
+            replace_node(child, fill_template(template, value=child))
+
+
 def _has_time_type(operand: _Operand) -> bool:
     return operand.kind is not None and operand.kind.id.startswith(("date", "time"))
 
 
-def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand]) -> bool:
+def _convert_comparison(
+    node: Node, nodes: list[Node], operands: list[_Operand], is_time_median: bool
+) -> bool:
     """Make `node` compare the keys of its operands `nodes`, if all are times and one is a member.
 
     `greatest` and the functions of lists still return the original strings. The result says
@@ -272,16 +302,17 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     if not members:
         return False
     if not all(map(_is_time, nodes, operands)):
-        # A test of equality may look for a placeholder such as 01/01/1900.
-        condition = _HAS_OTHER_NOTATION if is_ordering(node) else _IS_COMPACT_DATE
-        for other, operand in zip(nodes, operands, strict=True):
-            _insert_notation_check(other, operand, condition)
+        if is_ordering(node):  # A test of equality may look for a placeholder such as 01/01/1900.
+            for other, operand in zip(nodes, operands, strict=True):
+                _insert_notation_check(other, operand)
         return False
     kind, marked = members[0].kind, list(members[0].marked.values())
     assert kind is not None
     name = get_operation(node)
     if name.startswith("COMPARE_"):
-        template = _format_key("value", kind, marked)
+        template = _format_key(
+            "value", kind, marked, _CHECKED_TEXT if is_ordering(node) else "__text"
+        )
         if str(kind) != "VARCHAR" and any(operand.kind != kind for operand in operands):
             return False
         for operand_node in nodes:
@@ -290,7 +321,7 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     if name in SEARCHING_FUNCTIONS:
         if [str(operand.kind) for operand in operands] != ["VARCHAR[]", "VARCHAR"]:
             return False
-        key = _format_key("value", parse_type("VARCHAR"), [parse_type("JSON")])
+        key = _format_key("value", parse_type("VARCHAR"), [parse_type("JSON")], "__text")
         replace_node(nodes[1], fill_template(key, value=nodes[1]))
         template = f"list_transform(items, lambda __item: {key})"
         replace_node(nodes[0], fill_template(template, items=nodes[0], value=parse_tree("__item")))
@@ -303,7 +334,7 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
         kind, *marked = (_list_members(other)[0][1] for other in (kind, *marked))
     else:
         return False
-    if name == "list_median" and str(kind) == "VARCHAR":  # It may lie between two elements.
+    if is_time_median and str(kind) == "VARCHAR":  # It may lie between two elements.
         template = f"list_transform(items, lambda __item: {_format_cast('__item', members[0])})"
         replace_node(nodes[0], fill_template(template, items=nodes[0]))
         return True
@@ -318,15 +349,15 @@ def _convert_comparison(node: Node, nodes: list[Node], operands: list[_Operand])
     return True
 
 
-def _insert_notation_check(node: Node, operand: _Operand, condition: str) -> None:
-    """Make the string `node`, which is compared with a member's text, fail if `condition`."""
+def _insert_notation_check(node: Node, operand: _Operand) -> None:
+    """Make the string `node`, which is ordered against a member, fail in another notation."""
     if operand.marked or str(operand.kind) != "VARCHAR":
         return
     if node["class"] == "CONSTANT":
-        sql = _apply_to_text(condition, format_tree(node))
+        sql = _apply_to_text(_HAS_OTHER_NOTATION, format_tree(node))
         if not run_query(sql, [], 1).array.true_count:
             return
-    template = _apply_to_text(f"if({condition}, {_NOTATION_ERROR}, __text)", "value")
+    template = _apply_to_text(_CHECKED_TEXT, "value")
     replace_node(node, fill_template(template, value=node))
 
 
@@ -339,22 +370,25 @@ def _is_time(node: Node, operand: _Operand) -> bool:
     return bool(operand.marked) or is_null or _has_time_type(operand)
 
 
-def _format_key(sql: str, kind: DuckDBPyType, marked: Sequence[DuckDBPyType]) -> str:
-    """Return the sort key of the value `sql`. Any other string than a time or a null marker is its
-    own key."""
+def _format_key(
+    sql: str, kind: DuckDBPyType, marked: Sequence[DuckDBPyType], text: str = _CHECKED_TEXT
+) -> str:
+    """Return the sort key of the value `sql`. Any other string than a time or a null marker has
+    the key `text`, which applies to `__text`."""
     if all(str(other) == str(kind) for other in marked):
         return sql
     if str(kind) == "VARCHAR":
-        key = f"coalesce({_TIME_KEY}, if({_HAS_OTHER_NOTATION}, {_NOTATION_ERROR}, __text))"
+        key = f"coalesce({_TIME_KEY}, {text})"
         return _apply_to_text(f"if({_IS_NULL_TEXT}, NULL, {key})", sql)
     if kind.id not in ("list", "struct", "tuple"):
         return sql
     children = zip(*([child for _, child in _list_members(t)] for t in (kind, *marked)))  # noqa: B905
     if kind.id == "list":
         element, *others = next(children)
-        return f"list_transform({sql}, lambda __value: {_format_key('__value', element, others)})"
+        key = _format_key("__value", element, others, text)
+        return f"list_transform({sql}, lambda __value: {key})"
     keys = (
-        _format_key(f"struct_extract_at(__value, {index})", member, others)
+        _format_key(f"struct_extract_at(__value, {index})", member, others, text)
         for index, (member, *others) in enumerate(children, 1)
     )
     key = f"if(__value IS NULL, NULL, row({', '.join(keys)}))"
