@@ -1,18 +1,21 @@
-# A catch-up applied its forecast to the wrong level
+# A catch-up applies its forecast to the wrong level
+
+**Status:** open. The next night is right again.
 
 **Found by:** a model that ran the nightly guide's job unattended. Release 785eb06d has the bug too.
 
-**Symptom:** With weekends at 0.7 times the click rate, the run after a missed night was promoted with a calibration of 0.85 on its date.
+**Symptom:** With weekends at 0.7 times the click rate, the run after a missed night is promoted with a calibration of 0.85 on its date.
 
-**Cause:** The forecast is the change from the last trained day, but it multiplied the level of all trained days.
+**Cause:** The forecast is the change from the last trained day, but it multiplies the level of all trained days.
 
-**Fix:** For a job with a range, the forecast is divided by the mean level that earlier weeks give the dates since its base, relative to the last one. The days count
-equally. A run on one day is unchanged, and so is the forecast for delayed labels, which already refers to all rows.
+**Tried and undone:** Both attempts fixed that case, and a model that tested each found a larger error, which the gate did not see since it removes the forecast (measured once each):
 
-**Tried and undone:** Measuring the last day's level in the rows. A model that tested it found that a sale on that day was then served, with a calibration of 1.69.
+| The level from which the forecast starts | Input | Calibration before | After |
+| --- | --- | --- | --- |
+| That of the last day's rows | A sale on that day | 1.20 | 1.69 |
+| The mean that earlier weeks give the trained dates | The same | 1.20 | 1.43 |
+| | A weekend without logs | 1.02 | 1.26 |
 
-**Still open:** A sale among the trained days still raises the level of all rows, and the gate judges that level without the forecast. That case, a Sunday and a Monday with 1.7 times
-the click rate, now has 1.43 for one night. It had 1.20 only because this bug's error had the opposite sign (measured once each). A lasting rise on the last day gives the same training rows.
-`test_forecast_of_a_catch_up_ignores_a_sale_on_its_last_day` in `tests/models/evaluation/test_plateau.py` is expected to fail.
+The next design to try weights those dates by their selected rows, which the submission knows only after its inspection.
 
-**Test:** `test_forecast_of_a_catch_up_starts_from_the_mean_level_of_its_days` in `tests/nightly/test_level_forecast.py`.
+**Test:** `test_forecast_of_a_catch_up_starts_from_its_last_day` in `tests/models/evaluation/test_plateau.py` is expected to fail.

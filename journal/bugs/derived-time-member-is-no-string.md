@@ -46,6 +46,8 @@ Three wrong refusals are fixed too. A derived time beside a timestamp in `coales
 `list_reduce` no longer counts as reading the text, and `list_position` and `list_contains` compare instants like `IN`, so both accept typed rows.
 The check for two orders takes `list_grade_up` as `list_sort`, since the grade of failed casts is not null.
 
+The last tester found that the literal in `coalesce(user['seen'], '') < time` then counted as a marker, so the rows with nulls were dropped. Such a result is now text, as at 785eb06d.
+
 **Cost:** Each compared time is parsed at each comparison, also the loop invariants of a lambda. On 15,000 rows with 30 times each, compared with 785eb06d
 (measured by a model that tested the fix): `len([v for v in views if v.ts < time])` takes 2 to 2.6 times the CPU time in training and prediction, and
 `[v.sku for v in views if v.ts = list_max([w.ts for w in views])]` 7 to 10 times (60 s instead of 8 s). A derived column for the `list_max` is evaluated

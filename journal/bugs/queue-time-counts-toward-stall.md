@@ -28,5 +28,5 @@ each other would then postpone a real stall for ever.
 `tests/simulation/test_queued_runs.py::test_a_run_without_any_concurrency_stalls_on_time` is expected to fail.
 
 Seed 70001837 of the simulator has a quota of 2 for four workers, and every write of the store's clock fails for 480 s. Workers replace each other before their own timeout,
-and a client sees `running` 407 s after the last progress, where 330 s are promised. The run then succeeds with the right model. No fix was tried, and
-`tests/simulation/test_combined_histories.py` expects that seed to fail.
+and a client sees `running` 407 s after the last progress, where 330 s are promised. The run then succeeds with the right model. In seed 70002589, where writes of control
+records fail and the only worker is paused, that takes 382 s. No cause was traced or fix tried, and `tests/simulation/test_combined_histories.py` expects both seeds to fail.

@@ -1,13 +1,10 @@
 """The choice between a chain's last level and its weekly changes."""
 
-import datetime
-
 import numpy as np
 import pytest
 
 from benchmarks.order.chain_levels import train_chain
 from benchmarks.order.level_rules import draw_shapes, simulate_chain
-from scatterfit.nightly.level_forecast import forecast_level_ratio
 
 
 def simulate_errors(shape, seed):
@@ -42,15 +39,3 @@ def test_chain_serves_the_level_of_the_next_day(tmp_path, feature, holdout):
 def test_chain_serves_the_level_of_the_next_day_in_its_first_week(tmp_path):
     *_, (_, calibration) = train_chain(tmp_path, [1, 1.25, 1.25, 1], 0)
     assert calibration == pytest.approx(1, abs=0.1)
-
-
-@pytest.mark.parametrize("trained_day_count", [1, 2, 3, 9])
-@pytest.mark.parametrize("weekday", range(7))
-def test_forecast_of_a_catch_up_starts_from_the_mean_level_of_its_days(weekday, trained_day_count):
-    dates = [datetime.date(2026, 3, 2) + datetime.timedelta(index) for index in range(45)]
-    levels = [0.7 if date.weekday() >= 5 else 1.0 for date in dates]
-    index = 35 + weekday
-    first_index = index - trained_day_count + 1
-    changes = {dates[i]: levels[i] / levels[i - 1] for i in range(1, first_index)}
-    ratio = forecast_level_ratio(changes, dates[index], 2, trained_day_count)
-    assert ratio == pytest.approx(levels[index + 2] / np.mean(levels[first_index : index + 1]))

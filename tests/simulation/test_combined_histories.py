@@ -20,6 +20,7 @@ def test_stall_is_reported_on_time_after_an_outage_and_a_restart_by_the_watchdog
     check_seed(68003618)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no replaced worker knows the time")
-def test_stall_is_reported_on_time_with_a_full_quota_and_without_the_clock():
-    check_seed(70001837)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one kind of write keeps failing")
+@pytest.mark.parametrize("seed", [70001837, 70002589])
+def test_stall_is_reported_on_time_without_the_clock_or_control_records(seed):
+    check_seed(seed)

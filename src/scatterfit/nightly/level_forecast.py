@@ -3,7 +3,7 @@
 import datetime
 import math
 from collections.abc import Mapping
-from statistics import fmean, median
+from statistics import median
 
 WEEK_COUNT = 5
 MIN_GAIN = 0.005
@@ -14,11 +14,10 @@ LevelChanges = Mapping[datetime.date, float]
 
 
 def forecast_level_ratio(
-    changes: LevelChanges, date: datetime.date, day_count: int, trained_day_count: int = 1
+    changes: LevelChanges, date: datetime.date, day_count: int
 ) -> float | None:
     """Return the change from `date` to `day_count` days later, or None to keep the run's own level.
 
-    A run that catches up starts from the mean level of its last `trained_day_count` dates.
     The weekly rule applies only if it has predicted `changes` better than a constant level.
     """
     gain = math.fsum(
@@ -29,10 +28,7 @@ def forecast_level_ratio(
     if gain < MIN_GAIN:
         return None
     days = (date + datetime.timedelta(index + 1) for index in range(day_count % 7))
-    levels = [1.0]
-    for index in range(trained_day_count - 1):
-        levels.append(levels[-1] / _repeat_change(changes, date - datetime.timedelta(index)))
-    return math.prod((_repeat_change(changes, day) for day in days), start=1.0) / fmean(levels)
+    return math.prod((_repeat_change(changes, day) for day in days), start=1.0)
 
 
 def _repeat_change(changes: LevelChanges, date: datetime.date) -> float:

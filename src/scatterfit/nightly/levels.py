@@ -53,9 +53,7 @@ async def add_level_forecast(inputs: Inputs, date: datetime.date | None, base: R
         changes[base_date] = change
     first_date = date - datetime.timedelta(weeks=WEEK_COUNT)
     changes = {day: change for day, change in changes.items() if day >= first_date}
-    lag_day_count = await _count_lag_days(inputs.train, date, base)
-    trained_day_count = _count_trained_days(inputs.train.config, date, base_date)
-    ratio = forecast_level_ratio(changes, date, lag_day_count, trained_day_count)
+    ratio = forecast_level_ratio(changes, date, await _count_lag_days(inputs.train, date, base))
     train = replace(inputs.train, summary=replace(inputs.train.summary, forecast_ratio=ratio))
     return replace(inputs, train=train, level_changes=changes)
 
@@ -154,14 +152,6 @@ def _remove_forecast(metrics: Metrics, fit: InterceptFit | None) -> Metrics:
     if fit is None or fit.basis != "earlier weeks" or metrics.calibration is None:
         return metrics
     return replace(metrics, calibration=metrics.calibration / fit.level_ratio)
-
-
-def _count_trained_days(config: DataConfig, date: datetime.date, base_date: datetime.date) -> int:
-    """A job with a range also trains the days that it has missed since `base_date`."""
-    if not (bounds := parse_time_range(config.train_range)):
-        return 1
-    range_day_count = (bounds[1] - bounds[0]) // MICROSECONDS_PER_DAY
-    return int(max(1, min((date - base_date).days, range_day_count, 7 * WEEK_COUNT)))
 
 
 async def _count_lag_days(train: Dataset, date: datetime.date, base: Run) -> int:

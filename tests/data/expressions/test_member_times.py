@@ -319,6 +319,20 @@ def test_null_marker_is_no_time(expression, marker):
     assert compute_rows([record], config) == [(0, True)]
 
 
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "coalesce(item['at'], '') < '2026-03-15' AND coalesce(viewed, '') <> item['end']",
+        "CASE WHEN viewed IS NULL THEN '' ELSE viewed END < logged",
+        "coalesce(item['at'], 'NA') IS NOT NULL",
+    ],
+)
+def test_literal_default_of_a_time_is_no_null_marker(expression):
+    record = create_record(None, LATE)
+    config = inspect_records([record, *RECORDS], DERIVED | {"feature": expression}, None)
+    assert compute_rows([record], config) == [(0, True)]
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/derived-time-member-is-no-string.md")
 def test_derived_median_of_times_is_their_midpoint():
     derived = {"middle": "list_median([x.at for x in views])", "feature": "minute(middle)"}

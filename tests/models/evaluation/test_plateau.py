@@ -133,10 +133,10 @@ def test_weekend_is_no_sale(weekend_level, first_weekday):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="all rows give the starting level")
-def test_forecast_of_a_catch_up_ignores_a_sale_on_its_last_day():
-    levels = np.log(np.where(DAYS < 7, 0.7, 1.7))
-    fit = fit_levels(0, levels, 0, facts=LogFacts(True, list_times(2, 6), 1 / 0.85))
-    assert fit.offset + MODEL_ERROR == pytest.approx(0, abs=0.2)
+def test_forecast_of_a_catch_up_starts_from_its_last_day():
+    levels = np.log(np.where(DAYS < 7, 0.7, 1.0))
+    fit = fit_levels(0, levels, 0, facts=LogFacts(True, list_times(2, 6), 1.0))
+    assert fit.offset + MODEL_ERROR == pytest.approx(0, abs=0.1)
 
 
 def test_sentinel_time_does_not_make_the_fit_visit_each_day(monkeypatch):

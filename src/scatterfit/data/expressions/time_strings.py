@@ -181,6 +181,7 @@ def convert_times(
     root = parse_tree(sql)
     binder = _Binder(columns)
     text_groups: set[TimeGroup] = set()
+    _unmark_literal_fallbacks(root, binder)
     median_ids = set(map(id, _iterate_time_medians(root, binder)))
     time_node_ids = set(map(id, _iterate_time_branchings(root, binder)))
     for node, scope in iterate_scoped_nodes(root):
@@ -271,6 +272,19 @@ def _iterate_time_medians(root: Node, binder: _Binder) -> Iterator[Node]:
         elif medians and name.startswith("COMPARE_"):
             operands = (binder.bind_node(child, scope) for child in children)
             yield from medians if all(map(_is_time, children, operands)) else ()
+
+
+def _unmark_literal_fallbacks(root: Node, binder: _Binder) -> None:
+    """Cast to VARCHAR each branching of times with a literal null marker, which is then text."""
+    literals = {f"'{marker.decode()}'" for marker in (b"", *NULL_MARKERS)}
+    for node, scope in list(iterate_scoped_nodes(root)):
+        if get_operation(node) not in ("CASE_EXPR", "OPERATOR_COALESCE", "if"):
+            continue
+        if literals.isdisjoint(map(format_tree, list_children(node))):
+            continue
+        operand = binder.bind_node(node, scope)
+        if operand.marked and str(operand.kind) == "VARCHAR":
+            replace_node(node, fill_template("(value)::VARCHAR", value=node))
 
 
 def _replace_null_markers(node: Node, scope: Scope, binder: _Binder) -> None:
