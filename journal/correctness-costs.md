@@ -150,3 +150,45 @@ These medians rose by over 15%. The commits in between were not timed one by one
 
 In a separate, untimed run of each commit on `small` and `wide`, `train` gave the digest and the row count of `reference`. On `small`, both commits have one digest.
 On `wide`, the log loss fell from 0.451262 to 0.442584 (measured).
+
+## d787ec71 against 785eb06d
+
+This repeats a part of the previous section with the later fixes. The commits ran alternately, three times each, with compiled kernels and no warm-up run.
+The virtual machine had 32 cores (AMD EPYC, Zen 3) and ran nothing else. Its CPUs waited at most 0.5 s for the host in each run.
+The inputs `small` and `wide` ran at once on 4 cores each, and the job beside them on 8. Both commits read the same data, which 785eb06d generated:
+the job's with a new seed, and that of the commands with their fixed seeds. Every run is listed, in order. A ratio is the median of d787ec71 divided by that of 785eb06d.
+
+The job above on 16 million rows. Times and log losses are measured, and bills are computed from measured usage at list prices:
+
+| Logs | Figure | 785eb06d | d787ec71 | Ratio |
+| --- | --- | --- | --- | --- |
+| Text | Command, s | 58.6, 45.8, 47.6 | 47.2, 52.1, 50.3 | 1.06 |
+| Gzip | Command, s | 26.0, 26.2, 28.5 | 27.5, 29.7, 29.9 | 1.13 |
+| Parquet | Command, s | 26.6, 25.7, 28.8 | 29.0, 30.6, 30.5 | 1.15 |
+| Total | Command, s | 111.2, 97.7, 104.9 | 103.7, 112.4, 110.7 | 1.06 |
+| Text | Workers, s | 36.7, 33.6, 35.3 | 35.8, 38.9, 37.3 | 1.06 |
+| Gzip | Workers, s | 17.1, 17.2, 19.2 | 18.3, 19.9, 19.6 | 1.14 |
+| Parquet | Workers, s | 18.3, 17.6, 19.7 | 19.4, 21.0, 21.2 | 1.15 |
+| Total | Workers, s | 72.1, 68.4, 74.2 | 73.5, 79.8, 78.1 | 1.08 |
+| Text | Bill, $0.001 | 1.998, 1.877, 1.934 | 1.961, 2.077, 2.000 | 1.03 |
+| Gzip | Bill, $0.001 | 2.073, 2.080, 2.224 | 2.152, 2.277, 2.274 | 1.09 |
+| Parquet | Bill, $0.001 | 1.837, 1.795, 1.911 | 1.899, 1.975, 1.980 | 1.08 |
+| Total | Bill, $0.001 | 5.908, 5.752, 6.069 | 6.013, 6.330, 6.254 | 1.06 |
+
+The ranges of all three totals overlap between the commits. In every run of both commits, the log loss was 0.134409 for text, 0.134411 for gzip and 0.134422 for Parquet.
+
+`python -m benchmarks.commands DIRECTORY INPUT --commands plan reference train_registry train`, in seconds (measured):
+
+| Input | Command | CLI, 785eb06d | CLI, d787ec71 | Ratio | API, 785eb06d | API, d787ec71 | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `small` | `plan` | 1.63, 1.56, 1.61 | 1.57, 1.87, 1.95 | 1.16 | 0.63, 0.67, 0.60 | 0.63, 0.72, 0.70 | 1.11 |
+| `small` | `reference` | 2.19, 2.26, 2.47 | 2.03, 2.49, 2.43 | 1.08 | 0.92, 0.83, 0.74 | 0.81, 0.91, 0.91 | 1.10 |
+| `small` | `train` | 5.48, 5.57, 5.36 | 6.14, 6.13, 6.34 | 1.12 | 4.71, 4.57, 4.79 | 4.57, 4.92, 5.01 | 1.04 |
+| `small` | `train` with a registry | 17.59, 12.43, 12.89 | 13.39, 13.77, 13.44 | 1.04 | 13.90, 13.22, 13.65 | 15.89, 15.92, 16.29 | 1.17 |
+| `wide` | `plan` | 4.19, 4.65, 4.11 | 4.96, 6.10, 5.73 | 1.37 | 3.03, 3.13, 3.14 | 4.53, 4.94, 4.51 | 1.45 |
+| `wide` | `reference` | 7.59, 5.06, 5.17 | 6.80, 6.62, 6.63 | 1.28 | 4.58, 3.78, 3.91 | 5.16, 5.37, 5.24 | 1.34 |
+| `wide` | `train` | 9.03, 9.23, 9.13 | 10.78, 11.35, 11.86 | 1.24 | 8.07, 8.92, 9.41 | 9.48, 10.39, 10.34 | 1.16 |
+| `wide` | `train` with a registry | 17.96, 16.79, 16.58 | 19.10, 18.66, 18.88 | 1.12 | 15.86, 16.14, 16.35 | 17.66, 18.02, 18.74 | 1.12 |
+
+On `wide`, every median rose by 1.3 to 2.2 s. On `small`, `train` with a registry through the API takes 2.3 s longer, about as much as at 09748849, and the other medians rose by at most 0.7 s.
+09748849 was not run again, so these runs do not isolate the cost of the fixes after it. No profile was taken, and the digests and log losses of `small` and `wide` were not compared.
