@@ -13,6 +13,8 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
 LISTING_TIMEOUT_SECONDS = 6
+CLIENT_LISTING_TIMEOUT_SECONDS = 60
+"""No lifetime limits the client, and without its listing the function's access stays unchecked."""
 READ_TIMEOUT_SECONDS = 3
 MAX_PATTERN_COUNT = 8
 """Of each input. A date range expands to one pattern a day."""
@@ -26,11 +28,12 @@ async def list_sample_files(
     client: StoreClient, pattern: str, is_function: bool
 ) -> tuple[Check, list[InputFile]]:
     """List `pattern`, and return the result with its first and last file in the store."""
+    timeout = LISTING_TIMEOUT_SECONDS if is_function else CLIENT_LISTING_TIMEOUT_SECONDS
     try:
-        async with asyncio.timeout(LISTING_TIMEOUT_SECONDS):
+        async with asyncio.timeout(timeout):
             files = await list_input_files([pattern], client)
     except TimeoutError:
-        detail = f"{pattern} was not listed within {LISTING_TIMEOUT_SECONDS} s"
+        detail = f"{pattern} was not listed within {timeout} s"
         return Check("listing", "warning", detail, "check a narrower path with --set"), []
     except ScatterfitError as error:
         return _explain_listing_error(pattern, error, is_function), []
