@@ -11,8 +11,8 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import HeadSummary, InputSummary, RowOptions
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.formats.interface import Layout
-from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.skew import FieldSkew, Skew
+from scatterfit.preparation.join.spec import KeyInput, LabelJoin
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.submission.defaults import resolve_job
 

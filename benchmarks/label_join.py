@@ -18,11 +18,11 @@ import numpy as np
 
 from scatterfit.config.job import load_job
 from scatterfit.core.memory import retain_freed_memory
-from scatterfit.data.join.creation import create_join
-from scatterfit.data.join.entries import FLAG_BIT_COUNT
-from scatterfit.data.join.local import run_join
-from scatterfit.data.join.warmup import compile_join_kernels
 from scatterfit.data.sources.local import LocalStorage
+from scatterfit.preparation.join.creation import create_join
+from scatterfit.preparation.join.entries import FLAG_BIT_COUNT
+from scatterfit.preparation.join.local import run_join
+from scatterfit.preparation.join.warmup import compile_join_kernels
 from scatterfit.service.submission.inputs import select_inputs
 from scatterfit.synthetic.streams.workload import WINDOW_SECONDS
 

@@ -10,8 +10,8 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from scatterfit.core.billing import compute_cost
-from scatterfit.data.keyed_exchange import Answer
 from scatterfit.planner.join import SLOT_MARGIN
+from scatterfit.preparation.keyed_exchange import Answer
 from scatterfit.protocol.topology import Step
 from simulation.scenario import Scenario, Workload
 from simulation.spec import create_spec

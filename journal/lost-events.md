@@ -28,7 +28,7 @@ Those runs keep the hourly rule of their release.
 
 ## What was tried
 
-All figures are simulated, with the generator of `tests/data/join/test_lost_events.py`: 1 to 30 days, 600 to 6,000 events, cycles,
+All figures are simulated, with the generator of `tests/preparation/join/test_lost_events.py`: 1 to 30 days, 600 to 6,000 events, cycles,
 campaigns, late rows, and windows of up to 15 days. Each stream loses 100 events, and at least 10 minutes, at its start, at its end
 and at a random time.
 

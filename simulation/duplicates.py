@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.keyed_exchange import Answer
 from scatterfit.data.order.revision import InputRevision
+from scatterfit.preparation.keyed_exchange import Answer
 
 if TYPE_CHECKING:
     from simulation.inputs import Batch

@@ -26,7 +26,7 @@ if TYPE_CHECKING:
 
 # With tasks of these sizes, a real job's join has about as many shards as workers, or more.
 @patch("scatterfit.planner.join.MIN_TASK_SIZE", 500)
-@patch("scatterfit.data.join.spec.SMALL_TASK_SIZE", 3000)
+@patch("scatterfit.preparation.join.spec.SMALL_TASK_SIZE", 3000)
 def create_spec(world: World, submit_time: float) -> RunSpec:
     scenario = world.scenario
     workers = ResolvedWorkers(

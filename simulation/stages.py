@@ -5,8 +5,8 @@ from typing import cast
 from unittest.mock import patch
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.data.keyed_exchange import KeyedExchange
 from scatterfit.data.order.revision import InputRevision
+from scatterfit.preparation.keyed_exchange import KeyedExchange
 from scatterfit.protocol.stages import StageKind
 from scatterfit.worker.rounds.evaluation import EvaluationRound
 from scatterfit.worker.rounds.keyed_exchange import KeyedExchangeRound

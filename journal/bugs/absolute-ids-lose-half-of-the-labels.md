@@ -15,4 +15,4 @@ uniform below 2^63. Only the sample of exactly that half has the same counts as 
 **Cost:** One more count, and that filter. Ids below 2^53 are not judged: a small negative id may be a placeholder.
 
 **Test:** `test_ids_that_have_lost_their_sign_in_one_stream_are_refused` and
-`test_rows_that_were_sampled_by_their_exact_ids_are_accepted` in `tests/data/join/test_lost_events.py`.
+`test_rows_that_were_sampled_by_their_exact_ids_are_accepted` in `tests/preparation/join/test_lost_events.py`.

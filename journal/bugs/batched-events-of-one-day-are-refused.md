@@ -9,4 +9,4 @@ rows, from which that count comes. With few imports, one of them has most events
 
 **Fix:** Events that may belong into the interval count toward neither.
 
-**Test:** `test_one_day_of_events_with_the_times_of_a_few_imports_is_accepted` in `tests/data/join/test_lost_events.py`
+**Test:** `test_one_day_of_events_with_the_times_of_a_few_imports_is_accepted` in `tests/preparation/join/test_lost_events.py`

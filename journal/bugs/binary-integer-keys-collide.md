@@ -17,4 +17,4 @@ same way. Only the whole column tells text from integers, and a source must hash
 A refusal of two values with one key in a batch was considered and not built: it depends on the batch, misses all other pairs, and
 refuses `12` beside `12.0`, which are documented as one key. A derived `hex(id)` in both streams keeps all bytes.
 
-**Test:** `tests/data/join/test_row_keys.py::test_binary_integers_have_distinct_keys`
+**Test:** `tests/preparation/join/test_row_keys.py::test_binary_integers_have_distinct_keys`

@@ -12,4 +12,4 @@ the interval also includes adjacent hours without events, and its equally long n
 
 **Tried and undone:** Neighbors only as long as the interval's bins that have a quarter of the usual rows. That still refused 31 of the 44.
 
-**Test:** `test_a_burst_of_rows_without_events_may_begin_the_stream` in `tests/data/join/test_lost_events.py` is expected to fail.
+**Test:** `test_a_burst_of_rows_without_events_may_begin_the_stream` in `tests/preparation/join/test_lost_events.py` is expected to fail.

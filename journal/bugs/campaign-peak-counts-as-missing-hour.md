@@ -8,4 +8,4 @@
 
 **Fix:** One rule predicts the events from the rows and their delays ([design](../lost-events.md)).
 
-**Test:** `tests/data/join/test_lost_events.py::test_a_small_campaign_with_a_peak_is_refused_only_for_a_lost_hour`
+**Test:** `tests/preparation/join/test_lost_events.py::test_a_small_campaign_with_a_peak_is_refused_only_for_a_lost_hour`

@@ -8,4 +8,4 @@
 
 **Fix:** They show the usual rate, but cannot miss events.
 
-**Test:** `tests/data/join/test_lost_events.py::test_a_chain_needs_only_the_events_of_its_new_rows`
+**Test:** `tests/preparation/join/test_lost_events.py::test_a_chain_needs_only_the_events_of_its_new_rows`

@@ -8,4 +8,4 @@
 
 **Fix:** An isolated batch at either end explains up to twice its size.
 
-**Test:** `tests/data/join/test_lost_events.py::test_events_with_the_time_of_a_daily_import_are_accepted`
+**Test:** `tests/preparation/join/test_lost_events.py::test_events_with_the_time_of_a_daily_import_are_accepted`

@@ -23,6 +23,6 @@ end in half of them. The 155 losses were 20% to 100% of a day, and at least 100 
 
 Each refusal that a limit avoids costs at least four wrong models, so none was kept. Empty files for the hours after the end declare such a day complete.
 
-**Test:** `tests/data/join/test_lost_events.py::test_rows_with_truncated_times_may_end_early`
+**Test:** `tests/preparation/join/test_lost_events.py::test_rows_with_truncated_times_may_end_early`
 
 The next test, `test_dated_rows_may_end_early_on_a_day_with_half_the_rate`, is expected to fail.

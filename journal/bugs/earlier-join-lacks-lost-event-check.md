@@ -8,4 +8,4 @@
 
 **Fix:** Such a join keeps the hourly rule of its release.
 
-**Test:** `tests/data/join/test_lost_events.py::test_a_join_of_an_earlier_release_is_refused_for_lost_hours`
+**Test:** `tests/preparation/join/test_lost_events.py::test_a_join_of_an_earlier_release_is_refused_for_lost_hours`

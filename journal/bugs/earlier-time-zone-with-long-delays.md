@@ -9,4 +9,4 @@
 **Fix:** Early events within a zone's distance are compared with the prompt ones, all of which a zone would move. Wrong clocks
 of 2.5% of the events still pass. A later zone looks like a delay.
 
-**Test:** `tests/data/join/test_lost_events.py::test_long_delays_do_not_hide_an_earlier_time_zone`
+**Test:** `tests/preparation/join/test_lost_events.py::test_long_delays_do_not_hide_an_earlier_time_zone`

@@ -14,5 +14,5 @@ complete ones is refused (simulated). Delays that are longer than the whole stre
 **Cost:** None.
 
 **Test:** `test_a_stream_that_ends_days_before_its_cutoff_is_refused_for_the_rows_of_its_first_day` in
-`tests/data/join/test_lost_events.py`, and `test_events_in_the_future_that_move_the_default_cutoff_are_refused_with_its_key` in
-`tests/data/join/test_join_refusals.py`.
+`tests/preparation/join/test_lost_events.py`, and `test_events_in_the_future_that_move_the_default_cutoff_are_refused_with_its_key` in
+`tests/preparation/join/test_join_refusals.py`.

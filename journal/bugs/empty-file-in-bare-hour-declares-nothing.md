@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_only_a_file_named_empty_declares_an_hour_that_is_a_bare_number` in `tests/data/join/test_lost_events.py`.
+**Test:** `test_only_a_file_named_empty_declares_an_hour_that_is_a_bare_number` in `tests/preparation/join/test_lost_events.py`.

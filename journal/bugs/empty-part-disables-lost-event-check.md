@@ -8,4 +8,4 @@
 
 **Fix:** Beside files with records, only a file named `empty` does.
 
-**Test:** `tests/data/join/test_lost_events.py::test_an_empty_part_beside_other_files_declares_nothing`
+**Test:** `tests/preparation/join/test_lost_events.py::test_an_empty_part_beside_other_files_declares_nothing`

@@ -10,4 +10,4 @@ lack.
 **Fix:** `data.optional_columns` applies to the key of events too, as the error says. Accepting such a file by default was
 rejected, because one of several writers may have renamed the key. A key of the events' filter still cannot be optional.
 
-**Test:** `tests/data/join/test_join_refusals.py::test_a_json_file_of_events_may_lack_an_optional_key`
+**Test:** `tests/preparation/join/test_join_refusals.py::test_a_json_file_of_events_may_lack_an_optional_key`

@@ -8,4 +8,4 @@
 
 **Fix:** One rule predicts the events from the rows and their delays ([design](../lost-events.md)).
 
-**Test:** `tests/data/join/test_lost_events.py::test_a_gap_after_the_last_selected_row_is_refused`
+**Test:** `tests/preparation/join/test_lost_events.py::test_a_gap_after_the_last_selected_row_is_refused`

@@ -9,4 +9,4 @@
 **Fix:** One rule predicts the events from the rows and their delays ([design](../lost-events.md)). It counts matches, and also
 finds rows that have lost their ids.
 
-**Test:** `tests/data/join/test_lost_events.py::test_only_streams_that_have_lost_an_interval_are_refused`
+**Test:** `tests/preparation/join/test_lost_events.py::test_only_streams_that_have_lost_an_interval_are_refused`

@@ -8,4 +8,4 @@
 
 **Fix:** It is the same key as its integer.
 
-**Test:** `tests/data/join/test_row_keys.py::test_an_exact_float_with_an_exponent_is_its_integer`
+**Test:** `tests/preparation/join/test_row_keys.py::test_an_exact_float_with_an_exponent_is_its_integer`

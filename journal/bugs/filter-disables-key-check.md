@@ -8,4 +8,4 @@
 
 **Fix:** The limit scales with the share of the rows that the filter keeps.
 
-**Test:** `tests/data/join/test_join_refusals.py::test_an_error_names_the_cause`
+**Test:** `tests/preparation/join/test_join_refusals.py::test_an_error_names_the_cause`

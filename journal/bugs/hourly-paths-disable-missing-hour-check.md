@@ -8,4 +8,4 @@
 
 **Fix:** Only a file without records does.
 
-**Test:** `tests/data/join/test_join_refusals.py::test_only_an_empty_file_declares_an_hour_without_events`
+**Test:** `tests/preparation/join/test_join_refusals.py::test_only_an_empty_file_declares_an_hour_without_events`

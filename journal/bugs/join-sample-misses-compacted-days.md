@@ -12,4 +12,4 @@ that estimate, and one source held the records of all Parquet files. No worker w
 **Cost:** A stream with several suffixes opens up to four more files of each. Files of one format whose
 [bytes per row differ](uncompacted-day-worsens-model.md) still count by their bytes.
 
-**Test:** `tests/data/join/test_creation.py`.
+**Test:** `tests/preparation/join/test_creation.py`.

@@ -10,4 +10,4 @@
 keys above 2^53 are all rounded while the other's are not. Hashing both signs alike was rejected: it would move rows of existing
 chains into their holdout.
 
-**Test:** `tests/data/join/test_join_refusals.py::test_keys_that_partly_differ_are_refused`
+**Test:** `tests/preparation/join/test_join_refusals.py::test_keys_that_partly_differ_are_refused`

@@ -17,4 +17,4 @@ remainder in a record's entry would take 11 bits from its position.
 **Cost:** A file with one numeric time has that column decoded. The records have the same size.
 
 **Test:** `test_integer_times_beyond_a_double_select_the_earliest_record`, `test_integer_times_have_one_order_in_all_formats` and
-`test_ranks_have_the_order_of_the_exact_numbers` in `tests/data/join/test_joined_rows.py`.
+`test_ranks_have_the_order_of_the_exact_numbers` in `tests/preparation/join/test_joined_rows.py`.

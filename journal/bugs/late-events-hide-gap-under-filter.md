@@ -8,4 +8,4 @@
 
 **Fix:** It allows a tenth, like the test on matches.
 
-**Test:** `tests/data/join/test_lost_events.py::test_late_events_do_not_hide_a_gap_under_a_filter`
+**Test:** `tests/preparation/join/test_lost_events.py::test_late_events_do_not_hide_a_gap_under_a_filter`

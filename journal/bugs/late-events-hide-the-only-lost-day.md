@@ -22,4 +22,4 @@ one of them, and was not kept.
 **Cost:** A complete day with under a tenth of the traffic of both neighbors and of the other weeks is refused, unless the job
 [can read the neighbors' rows](quiet-day-is-refused-as-lost.md). Empty files for its hours declare it complete.
 
-**Test:** `test_the_only_selected_day_is_compared_with_the_other_days` in `tests/data/join/test_lost_events.py`.
+**Test:** `test_the_only_selected_day_is_compared_with_the_other_days` in `tests/preparation/join/test_lost_events.py`.

@@ -9,4 +9,4 @@
 **Fix:** The stream is compared with its events of up to eight days around the rows. The same comparison accepts the closed hours
 of such a day.
 
-**Test:** `tests/data/join/test_lost_events.py::test_the_only_selected_day_is_compared_with_the_other_days`
+**Test:** `tests/preparation/join/test_lost_events.py::test_the_only_selected_day_is_compared_with_the_other_days`

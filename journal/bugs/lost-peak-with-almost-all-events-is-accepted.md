@@ -19,4 +19,4 @@ A job's only selected day is often accepted if 3% or more of its events remain, 
 and 18 of 30 between two days (simulated). Unless the job lists other rows, that equals a quiet day. Treating an interval with 80% instead of 95% of the selected
 rows as the only one refused 22 instead of 18, at the price of more quiet days, and was not kept.
 
-**Test:** `test_lost_interval_with_almost_all_events_is_refused` in `tests/data/join/test_lost_events.py` is expected to fail.
+**Test:** `test_lost_interval_with_almost_all_events_is_refused` in `tests/preparation/join/test_lost_events.py` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix:** The usual events of the other rows show that the interval is complete ([design](../lost-events.md)).
 
-**Test:** `tests/data/join/test_lost_events.py::test_a_campaign_whose_rate_falls_is_accepted`
+**Test:** `tests/preparation/join/test_lost_events.py::test_a_campaign_whose_rate_falls_is_accepted`

@@ -9,4 +9,4 @@
 **Fix:** Both are trimmed from strings and from bytes that are text. 16 bytes must be ASCII for that, so a UUID keeps its last
 bytes.
 
-**Test:** `tests/data/join/test_row_keys.py::test_padding_is_ignored_in_text_and_in_bytes`
+**Test:** `tests/preparation/join/test_row_keys.py::test_padding_is_ignored_in_text_and_in_bytes`

@@ -38,4 +38,4 @@ A model that tested the check of a first or last day found that it refuses 1 of 
 6 of 12 instead of 3 if the paths select them (measured). The check stays, because a lost day that passes trains its clicks as negatives.
 
 **Test:** `test_only_selected_day_with_few_events_needs_few_rows` and the next test in `tests/service/submission/test_joining.py`.
-`test_the_only_selected_day_may_have_little_traffic` in `tests/data/join/test_lost_events.py` is expected to fail without the neighbors' rate.
+`test_the_only_selected_day_may_have_little_traffic` in `tests/preparation/join/test_lost_events.py` is expected to fail without the neighbors' rate.

@@ -18,5 +18,5 @@ A model that tested this fix found that a file without any of the names lost its
 column that was optional for the rows could also be the input of the events' time. A file of events without it then lost all its clicks
 silently, where it had been refused. A safe rule must refuse a file that lacks every input of the time or of the filter.
 
-**Test:** `test_a_renamed_column_of_events_is_read_with_coalesce` and the next two tests in `tests/data/join/test_join_refusals.py`.
+**Test:** `test_a_renamed_column_of_events_is_read_with_coalesce` and the next two tests in `tests/preparation/join/test_join_refusals.py`.
 `test_a_file_of_events_needs_the_input_of_its_time_although_rows_may_lack_it` guards against the undone rule.

@@ -8,4 +8,4 @@
 
 **Fix:** Text with an exponent follows the rule for floats. It needs a point or a plus, because `1e3` may be hexadecimal.
 
-**Test:** `tests/data/join/test_row_keys.py::test_text_of_a_float_that_is_no_exact_integer_is_refused`
+**Test:** `tests/preparation/join/test_row_keys.py::test_text_of_a_float_that_is_no_exact_integer_is_refused`

@@ -8,4 +8,4 @@
 
 **Fix:** The rows are also tested for odd ids, which no notation of a large double gives.
 
-**Test:** `tests/data/join/test_lost_events.py::test_row_ids_in_the_shortest_notation_of_a_double_are_refused`
+**Test:** `tests/preparation/join/test_lost_events.py::test_row_ids_in_the_shortest_notation_of_a_double_are_refused`

@@ -13,4 +13,4 @@ enough events match.
 **Cost:** Four divisions for each id above 2^53.
 
 **Test:** `test_rows_that_were_sampled_by_their_exact_ids_are_accepted` and `test_ids_in_any_notation_of_a_double_are_refused`
-in `tests/data/join/test_lost_events.py`.
+in `tests/preparation/join/test_lost_events.py`.

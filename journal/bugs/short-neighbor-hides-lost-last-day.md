@@ -12,4 +12,4 @@
 **Cost:** A quiet last day is refused like any other if the job lists no other rows. Of 400 generated jobs, 24 more lost days and 3 more such
 quiet days are refused, and 47 of the 217 lost days are still accepted (simulated).
 
-**Test:** `test_the_only_selected_day_may_be_at_an_end_of_the_stream` in `tests/data/join/test_lost_events.py`.
+**Test:** `test_the_only_selected_day_may_be_at_an_end_of_the_stream` in `tests/preparation/join/test_lost_events.py`.

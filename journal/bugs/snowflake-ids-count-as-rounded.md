@@ -8,4 +8,4 @@
 
 **Fix:** Rows are refused only if they also have as few matches as rounded ids would.
 
-**Test:** `tests/data/join/test_lost_events.py::test_snowflake_ids_are_refused_only_if_they_are_rounded`
+**Test:** `tests/preparation/join/test_lost_events.py::test_snowflake_ids_are_refused_only_if_they_are_rounded`

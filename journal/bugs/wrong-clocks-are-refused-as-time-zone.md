@@ -12,4 +12,4 @@ With under 20 prompt events nothing shows it, and the lower limit stays.
 
 **Cost:** One more count in an owner's summary.
 
-**Test:** `test_wrong_clocks_among_slow_conversions_are_told_from_a_time_zone` in `tests/data/join/test_lost_events.py`.
+**Test:** `test_wrong_clocks_among_slow_conversions_are_told_from_a_time_zone` in `tests/preparation/join/test_lost_events.py`.

@@ -37,8 +37,6 @@ from scatterfit.core.set_aside import SetAsidePlan, plan_set_aside
 from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.holdout.set_aside import RowSplitter, SetAsideRows, decode_set_aside
-from scatterfit.data.join.revision import create_join_revision
-from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.order.revision import InputRevision, revise_dataset
 from scatterfit.data.reader import RowReader
@@ -56,6 +54,8 @@ from scatterfit.models.interface.warm_start import (
     remove_warm_start,
 )
 from scatterfit.models.serving.export import has_table_shards
+from scatterfit.preparation.join.revision import create_join_revision
+from scatterfit.preparation.join.spec import LabelJoin
 
 MEMORY_PER_THREAD = 2**28
 MEMORY_PER_THREAD_AND_PARAMETER = 10
@@ -115,7 +115,7 @@ def run_reference(
         train.config, training, summary, train.parsed_row_size, bool(holdout), level_histories
     )
     if join is not None:
-        from scatterfit.data.join.local import run_join
+        from scatterfit.preparation.join.local import run_join
 
         source = joined = run_join(join, train.config, train.files, source, None, thread_count)
         join_revision = create_join_revision(train, joined.counts)

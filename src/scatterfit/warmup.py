@@ -22,8 +22,8 @@ def _compile_all_kernels() -> None:
     """Numba compiles under a global lock, so each group of kernels gets a process."""
     from concurrent.futures import ProcessPoolExecutor
 
-    from scatterfit.data.join.warmup import compile_join_kernels
     from scatterfit.models.serving.request_predictor import compile_request_kernels
+    from scatterfit.preparation.join.warmup import compile_join_kernels
 
     types = ["deepfm", "fm", "linear", *["dcn"] * bool(find_spec("torch"))]
     models = [*(ModelConfig(type=name) for name in types), ModelConfig(rank=1)]

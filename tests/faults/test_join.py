@@ -4,7 +4,7 @@ import pytest
 
 import scatterfit
 from simulation.streams import StreamSettings, create_data_table, generate_streams
-from tests.data.join.joining import LABEL_NAMES, join_in_duckdb, write_streams
+from tests.preparation.join.joining import LABEL_NAMES, join_in_duckdb, write_streams
 
 
 @pytest.mark.parametrize(("worker_count", "faults"), [(1, "none"), (3, "chaos")])
@@ -12,7 +12,7 @@ def test_any_fleet_gives_the_reference_digest_and_the_counts_of_duckdb(
     worker_count, faults, monkeypatch
 ):
     monkeypatch.setattr("scatterfit.planner.join.MIN_TASK_SIZE", 1000)
-    monkeypatch.setattr("scatterfit.data.join.spec.SMALL_TASK_SIZE", 150_000)
+    monkeypatch.setattr("scatterfit.preparation.join.spec.SMALL_TASK_SIZE", 150_000)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
     settings = StreamSettings(worker_count, 20_000, "uuid")

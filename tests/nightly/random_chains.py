@@ -14,7 +14,6 @@ from pyarrow import array, parquet, table, timestamp
 
 from scatterfit.config.job import load_job
 from scatterfit.config.times import MICROSECONDS_PER_DAY
-from scatterfit.data.join.local import run_join
 from scatterfit.data.labels.flags import select_head
 from scatterfit.data.profile.row_counts import ROW_COUNTS
 from scatterfit.data.reader import RangeReader, RowReader, list_whole_ranges
@@ -22,6 +21,7 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.nightly.manual_entries import roll_back_registry
 from scatterfit.nightly.promotion import describe_model
 from scatterfit.nightly.verdicts import Promotion, open_registry
+from scatterfit.preparation.join.local import run_join
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.manifest import Manifest

@@ -10,11 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 import scatterfit
-from scatterfit.data.join.local import run_join
 from scatterfit.data.labels.flags import select_head
 from scatterfit.data.reader import RangeReader, list_whole_ranges
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidJobError
+from scatterfit.preparation.join.local import run_join
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import read_run
 from scatterfit.service.connection import Connection

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from benchmarks.full_size_jobs import describe_fortnight_join
 from scatterfit.config.job import ResolvedWorkers
-from scatterfit.data.join.spec import LabelJoin
 from scatterfit.planner.join import FILE_SECONDS, plan_join_stage
+from scatterfit.preparation.join.spec import LabelJoin
 from scatterfit.protocol.topology import Step
 from tests.planner.datasets import describe_logs, plan_logs
 

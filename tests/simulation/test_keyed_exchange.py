@@ -96,7 +96,7 @@ def test_keys_go_directly_to_their_owners_while_replies_are_relayed(monkeypatch)
 
 
 def test_a_task_above_the_size_limit_fails_the_run():
-    constants = {"scatterfit.data.keyed_exchange.MAX_TASK_INPUT_SIZE": 64}
+    constants = {"scatterfit.preparation.keyed_exchange.MAX_TASK_INPUT_SIZE": 64}
     world = simulate_and_check(SCENARIO, constants=constants, expected_states=("failed",))
     assert "the limit of 64 bytes" in world.history.final_reason
     assert not list_writes(world, "replies")

@@ -10,13 +10,13 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.data.arrow.usage import list_plain_names, needs_arrow
 from scatterfit.data.dataset import Dataset, scale_file_sizes
 from scatterfit.data.formats.interface import Layout
-from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.order.alignment import list_file_ends
 from scatterfit.data.order.plan import STREAM_COUNT, ReadPlan
 from scatterfit.data.reader import MAX_CURSOR_SIZE, MIN_WHOLE_FILE_FRACTION
 from scatterfit.data.row_order import FILE_ORDER, RowOrder
 from scatterfit.data.skew import Skew, assume_skew
 from scatterfit.data.sources.content import READ_SIZE, WHOLE_FILE_SIZE
+from scatterfit.preparation.join.spec import LabelJoin
 from scatterfit.protocol.inputs import Inputs
 
 CRITEO_SECONDS_PER_BYTE = 0.7e-9

@@ -7,13 +7,13 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import ResolvedWorkers
 from scatterfit.core.grid import Grid, create_grid
-from scatterfit.data.join.spec import MAX_TASK_SIZE, LabelJoin
 from scatterfit.data.schema import list_job_steps
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import EXPRESSION_SECONDS_PER_ROW, count_file_gets
 from scatterfit.planner.rows import count_heartbeats
 from scatterfit.planner.sizes import PARQUET_RUNTIME_BYTES
 from scatterfit.planner.steps import REQUEST_SECONDS, FleetModel, Step
+from scatterfit.preparation.join.spec import MAX_TASK_SIZE, LabelJoin
 from scatterfit.protocol.control import Fleet
 from scatterfit.protocol.stages import StageKind, StageSpec
 from scatterfit.protocol.topology import MAX_DIRECT_KEY_SHARD_COUNT

@@ -7,8 +7,8 @@ import msgspec
 
 from scatterfit.config.features import FeatureSpec
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.join.spec import KeyInput
 from scatterfit.data.schema import fold_name, list_source_names, parse_partitions
+from scatterfit.preparation.join.spec import KeyInput
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run

@@ -16,12 +16,12 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.level_history import LevelHistory
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.errors import (
     InputUnavailableError,
     ObjectChangedError,
     StoreUnavailableError,
 )
+from scatterfit.preparation.join.spec import KeyInput, LabelJoin
 from scatterfit.protocol.keys import REPLAY_INPUT_INFIX, KeyLayout
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient

@@ -12,8 +12,8 @@ from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_holdout_interval
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.join.reading import iterate_source_keys
 from scatterfit.data.reader import RowReader
+from scatterfit.preparation.join.reading import iterate_source_keys
 from scatterfit.protocol.inputs import StoreFileSource
 from scatterfit.protocol.join import open_joined_source
 from scatterfit.protocol.replay import ReplayRun

@@ -11,7 +11,7 @@ import pandas as pd
 import pytest
 
 import scatterfit
-from scatterfit.data.join import creation
+from scatterfit.preparation.join import creation
 from scatterfit.service.submission.inputs import inspect_inputs
 from tests.data.expressions.test_format_independence import create_job, read_hashed_rows
 from tests.streams import create_data, generate_rows, split_streams

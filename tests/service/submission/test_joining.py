@@ -10,9 +10,9 @@ import pandas as pd
 import pytest
 
 import scatterfit
-from scatterfit.data.join import joined_source
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.preparation.join import joined_source
 from scatterfit.service.connection import Connection
 from scatterfit.service.submission.freezing import freeze_inputs
 from scatterfit.storage.interface import Location
@@ -45,7 +45,7 @@ def labelling(request, monkeypatch):
     if request.param != "joined":
         monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
     if request.param == "random labels":
-        monkeypatch.setattr("scatterfit.data.join.sampled_labels.MAX_COMPLETE_SIZE", 0)
+        monkeypatch.setattr("scatterfit.preparation.join.sampled_labels.MAX_COMPLETE_SIZE", 0)
         monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     return request.param
 
@@ -183,7 +183,7 @@ def test_holdout_without_closed_rows_has_no_metrics(labelling):
 
 def test_client_reads_a_bounded_number_of_files_of_large_streams(tmp_path, monkeypatch):
     monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.join.sampled_labels.MAX_COMPLETE_SIZE", 0)
+    monkeypatch.setattr("scatterfit.preparation.join.sampled_labels.MAX_COMPLETE_SIZE", 0)
     IMPRESSIONS.to_parquet(tmp_path / "rows")
     for index, events in EVENTS["clicked"].groupby(EVENTS["clicked"].id // 100):
         events.to_csv(tmp_path / f"clicks-{index}.csv", index=False)
@@ -263,7 +263,7 @@ def test_schedule_needs_its_events_in_the_store():
 @pytest.mark.parametrize("name", ["clicks.csv", "clicks.csv.gz", "clicks.parquet"])
 def test_the_estimated_cutoff_is_at_the_end_of_a_single_event_file(tmp_path, monkeypatch, name):
     monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
-    monkeypatch.setattr("scatterfit.data.join.sampled_labels.HEAD_EVENT_COUNT", 16)
+    monkeypatch.setattr("scatterfit.preparation.join.sampled_labels.HEAD_EVENT_COUNT", 16)
     clicks = EVENTS["clicked"].sort_values("ts")
     (clicks.to_parquet if "parquet" in name else clicks.to_csv)(tmp_path / name, index=False)
     IMPRESSIONS.to_parquet(tmp_path / "rows")

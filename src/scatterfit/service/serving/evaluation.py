@@ -22,8 +22,6 @@ from scatterfit.data.formats.frames.conversion import TABLE_NAME, write_frame
 from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.tables import check_frame_batches
-from scatterfit.data.join.creation import create_join
-from scatterfit.data.join.local import run_join
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.order.times import get_time_kind
 from scatterfit.data.reader import RangeReader, list_whole_ranges
@@ -44,6 +42,8 @@ from scatterfit.models.serving.serving_input import (
     resolve_patterns,
 )
 from scatterfit.platforms.selection import PlatformSource
+from scatterfit.preparation.join.creation import create_join
+from scatterfit.preparation.join.local import run_join
 from scatterfit.service.serving.added_types import add_expression_types
 from scatterfit.service.serving.loading import load_model
 from scatterfit.service.serving.store_access import StoreAccess, open_store_access

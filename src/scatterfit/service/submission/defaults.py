@@ -8,12 +8,12 @@ from scatterfit.config.job import Job, PlannedJob, ResolvedJob
 from scatterfit.config.section import extend_section
 from scatterfit.core.input_files import InputFile
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.join.spec import LabelJoin
 from scatterfit.models.interface.defaults import add_count_epochs, resolve_model
 from scatterfit.planner.choice import choose_workers
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import InputProfile, profile_inputs
 from scatterfit.planner.shards import choose_shard_count
+from scatterfit.preparation.join.spec import LabelJoin
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.service.submission.table_size import add_table_size
 from scatterfit.storage.client import StoreClient

@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileSource, InputFile, TailSource
-from scatterfit.data.join.spec import LabelJoin
+from scatterfit.preparation.join.spec import LabelJoin
 from scatterfit.service.submission.selection import Selection
 
 if TYPE_CHECKING:
-    from scatterfit.data.join.joined_source import JoinedSource
+    from scatterfit.preparation.join.joined_source import JoinedSource
 
 MAX_LOCAL_SIZE = 256 << 20
 MAX_LOCAL_RECORD_COUNT = 16_000_000
@@ -33,8 +33,8 @@ def prepare_labels(
     config: DataConfig, selection: Selection, source: TailSource, may_tune: bool
 ) -> Labelling:
     """The time of this call is bounded, whatever the size of the inputs."""
-    from scatterfit.data.join.creation import create_join
-    from scatterfit.data.join.sampled_labels import SampledLabelSource
+    from scatterfit.preparation.join.creation import create_join
+    from scatterfit.preparation.join.sampled_labels import SampledLabelSource
 
     row_files = list(selection.listed_rows)
     has_joined_holdout = bool(config.holdout_range)
@@ -65,9 +65,9 @@ def _run_local_join(
     join: LabelJoin, config: DataConfig, selection: Selection, source: TailSource
 ) -> tuple[LabelJoin, "JoinedSource"]:
     """Return `join` with its `low_traffic_labels`, and its result."""
-    from scatterfit.data.join.adjacent_rows import has_usual_rate
-    from scatterfit.data.join.local import run_join
-    from scatterfit.data.join.lost_events import LostEventsError
+    from scatterfit.preparation.join.adjacent_rows import has_usual_rate
+    from scatterfit.preparation.join.local import run_join
+    from scatterfit.preparation.join.lost_events import LostEventsError
 
     while True:
         try:

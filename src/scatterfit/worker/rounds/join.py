@@ -1,12 +1,12 @@
 """The round of the label join."""
 
-from scatterfit.data.keyed_exchange import KeyedExchange
+from scatterfit.preparation.keyed_exchange import KeyedExchange
 from scatterfit.worker.rounds.keyed_exchange import KeyedExchangeRound
 
 
 class JoinRound(KeyedExchangeRound):
     def create_exchange(self) -> KeyedExchange:
-        from scatterfit.data.join.exchange import JoinExchange  # Loads Numba.
+        from scatterfit.preparation.join.exchange import JoinExchange  # Loads Numba.
 
         inputs = self._worker.run.get_inputs(self._stage)
         assert inputs.join is not None

@@ -10,7 +10,7 @@ from itertools import islice
 from scatterfit.core.buffers import Buffer, join_parts, split_parts
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
-from scatterfit.data.keyed_exchange import KeyedExchange, check_input_size
+from scatterfit.preparation.keyed_exchange import KeyedExchange, check_input_size
 from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
 from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task

@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from scatterfit.data.arrow.columns import ColumnTypeError
 from scatterfit.data.arrow.row_keys import hash_keys
-from scatterfit.data.join.record_kernels import decode_records, encode_records
+from scatterfit.preparation.join.record_kernels import decode_records, encode_records
 
 INTEGERS = st.integers(-(2**63), 2**63 - 1)
 

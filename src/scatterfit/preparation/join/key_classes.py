@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.data.features.key_kernels import recover_integers
-from scatterfit.data.join.messages import LabelSummary
 from scatterfit.errors import InvalidInputError
+from scatterfit.preparation.join.messages import LabelSummary
 
 MIN_KEY_COUNT = 30
 MAX_REMAINING_SHARE = 0.01

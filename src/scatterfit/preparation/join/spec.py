@@ -9,9 +9,9 @@ import msgspec
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileRange, InputFile
 from scatterfit.data.formats.interface import Layout
-from scatterfit.data.join.entries import FLAG_BIT_COUNT
 from scatterfit.data.order.intervals import Intervals
 from scatterfit.data.order.plan import Stream
+from scatterfit.preparation.join.entries import FLAG_BIT_COUNT
 
 TYPICAL_RECORD_SIZE = 15
 SMALL_TASK_SIZE = 64 << 20

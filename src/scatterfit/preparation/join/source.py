@@ -8,25 +8,25 @@ import numpy as np
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.join.entries import FLAG_BIT_COUNT, TRAINING_FLAG, get_label_flag
-from scatterfit.data.join.key_classes import KeyClasses, count_key_classes
-from scatterfit.data.join.messages import (
+from scatterfit.data.order.times import MAX_TIME
+from scatterfit.preparation.join.entries import FLAG_BIT_COUNT, TRAINING_FLAG, get_label_flag
+from scatterfit.preparation.join.key_classes import KeyClasses, count_key_classes
+from scatterfit.preparation.join.messages import (
     HourCounts,
     KeyPart,
     SourceSummary,
     StreamDetails,
     sum_hour_counts,
 )
-from scatterfit.data.join.owner_kernels import count_hours
-from scatterfit.data.join.reading import KeyOrigin
-from scatterfit.data.join.record_kernels import (
+from scatterfit.preparation.join.owner_kernels import count_hours
+from scatterfit.preparation.join.reading import KeyOrigin
+from scatterfit.preparation.join.record_kernels import (
     MISSING_TIME,
     PADDING_SIZE,
     Integers,
     encode_records,
 )
-from scatterfit.data.join.spec import LabelJoin
-from scatterfit.data.order.times import MAX_TIME
+from scatterfit.preparation.join.spec import LabelJoin
 
 
 class RecordWriter:

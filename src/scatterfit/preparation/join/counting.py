@@ -7,11 +7,11 @@ import numpy as np
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.join_counts import EventCounts, JoinCounts
-from scatterfit.data.join import checks
-from scatterfit.data.join.cutoffs import locate_cutoff
-from scatterfit.data.join.key_classes import KeyClasses, check_key_classes
-from scatterfit.data.join.lost_events import check_lost_events, list_empty_hours
-from scatterfit.data.join.messages import (
+from scatterfit.preparation.join import checks
+from scatterfit.preparation.join.cutoffs import locate_cutoff
+from scatterfit.preparation.join.key_classes import KeyClasses, check_key_classes
+from scatterfit.preparation.join.lost_events import check_lost_events, list_empty_hours
+from scatterfit.preparation.join.messages import (
     HourCounts,
     LabelSummary,
     OwnerSummary,
@@ -19,9 +19,9 @@ from scatterfit.data.join.messages import (
     join_integers,
     sum_hour_counts,
 )
-from scatterfit.data.join.missing_hours import check_missing_hours
-from scatterfit.data.join.owner_kernels import MINUTE
-from scatterfit.data.join.spec import LabelJoin
+from scatterfit.preparation.join.missing_hours import check_missing_hours
+from scatterfit.preparation.join.owner_kernels import MINUTE
+from scatterfit.preparation.join.spec import LabelJoin
 
 
 def count_results(

@@ -11,7 +11,9 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
-from scatterfit.data.join.record_kernels import (
+from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.intrinsics import prefetch_address
+from scatterfit.preparation.join.record_kernels import (
     ENTRY,
     HIGH_KEY,
     LOW_KEY,
@@ -20,8 +22,6 @@ from scatterfit.data.join.record_kernels import (
     TIME,
     Integers,
 )
-from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.intrinsics import prefetch_address
 
 HOUR = 3_600_000_000
 MINUTE = HOUR // 60

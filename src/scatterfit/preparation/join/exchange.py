@@ -13,16 +13,16 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.join_counts import JoinCounts
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.join.counting import count_results
-from scatterfit.data.join.entries import FLAG_BIT_COUNT
-from scatterfit.data.join.messages import OwnerSummary, Reply, join_integers
-from scatterfit.data.join.owner import Owner
-from scatterfit.data.join.record_kernels import encode_entries
-from scatterfit.data.join.revision import create_join_revision
-from scatterfit.data.join.source import Source
-from scatterfit.data.join.spec import LabelJoin
-from scatterfit.data.keyed_exchange import Answer
 from scatterfit.data.order.revision import InputRevision
+from scatterfit.preparation.join.counting import count_results
+from scatterfit.preparation.join.entries import FLAG_BIT_COUNT
+from scatterfit.preparation.join.messages import OwnerSummary, Reply, join_integers
+from scatterfit.preparation.join.owner import Owner
+from scatterfit.preparation.join.record_kernels import encode_entries
+from scatterfit.preparation.join.revision import create_join_revision
+from scatterfit.preparation.join.source import Source
+from scatterfit.preparation.join.spec import LabelJoin
+from scatterfit.preparation.keyed_exchange import Answer
 
 _REPLY_DECODER = msgspec.msgpack.Decoder(Reply)
 

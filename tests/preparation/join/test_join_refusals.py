@@ -13,7 +13,7 @@ import pytest
 
 from scatterfit.errors import InvalidInputError
 from simulation.streams import START_TIME, StreamSettings, create_data_table
-from tests.data.join.joining import join_streams, write_streams
+from tests.preparation.join.joining import join_streams, write_streams
 
 HOUR = 3600 * 10**6
 IDS = np.arange(72 * 100)

@@ -6,7 +6,7 @@ import pyarrow as pa
 from scatterfit.data.arrow.row_keys import hash_keys
 from scatterfit.data.arrow.row_times import convert_times
 from scatterfit.data.features.key_kernels import recover_integers
-from scatterfit.data.join import owner_kernels, record_kernels
+from scatterfit.preparation.join import owner_kernels, record_kernels
 
 
 def compile_join_kernels() -> None:

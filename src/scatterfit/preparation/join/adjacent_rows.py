@@ -12,12 +12,12 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile, TailSource, TimeInterval
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.join.event_gaps import MAX_REMAINING_MATCH_SHARE, MIN_USUAL_COUNT
-from scatterfit.data.join.reading import iterate_keys
-from scatterfit.data.join.spec import KeyInput
 from scatterfit.data.sampling.sampler import Sampler
 from scatterfit.data.times.selection import select_interval
 from scatterfit.errors import InvalidInputError
+from scatterfit.preparation.join.event_gaps import MAX_REMAINING_MATCH_SHARE, MIN_USUAL_COUNT
+from scatterfit.preparation.join.reading import iterate_keys
+from scatterfit.preparation.join.spec import KeyInput
 
 MIN_TRAFFIC_FACTOR = 3
 """A neighbor without so many times the rows and events may be a part of the same loss."""

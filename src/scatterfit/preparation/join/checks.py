@@ -8,10 +8,10 @@ import numpy as np
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import format_time
 from scatterfit.core.join_counts import EventCounts
-from scatterfit.data.join.messages import HourCounts, LabelSummary
-from scatterfit.data.join.owner_kernels import HOUR
-from scatterfit.data.join.record_kernels import MISSING_TIME
 from scatterfit.errors import InvalidInputError
+from scatterfit.preparation.join.messages import HourCounts, LabelSummary
+from scatterfit.preparation.join.owner_kernels import HOUR
+from scatterfit.preparation.join.record_kernels import MISSING_TIME
 
 MIN_MATCHED_EVENT_SHARE = 0.01
 MIN_MATCHED_ROW_SHARE = 0.001

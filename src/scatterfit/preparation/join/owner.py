@@ -8,22 +8,23 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
-from scatterfit.data.join import owner_kernels
-from scatterfit.data.join.cutoffs import locate_cutoff
-from scatterfit.data.join.entries import (
+from scatterfit.kernels.arrays import view_read_only
+from scatterfit.preparation.join import owner_kernels
+from scatterfit.preparation.join.cutoffs import locate_cutoff
+from scatterfit.preparation.join.entries import (
     DUPLICATE_FLAG,
     FLAG_BIT_COUNT,
     TRAINING_FLAG,
     get_label_flag,
 )
-from scatterfit.data.join.messages import (
+from scatterfit.preparation.join.messages import (
     KeyPart,
     LabelSummary,
     OwnerSummary,
     Reply,
     sum_hour_counts,
 )
-from scatterfit.data.join.owner_kernels import (
+from scatterfit.preparation.join.owner_kernels import (
     EARLY_SHIFT,
     LABEL_SHIFT,
     MATCHED_SHIFT,
@@ -32,7 +33,7 @@ from scatterfit.data.join.owner_kernels import (
     LabelRule,
     count_minutes,
 )
-from scatterfit.data.join.record_kernels import (
+from scatterfit.preparation.join.record_kernels import (
     ENTRY,
     LOW_KEY,
     MISSING_TIME,
@@ -40,10 +41,9 @@ from scatterfit.data.join.record_kernels import (
     Integers,
     decode_records,
 )
-from scatterfit.data.join.source import count_sent_flags, get_late_flag
-from scatterfit.data.join.spec import LabelJoin
-from scatterfit.data.join.time_counts import EventTimeCounter
-from scatterfit.kernels.arrays import view_read_only
+from scatterfit.preparation.join.source import count_sent_flags, get_late_flag
+from scatterfit.preparation.join.spec import LabelJoin
+from scatterfit.preparation.join.time_counts import EventTimeCounter
 
 BLOCK_RECORD_COUNT = 1 << 14
 RECORDS_PER_FILTER_WORD = 3

@@ -10,18 +10,18 @@ from numpy.typing import NDArray
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import format_time
 from scatterfit.core.input_files import InputFile, TimeInterval
-from scatterfit.data.join.event_gaps import (
+from scatterfit.data.order.path_times import assign_partitions, assign_path_times
+from scatterfit.errors import InvalidInputError
+from scatterfit.preparation.join.event_gaps import (
     MAX_PREDICTED_SHARE,
     Gap,
     Series,
     find_gap,
     find_stream_gap,
 )
-from scatterfit.data.join.messages import LabelSummary
-from scatterfit.data.join.owner_kernels import HOUR
-from scatterfit.data.join.time_counts import BinCounts, sum_bin_counts
-from scatterfit.data.order.path_times import assign_partitions, assign_path_times
-from scatterfit.errors import InvalidInputError
+from scatterfit.preparation.join.messages import LabelSummary
+from scatterfit.preparation.join.owner_kernels import HOUR
+from scatterfit.preparation.join.time_counts import BinCounts, sum_bin_counts
 
 MAX_BIN_DISTANCE = 1 << 18
 """Farther from the median match, only wrong clocks have rows."""

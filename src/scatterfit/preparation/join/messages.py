@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import astuple
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.data.join.record_kernels import Integers
+from scatterfit.preparation.join.record_kernels import Integers
 
 
 class StreamDetails(msgspec.Struct, array_like=True):

@@ -4,8 +4,8 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from scatterfit.data.join.reading import iterate_source_keys
 from scatterfit.data.sources.local import LocalStorage
+from scatterfit.preparation.join.reading import iterate_source_keys
 from tests.service.submission.time_helpers import inspect_job
 
 DAY_ROW_COUNT = 2000

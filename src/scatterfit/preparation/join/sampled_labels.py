@@ -15,13 +15,13 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.fingerprints import select_lowest
 from scatterfit.data.formats.interface import Cursor, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
-from scatterfit.data.join.reading import create_key_reader, iterate_keys
-from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.labels.cursors import OpenCursor
 from scatterfit.data.labels.flags import add_label_flags
 from scatterfit.data.labels.labelling_source import LabellingSource
 from scatterfit.data.order.times import MAX_TIME
 from scatterfit.data.sources.reading import map_ahead
+from scatterfit.preparation.join.reading import create_key_reader, iterate_keys
+from scatterfit.preparation.join.spec import KeyInput, LabelJoin
 
 MAX_COMPLETE_SIZE = 128 << 20
 MAX_COMPLETE_EVENT_COUNT = 4_000_000

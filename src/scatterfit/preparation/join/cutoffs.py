@@ -10,9 +10,9 @@ import numpy as np
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import parse_instant
-from scatterfit.data.join.messages import HourCounts
-from scatterfit.data.join.owner_kernels import HOUR, HOUR_COUNT
-from scatterfit.data.join.record_kernels import MISSING_TIME, Integers
+from scatterfit.preparation.join.messages import HourCounts
+from scatterfit.preparation.join.owner_kernels import HOUR, HOUR_COUNT
+from scatterfit.preparation.join.record_kernels import MISSING_TIME, Integers
 
 EVENTS_PER_LATER_EVENT = 1000
 

@@ -5,12 +5,12 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import format_time
-from scatterfit.data.join.messages import HourCounts
-from scatterfit.data.join.owner_kernels import HOUR
-from scatterfit.data.join.record_kernels import Integers
-from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.errors import InvalidInputError
+from scatterfit.preparation.join.messages import HourCounts
+from scatterfit.preparation.join.owner_kernels import HOUR
+from scatterfit.preparation.join.record_kernels import Integers
+from scatterfit.preparation.join.spec import LabelJoin
 
 MIN_EXPECTED_COUNT = 20
 MAX_REMAINING_SHARE = 0.1

@@ -10,11 +10,11 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.input_files import FileSource, InputFile
-from scatterfit.data.join.exchange import JoinTasks
-from scatterfit.data.join.joined_source import JoinedSource
-from scatterfit.data.join.reading import iterate_source_keys
-from scatterfit.data.join.spec import LabelJoin
-from scatterfit.data.keyed_exchange import Answer
+from scatterfit.preparation.join.exchange import JoinTasks
+from scatterfit.preparation.join.joined_source import JoinedSource
+from scatterfit.preparation.join.reading import iterate_source_keys
+from scatterfit.preparation.join.spec import LabelJoin
+from scatterfit.preparation.keyed_exchange import Answer
 
 MAX_THREAD_COUNT = 8
 

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import load_job
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.join.creation import create_join
-from scatterfit.data.join.local import run_join
 from scatterfit.data.sources.local import LocalStorage
+from scatterfit.preparation.join.creation import create_join
+from scatterfit.preparation.join.local import run_join
 from scatterfit.service.submission.inputs import select_inputs
 from simulation.streams import WINDOW_SECONDS, create_data_table, create_stream_files
 

@@ -8,7 +8,6 @@ import numpy as np
 from numpy import int64, uint64
 from numpy.typing import NDArray
 
-from scatterfit.data.join.entries import FLAG_BIT_COUNT
 from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.arrays import Bytes
 from scatterfit.kernels.decorators import inline_kernel, kernel
@@ -19,6 +18,7 @@ from scatterfit.kernels.intrinsics import (
     store_byte,
     store_word,
 )
+from scatterfit.preparation.join.entries import FLAG_BIT_COUNT
 
 Integers = NDArray[int64]
 

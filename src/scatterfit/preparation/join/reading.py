@@ -8,8 +8,8 @@ from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.reader import RangeReader
+from scatterfit.preparation.join.spec import KeyInput, LabelJoin
 
 
 class KeyOrigin(NamedTuple):

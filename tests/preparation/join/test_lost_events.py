@@ -11,11 +11,11 @@ from scatterfit.config.data import DataConfig, EventsConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.key_kernels import hash_integer_keys
-from scatterfit.data.join.exchange import JoinTasks
-from scatterfit.data.join.lost_events import list_empty_hours
-from scatterfit.data.join.reading import KeyOrigin
-from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.errors import InvalidInputError
+from scatterfit.preparation.join.exchange import JoinTasks
+from scatterfit.preparation.join.lost_events import list_empty_hours
+from scatterfit.preparation.join.reading import KeyOrigin
+from scatterfit.preparation.join.spec import KeyInput, LabelJoin
 from simulation.streams import START_TIME
 
 DAY = 86_400

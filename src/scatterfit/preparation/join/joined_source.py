@@ -16,14 +16,14 @@ from scatterfit.core.join_counts import JoinCounts
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.formats.interface import Cursor, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
-from scatterfit.data.join.entries import DUPLICATE_FLAG, get_label_flag
-from scatterfit.data.join.spec import LabelJoin
 from scatterfit.data.labels.cursors import OpenCursor
 from scatterfit.data.labels.labelling_source import LabellingSource
+from scatterfit.preparation.join.entries import DUPLICATE_FLAG, get_label_flag
+from scatterfit.preparation.join.spec import LabelJoin
 
 if TYPE_CHECKING:
-    from scatterfit.data.join.record_kernels import Integers
     from scatterfit.kernels.arrays import Bytes
+    from scatterfit.preparation.join.record_kernels import Integers
 
 CACHED_ANSWER_COUNT = 16
 
@@ -89,7 +89,7 @@ class JoinedSource(LabellingSource):
         """Return the entries that one source has for a file, with positions in that file."""
         import numpy as np
 
-        from scatterfit.data.join.record_kernels import decode_entries
+        from scatterfit.preparation.join.record_kernels import decode_entries
 
         files = self._read_answer(source_index)
         data = np.frombuffer(bytes(files.get(file_index, b"")), np.uint8)
@@ -100,7 +100,7 @@ class JoinedSource(LabellingSource):
     ) -> "Bytes":
         import numpy as np
 
-        from scatterfit.data.join.record_kernels import look_up_flags
+        from scatterfit.preparation.join.record_kernels import look_up_flags
 
         assert batch.positions is not None
         flags = np.zeros(batch.row_count, np.uint8)

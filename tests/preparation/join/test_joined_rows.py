@@ -18,10 +18,10 @@ from scatterfit.data.arrow.columns import ColumnTypeError
 from scatterfit.data.arrow.row_times import rank_times
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.inspection.files import inspect_files
-from scatterfit.data.join.exchange import JoinTasks
-from scatterfit.data.join.reading import iterate_source_keys
 from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import RowOrder
+from scatterfit.preparation.join.exchange import JoinTasks
+from scatterfit.preparation.join.reading import iterate_source_keys
 from simulation.streams import (
     KEY_KINDS,
     START_TIME,
@@ -29,7 +29,7 @@ from simulation.streams import (
     StreamSettings,
     generate_streams,
 )
-from tests.data.join.joining import LABEL_NAMES, join_in_duckdb, join_streams, write_streams
+from tests.preparation.join.joining import LABEL_NAMES, join_in_duckdb, join_streams, write_streams
 
 HOUR = 3600 * 10**6
 

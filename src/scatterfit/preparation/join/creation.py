@@ -16,16 +16,6 @@ from scatterfit.data.dataset import scale_file_sizes
 from scatterfit.data.expressions.typed_calls import call_with_types
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.formats.interface import Layout
-from scatterfit.data.join.reading import create_key_reader
-from scatterfit.data.join.record_kernels import PADDING_SIZE
-from scatterfit.data.join.renamed_columns import (
-    check_first_events,
-    check_optional_inputs,
-    list_incomplete_files,
-    list_optional_inputs,
-)
-from scatterfit.data.join.source import RecordWriter, convert_times
-from scatterfit.data.join.spec import KeyInput, LabelJoin
 from scatterfit.data.sampling.features import sample_types
 from scatterfit.data.sampling.file_scales import estimate_file_scales
 from scatterfit.data.schema import (
@@ -36,6 +26,16 @@ from scatterfit.data.schema import (
 )
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
+from scatterfit.preparation.join.reading import create_key_reader
+from scatterfit.preparation.join.record_kernels import PADDING_SIZE
+from scatterfit.preparation.join.renamed_columns import (
+    check_first_events,
+    check_optional_inputs,
+    list_incomplete_files,
+    list_optional_inputs,
+)
+from scatterfit.preparation.join.source import RecordWriter, convert_times
+from scatterfit.preparation.join.spec import KeyInput, LabelJoin
 
 SAMPLE_COUNT = 8
 SAMPLE_ROW_COUNT = 50_000

@@ -9,10 +9,16 @@ from numpy.typing import NDArray
 
 from scatterfit.config.times import MAX_ZONE_DIFFERENCE
 from scatterfit.core.buffers import Buffer
-from scatterfit.data.join.cutoffs import CutoffHour
-from scatterfit.data.join.messages import EventTimes, HourCounts, join_integers
-from scatterfit.data.join.owner_kernels import HOUR, MIN_ZONE_OFFSET, MINUTE, LabelRule
-from scatterfit.data.join.record_kernels import HIGH_KEY, LOW_KEY, MISSING_TIME, TIME, Integers
+from scatterfit.preparation.join.cutoffs import CutoffHour
+from scatterfit.preparation.join.messages import EventTimes, HourCounts, join_integers
+from scatterfit.preparation.join.owner_kernels import HOUR, MIN_ZONE_OFFSET, MINUTE, LabelRule
+from scatterfit.preparation.join.record_kernels import (
+    HIGH_KEY,
+    LOW_KEY,
+    MISSING_TIME,
+    TIME,
+    Integers,
+)
 
 BIN_MINUTE_COUNTS = (1, 2, 3, 5, 10, 15, 20)
 MAX_BIN_COUNT = 1 << 15

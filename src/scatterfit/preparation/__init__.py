@@ -1,0 +1,1 @@
+"""The stages before training, which all use the keyed exchange."""
