@@ -27,7 +27,7 @@ from tests.nightly.random_chains import FILTERS, History, Model
 from tests.nightly.random_logs import BUCKET, ROOTS, LogFile, collect_rows
 from tests.released.archive import read_members
 
-RELEASES = ("d092141", "f01f175", "64e03f7", "a154f47", "785eb06d")
+RELEASES = ("d092141", "f01f175", "64e03f7", "a154f47", "785eb06d", "4f0fb5a4")
 ARCHIVED_SEEDS = (1, 2, 3, 4, 6, 9, 12, 13)
 """With and without `data.time`, a registry and bounds of text files. Seed 2 has two heads."""
 RELEASED_DAYS = (6, 7, 8)
@@ -49,16 +49,16 @@ class LogState(msgspec.Struct):
 
 
 class ReleasedHistory(History):
-    """Only 785eb06d with a registry counts rows. The other chains read one day's path a night."""
+    """From 785eb06d on, a chain with a registry counts rows. Others read one day's path a night."""
 
     def __init__(self, release, seed):
         super().__init__(seed)
-        self.has_ranges = release == "785eb06d" and self.has_registry
+        self.has_ranges = release in RELEASES[4:] and self.has_registry
         self.uncounted_files = {}
         """By path."""
         self.replaced_days = set()
         # Earlier releases identify a local file by its absolute path, which a test cannot restore.
-        self.logs.root = ROOTS[0 if seed % 5 < 2 and release in RELEASES[-2:] else -1]
+        self.logs.root = ROOTS[0 if seed % 5 < 2 and release in RELEASES[3:] else -1]
         if not self.has_ranges:
             self.labels = ["label"]
         if release == "d092141" or (release == "f01f175" and "{date}" in (self.filter or "")):

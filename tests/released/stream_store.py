@@ -109,11 +109,15 @@ def write_stream_store(directory):
     (directory / "expected.json").write_text(json.dumps(expected))
 
 
-if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as name, tarfile.open(sys.argv[1], "w:xz") as archive:
-        write_stream_store(Path(name))
+def write_archive(archive_path, write_members):
+    with tempfile.TemporaryDirectory() as name, tarfile.open(archive_path, "w:xz") as archive:
+        write_members(Path(name))
         for path in sorted(filter(Path.is_file, Path(name).rglob("*"))):
             member = tarfile.TarInfo(str(path.relative_to(name)))
             member.size = path.stat().st_size
             with path.open("rb") as file:
                 archive.addfile(member, file)
+
+
+if __name__ == "__main__":
+    write_archive(sys.argv[1], write_stream_store)

@@ -27,7 +27,9 @@ async def delete_ancestors(platform, run_id, locations):
     return patterns, (await read_chain(model)).files
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "f01f175", "64e03f7", "a154f47", "785eb06d"])
+@pytest.mark.parametrize(
+    "release", ["0.1.0", "f01f175", "64e03f7", "a154f47", "785eb06d", "4f0fb5a4"]
+)
 def test_next_night_records_the_files_of_all_released_ancestors(tmp_path, release):
     expected = json.loads(read_members(release)["expected.json"])
     date = expected.get("next_date") or expected["next_night"]["date"]

@@ -14,7 +14,7 @@ from scatterfit.service.connection import Connection
 from scatterfit.service.scheduling.submission import submit_scheduled_job
 from tests.released.archive import open_released_store, read_members
 
-FORMAT_VERSIONS = {"f01f175": 2, "64e03f7": 3, "a154f47": 4, "785eb06d": 5}
+FORMAT_VERSIONS = {"f01f175": 2, "64e03f7": 3, "a154f47": 4, "785eb06d": 5, "4f0fb5a4": 6}
 
 pytestmark = pytest.mark.parametrize("release", FORMAT_VERSIONS)
 
