@@ -14,6 +14,6 @@ old exports need the corrections too. The cost is that a run whose values happen
 
 A model later found that the rule missed a member below a JSON key with dots. It now covers JSON lines with a name of two or more dots.
 
-**Still open:** That needless refusal. The spec has none of the values that would decide it.
+**Since kernel version 8:** No run of an earlier version resumes, so the rule and its needless refusal are deleted.
 
-**Test:** `tests/released/test_changed_readers.py`, in which `test_run_resumes_if_the_changed_reader_gives_the_same_values` is expected to fail.
+**Test:** `tests/released/test_stream_store.py::test_unfinished_run_is_refused_with_a_warm_start_that_works`

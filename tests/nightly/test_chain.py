@@ -133,7 +133,7 @@ def test_warm_start_from_an_unfinished_run_trains_on_its_rows(run_night, platfor
     run_night(4, **RANGE)
     unfinished = submit_night(platform, 5, **RANGE)
     asyncio.run(commit_version(unfinished))
-    monkeypatch.setattr("scatterfit.nightly.warm_start.RESUMABLE_KERNEL_VERSIONS", ())
+    monkeypatch.setattr("scatterfit.nightly.warm_start.KERNEL_VERSION", 1000)
     tables = {"warm_start_run": unfinished.spec.run_id, "warm_start_version": 1}
     run = submit_night(platform, 5, tables, **RANGE)
     trained = read_times(msgspec.json.decode(run.spec.inputs, type=Inputs).train)[0]

@@ -1,6 +1,6 @@
 """The jobs whose results `golden_results.json` pins. Run as a script, it prints their results.
 
-The results are those of kernel version 7. A deliberate change of the bits raises `KERNEL_VERSION`.
+The results are those of kernel version 8. A deliberate change of the bits raises `KERNEL_VERSION`.
 """
 
 import json

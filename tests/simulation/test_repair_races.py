@@ -165,7 +165,7 @@ def test_resume_recomputes_a_lost_result(damage):
 
 def test_repair_of_a_run_of_another_kernel_version_names_that_cause(monkeypatch):
     run = damage_final_version()
-    monkeypatch.setattr(repair, "RESUMABLE_KERNEL_VERSIONS", (1000,))
+    monkeypatch.setattr(repair, "KERNEL_VERSION", 1000)
     with pytest.raises(RepairError, match="kernel version"):
         run.resume()
     assert run.list_locations("control/0002") == []

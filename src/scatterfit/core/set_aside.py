@@ -47,7 +47,6 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     heads: tuple[HeadSummary, ...] = ()
     is_warm_start: bool = False
     has_gate: bool = False
-    has_version_7_evaluation: bool = False
     """Like `heads`, these are those of the `InputSummary`."""
     level_histories: tuple[LevelHistory, ...] = ()
     """Those of a warm start's base, by label. The first task sets their probes aside."""
@@ -96,6 +95,5 @@ def plan_set_aside(
         heads=summary.heads,
         is_warm_start=summary.is_warm_start,
         has_gate=summary.has_gate,
-        has_version_7_evaluation=summary.has_version_7_evaluation,
         level_histories=level_histories,
     )

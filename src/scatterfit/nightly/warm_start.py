@@ -13,13 +13,12 @@ from scatterfit.config.features import Field
 from scatterfit.config.job import Job, apply_tuned_settings, has_same_date
 from scatterfit.config.nightly import get_instant
 from scatterfit.core.rows import InputSummary
-from scatterfit.core.versions import RESUMABLE_KERNEL_VERSIONS
+from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import fold_name
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.models.interface.family import load_family
 from scatterfit.nightly.registry import DamagedEntry, Registry
-from scatterfit.protocol.changed_readers import has_changed_reader
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.model_copies import open_model, read_model
 from scatterfit.protocol.outcome import read_evaluation, read_revision, read_success
@@ -108,7 +107,7 @@ async def _check_unfinished_base(job: Job, base: Run) -> None:
     """Only the last checkpoint of a run that cannot resume is safe from `prune`."""
     version = await base.find_latest_checkpoint()
     prefix = f"cannot warm start from run {base.spec.run_id}"
-    if base.spec.kernel_version in RESUMABLE_KERNEL_VERSIONS and not has_changed_reader(base.spec):
+    if base.spec.kernel_version == KERNEL_VERSION:
         raise InvalidJobError(f"{prefix}: remove warm_start_version, and let that run succeed")
     if job.warm_start_version != version:
         raise InvalidJobError(

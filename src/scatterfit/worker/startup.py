@@ -7,18 +7,17 @@ from msgspec.structs import replace
 
 from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.core.model import Model
-from scatterfit.core.versions import KERNEL_VERSION, RESUMABLE_KERNEL_VERSIONS
+from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.errors import WorkerImageError
 from scatterfit.fleet.children import Children
 from scatterfit.fleet.diagnosis import store_failures
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.fleet.launch import invoke_workers
-from scatterfit.protocol.changed_readers import may_mix_readings
 from scatterfit.protocol.claims import get_worker_shards
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.outcome import conclude_run
 from scatterfit.protocol.records import wait_until_visible
-from scatterfit.protocol.replay import Replay, apply_replay
+from scatterfit.protocol.replay import apply_replay
 from scatterfit.protocol.run import Run, commit_initial_version, read_run
 from scatterfit.protocol.stages import Stage
 from scatterfit.storage.client import StoreClient
@@ -77,7 +76,7 @@ class Startup:
         self.scope.start(self._invoke_descendants())
         run = await self._read_run()
         self.run = run
-        await _check_kernel_version(run, self.invocation.replay)
+        _check_kernel_version(run)
         # The loop replaces this model if an earlier stage has revised the input of the open one.
         stage = run.topology.stages[0]
         model = self.scope.start(self._load_model(run, stage))
@@ -204,11 +203,9 @@ class Startup:
         return supervisor, claim_manager
 
 
-async def _check_kernel_version(run: Run, replay: Replay | None) -> None:
+def _check_kernel_version(run: Run) -> None:
     """This precedes every commit, because even version 0 differs between kernel versions."""
-    if run.spec.kernel_version not in RESUMABLE_KERNEL_VERSIONS or await may_mix_readings(
-        run, replay
-    ):
+    if run.spec.kernel_version != KERNEL_VERSION:
         raise WorkerImageError(
             f"the run needs kernel version {run.spec.kernel_version}, "
             f"and the worker has {KERNEL_VERSION}"

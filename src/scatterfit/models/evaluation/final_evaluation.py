@@ -82,7 +82,7 @@ class Evaluator:
         profiles: list[InputProfile] = []
 
         plan = self.plan
-        has_marks = plan and plan.has_version_7_evaluation and get_intercept_learner(replica)
+        has_marks = plan and get_intercept_learner(replica)
         marker = HoldoutMarker(len(self.data.label_names) if has_marks else 0)
 
         def select_holdout(

@@ -159,7 +159,7 @@ class HeadEvaluator:
         plan = self._plan if self._training.divergence_check_fraction else None
         # A module without an intercept has no scored rows, but its holdout may have logits.
         has_logits = holdout or has_log_loss(losses)
-        if has_logits and plan and plan.has_version_7_evaluation:
+        if has_logits and plan:
             totals = holdout or sum_totals(sums)
             if not fits_late_label:
                 check_all_rounds(rows, losses, totals, offset)
@@ -205,14 +205,13 @@ class HeadEvaluator:
                 ratio = levels.forecast_ratio(delay) or ratio
                 history = levels.create_history()
         start = 0
-        if plan.has_version_7_evaluation and ratio is None and len(rows):
+        if ratio is None and len(rows):
             start = count_unlabeled_rows(rows, self._totals.positive_count)
         facts = LogFacts(
             has_window(data, data.label_names[self._index]),
             None if times is None else select_cell_times(times[start:]),
             ratio,
             any(field.cycle_hour_count > 24 for field in get_features(data).fields),
-            plan.has_version_7_evaluation,
         )
         fit = fit_intercept(
             rows[start:],

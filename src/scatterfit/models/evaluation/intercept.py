@@ -67,8 +67,6 @@ class LogFacts(NamedTuple):
     """`InputSummary.forecast_ratio`."""
     has_weekly_field: bool = False
     """Whether a timestamp is a feature, and is binned by the hour of the week."""
-    has_version_7_evaluation: bool = True
-    """`InputSummary.has_version_7_evaluation`."""
 
 
 NO_FACTS = LogFacts()
@@ -101,9 +99,7 @@ def fit_intercept(
         return None
     offset = solve_offset(rows["logit"], rows["weight"], rate)
     correction = _estimate_unseen_correction(rows, rate, offset, class_weight_ratio)
-    bias = 0.0
-    if facts.has_version_7_evaluation:
-        bias = _estimate_memorization_bias(sum_scored_rows(rows), class_weight_ratio)
+    bias = _estimate_memorization_bias(sum_scored_rows(rows), class_weight_ratio)
     fitted_offset = _add_correction(offset, correction)
     # The estimate is rough, so it only moves the offset toward the model's own level.
     shrinkage = -limit_change(fitted_offset, math.copysign(1, fitted_offset) * bias)
@@ -140,7 +136,7 @@ def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -
     if not facts.are_labels_complete and (count := count_mature_cells(cells)) < CELL_COUNT:
         return _Level("mature rows", cell_count=count)
     fall = estimate_fall_after_peak(cells, facts.times, holdout)
-    if fall and facts.has_version_7_evaluation:
+    if fall:
         return _Level("holdout", fall)
     if facts.forecast_ratio is not None:
         return _Level("earlier weeks", facts.forecast_ratio - 1)
@@ -151,7 +147,7 @@ def _choose_level(cells: Cells, holdout: HoldoutLevel | None, facts: LogFacts) -
     level = _Level("holdout" if holdout else "last rows", change) if change else _Level()
     if abs(weekly_change) > abs(change) and not is_refuted:
         level = _Level("last rows", weekly_change)
-    trend = estimate_weekly_trend(cells, facts.times) if facts.has_version_7_evaluation else 0.0
+    trend = estimate_weekly_trend(cells, facts.times)
     is_hidden = trend * level.change >= 0 and abs(trend) > abs(level.change) + MIN_HIDDEN_TREND
     return _Level("last rows", trend) if is_hidden else level
 
@@ -165,7 +161,7 @@ def _explain_plateau(
     if facts.are_labels_complete:
         return None if is_temporary else _Level("last rows", plateau.level - 1)
     is_shallow = plateau.level >= MIN_TEMPORARY_RATIO * plateau.earlier_level
-    if is_temporary and (is_shallow or not facts.has_version_7_evaluation):
+    if is_temporary and is_shallow:
         return None
     cell_count = CELL_COUNT - plateau.start
     may_be_weekend = facts.times is None and cell_count >= MIN_WEEKEND_CELL_COUNT

@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.core.versions import KERNEL_VERSION, RESUMABLE_KERNEL_VERSIONS
+from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.errors import (
     CorruptObjectError,
     InvalidJobError,
@@ -68,7 +68,7 @@ async def prepare_repair(
                 damaged_indices.add(version)
     if follows_success and 0 not in damaged_indices and await has_damaged_answers(run):
         damaged_indices.add(0)
-    if damaged_indices and run.spec.kernel_version not in RESUMABLE_KERNEL_VERSIONS:
+    if damaged_indices and run.spec.kernel_version != KERNEL_VERSION:
         raise RepairError(
             f"cannot repair round {min(damaged_indices)} of run {run.spec.run_id}: it was computed "
             f"with kernel version {run.spec.kernel_version}, and this release has "

@@ -7,7 +7,7 @@ from msgspec.structs import asdict, replace
 
 from scatterfit.config.job import LimitsConfig, WorkersConfig, convert_table
 from scatterfit.config.section import ConfigSection
-from scatterfit.core.versions import KERNEL_VERSION, RESUMABLE_KERNEL_VERSIONS
+from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.errors import FunctionError, InvalidJobError, RepairError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import Invoke, relaunch_fleet
@@ -17,7 +17,6 @@ from scatterfit.fleet.watchdog import read_activity
 from scatterfit.nightly.model_pins import pin_resumed_run
 from scatterfit.nightly.verdicts import read_latest_verdict
 from scatterfit.planner.checkpoints import estimate_checkpoint_bytes
-from scatterfit.protocol.changed_readers import may_mix_readings
 from scatterfit.protocol.control import (
     Control,
     Fleet,
@@ -114,7 +113,7 @@ async def resume_run(
         if restore_inputs is not None and verdict is not None and not verdict.is_final:
             await restore_inputs(run, None)
         return await _accept_result(launcher, view, control)
-    await _check_kernel_version(run, replay)
+    await _check_kernel_version(run)
     if control.state != "running":
         await pin_resumed_run(run)
     fleet, limits = changes.apply_to(control, run.spec.shard_count)
@@ -144,13 +143,11 @@ async def resume_run(
     )
 
 
-async def _check_kernel_version(run: Run, replay: Replay | None) -> None:
+async def _check_kernel_version(run: Run) -> None:
     spec = run.spec
-    cause = f"it has kernel version {spec.kernel_version}, and this release has {KERNEL_VERSION}"
-    if await may_mix_readings(run, replay):
-        cause += ", whose corrected readers may give the job's input other values"
-    elif spec.kernel_version in RESUMABLE_KERNEL_VERSIONS:
+    if spec.kernel_version == KERNEL_VERSION:
         return
+    cause = f"it has kernel version {spec.kernel_version}, and this release has {KERNEL_VERSION}"
     remedy = "Run `score` again" if spec.scoring else "Train its job again"
     if not spec.scoring and (version := await run.find_latest_checkpoint()):
         remedy += f' with warm_start_run = "{spec.run_id}" and warm_start_version = {version}'
