@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from scatterfit.core.buffers import Buffer
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.order.revision import InputRevision
-from scatterfit.preparation.keyed_exchange import Answer
+from scatterfit.preparation.keyed_exchange import Answer, Split
 
 if TYPE_CHECKING:
     from simulation.inputs import Batch
@@ -53,11 +53,18 @@ class DuplicateSearch:
         self._shard_count = shard_count
         self._train = train
 
-    def split_rows(self, source_index: int, batches: Iterable[Batch]) -> list[bytes]:
+    def split_rows(self, source_index: int, batches: Iterable[Batch]) -> Split:
+        """The source retains the positions of its own repeated keys."""
         parts = [b""] * self._shard_count
+        sent_keys: set[int] = set()
+        repeated_positions = []
         for position, key in enumerate(list_keys(batches)):
-            parts[key % self._shard_count] += RECORD.pack(key, position)
-        return parts
+            if key in sent_keys:
+                repeated_positions.append(position)
+            else:
+                parts[key % self._shard_count] += RECORD.pack(key, position)
+                sent_keys.add(key)
+        return Split(list(parts), encode_positions(repeated_positions))
 
     def reply_to_sources(self, owner_index: int, records: Sequence[Buffer]) -> list[bytes]:
         seen_keys: set[int] = set()
@@ -73,9 +80,12 @@ class DuplicateSearch:
             replies.append(encode_positions([len(seen_keys) - earlier_count, *positions]))
         return replies
 
-    def combine_replies(self, source_index: int, replies: Sequence[Buffer]) -> Answer:
+    def combine_replies(
+        self, source_index: int, retained: Buffer, replies: Sequence[Buffer]
+    ) -> Answer:
         values = [struct.unpack(f"<{len(reply) // 4}I", reply) for reply in replies]
-        positions = sorted(position for reply in values for position in reply[1:])
+        positions = [position for reply in values for position in reply[1:]]
+        positions = sorted([*positions, *struct.unpack(f"<{len(retained) // 4}I", retained)])
         first_count = sum(reply[0] for reply in values)
         return Answer(encode_positions([first_count]), encode_positions(positions))
 

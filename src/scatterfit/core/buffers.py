@@ -9,10 +9,14 @@ Buffer = bytes | bytearray | memoryview
 PART_HEADER_SIZE = struct.calcsize("<Q")
 
 
+def encode_part_sizes(parts: Sequence[Buffer]) -> bytes:
+    sizes = [memoryview(part).nbytes for part in parts]
+    return struct.pack(f"<{1 + len(sizes)}Q", len(sizes), *sizes)
+
+
 def join_parts(parts: Sequence[Buffer]) -> bytes:
     """Return the count and the sizes of `parts`, and then their bytes."""
-    sizes = [memoryview(part).nbytes for part in parts]
-    return b"".join([struct.pack(f"<{1 + len(sizes)}Q", len(sizes), *sizes), *parts])
+    return b"".join([encode_part_sizes(parts), *parts])
 
 
 def split_parts(data: Buffer) -> list[Buffer]:

@@ -18,7 +18,16 @@ class EventCounts(msgspec.Struct, frozen=True, kw_only=True):
     closed_positive_count: int
 
 
-class JoinCounts(msgspec.Struct, frozen=True, kw_only=True):
+class FrequentId(msgspec.Struct, frozen=True):
+    """A value of `data.row_id` that has a large share of the records."""
+
+    text: str | None
+    """None for a missing id."""
+    record_count: int
+    total_record_count: int
+
+
+class JoinCounts(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What the join commits besides its answers."""
 
     row_count: int
@@ -27,6 +36,7 @@ class JoinCounts(msgspec.Struct, frozen=True, kw_only=True):
     labels: dict[str, EventCounts]
     source_ends: tuple[int, ...]
     """For each source, the position after the rows of it and of all earlier sources."""
+    frequent_ids: tuple[FrequentId, ...] = ()
 
     def get_cutoffs(self) -> dict[str, int]:
         """Return the cutoff of each stream."""

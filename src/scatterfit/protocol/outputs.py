@@ -112,7 +112,8 @@ class RoundOutputs:
         slice_groups = self.graph.get_grid(task.step).slice_groups
         groups = [node.input_shards] * section_count if is_relay else slice_groups
         sizes = {length: _add_margin(part_size * length) for length in set(map(len, groups))}
-        return [sizes[len(group)] for group in groups]
+        retained_sizes = [MIN_SLOT_SIZE] if task.step is Step.KEYS else []
+        return [sizes[len(group)] for group in groups] + retained_sizes
 
     @cached_property
     def _contribution_slot_sizes(self) -> list[int]:

@@ -186,7 +186,10 @@ class EvaluationGraph(TaskGraph):
 
 
 class KeyedExchangeGraph(TaskGraph):
-    """Keys go to their owners, and the far smaller replies return along the merge phase's path."""
+    """Keys go to their owners, and the far smaller replies return along the merge phase's path.
+
+    An answer also reads the last section of its own source's keys.
+    """
 
     retained_steps = (Step.ANSWER,)
 
@@ -194,7 +197,7 @@ class KeyedExchangeGraph(TaskGraph):
         super().__init__(grid)
         group_count = len(grid.slice_groups)
         self._key_grid = create_grid(grid.shard_count, MAX_DIRECT_KEY_SHARD_COUNT)
-        self._add_row_step(Step.KEYS, len(self._key_grid.slice_groups))
+        self._add_row_step(Step.KEYS, len(self._key_grid.slice_groups) + 1)
         self._add_all_to_all(Step.KEYS, Step.RELAYED_KEYS, Step.REPLIES, group_count)
         self._add_all_to_all(Step.REPLIES, Step.RELAYED_REPLIES, Step.ANSWER, section_count=2)
         self._add_commit(Step.ANSWER)

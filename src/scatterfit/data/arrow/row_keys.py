@@ -1,5 +1,8 @@
 """Converts the column of `data.row_id` to `RowBatch.row_keys`."""
 
+import uuid
+from typing import NamedTuple
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,13 +16,57 @@ from scatterfit.data.arrow.columns import (
     replace_views,
     view_numbers,
 )
-from scatterfit.data.features.key_kernels import hash_integer_keys, hash_text_keys
+from scatterfit.data.features.key_kernels import (
+    find_exponent_candidates,
+    find_frequent_candidates,
+    hash_integer_keys,
+    hash_text_keys,
+    recover_integers,
+)
 
 Keys = NDArray[np.uint64]
+
+MIN_NAMED_KEY_SHARE = 0.01
+MAX_NAME_LENGTH = 200
 
 _EXPONENT_PATTERN = r"^ *(-?[1-9](?:\.[0-9]+[eE]\+?|[eE]\+)[0-9]{1,3}) *$"
 """How programs print a large float. Without a point or a plus, the text may be hexadecimal."""
 _NUMBER_PATTERN = r"^ *-?[0-9]+(\.[0-9]+)?([eE][+-]?[0-9]+)? *$"
+
+
+class KeyNames(NamedTuple):
+    """One of `RowBatch.observations`: the keys with `MIN_NAMED_KEY_SHARE` of a batch's rows."""
+
+    keys: Keys
+    values: pa.Array
+
+    def find_name(self, first_word: int) -> str | None:
+        """Return the text of the key with this signed `first_word`, if it is one of `keys`."""
+        if not len(rows := np.flatnonzero(self.keys[:, 0].view(np.int64) == first_word)):
+            return None
+        magnitudes, signs = recover_integers(self.keys[rows])
+        if magnitudes[0]:  # Its columns may spell an integer in several ways.
+            return f"{'-' if signs[0] else ''}{magnitudes[0]}"
+        value = self.values[int(rows[0])].as_py()
+        if isinstance(value, bytes):
+            is_uuid = len(value) == 16 and not (value.isascii() and value.decode().isprintable())
+            value = uuid.UUID(bytes=value) if is_uuid else value.decode(errors="backslashreplace")
+        return str(value).strip(" \0")[:MAX_NAME_LENGTH]
+
+
+def observe_key_names(array: pa.Array, keys: Keys) -> tuple[KeyNames, ...]:
+    """Return the frequent values of `array`, if it has any, given the result of `hash_keys`."""
+    min_count = MIN_NAMED_KEY_SHARE * len(keys)
+    if not len(rows := find_frequent_candidates(keys, min_count)):
+        return ()
+    _, first_rows, counts = np.unique(keys[rows, 0], return_index=True, return_counts=True)
+    rows = rows[first_rows[counts >= min_count]]
+    values = replace_views(array).take(rows)
+    if pa.types.is_dictionary(values.type):  # Otherwise the whole dictionary would stay in memory.
+        values = values.dictionary_decode()
+    if values.type in STRING_TYPES:  # The text need not be valid UTF-8.
+        values = values.cast(pa.large_binary())
+    return (KeyNames(keys[rows], values),) if len(rows) else ()
 
 
 def hash_keys(array: pa.Array) -> Keys:
@@ -53,8 +100,7 @@ def _hash_text(entries: pa.Array, indices: NDArray[np.int64], is_binary: bool) -
     """A float with an exponent is the same key as in a column of floats."""
     offsets, data = get_strings(entries)
     keys = hash_text_keys(offsets, data, indices, is_binary)
-    heads = data[offsets[indices, None] + np.arange(1, 3)]
-    rows = np.flatnonzero(np.isin(heads, list(b".+")).any(axis=1) & (indices >= 0))
+    rows = find_exponent_candidates(offsets, data, indices)
     if len(rows):
         texts = replace_views(entries).take(indices[rows]).cast(pa.large_binary())
         is_float = pc.match_substring_regex(texts, _EXPONENT_PATTERN).fill_null(False)

@@ -15,7 +15,7 @@ from scatterfit.kernels.intrinsics import load_byte, load_uint32, load_word
 
 Words = tuple[uint64, uint64]
 
-_SPACE, _MINUS, _POINT, _ZERO = b" -.0"
+_SPACE, _PLUS, _MINUS, _POINT, _ZERO = b" +-.0"
 _UUID_SIZE = 16
 _MAX_SHORT_SIZE = 4
 _NULL_WORDS = np.frombuffer(b"".join(m.ljust(8, b"\0") for m in MISSING_NOTATIONS), uint64)
@@ -23,6 +23,7 @@ _ONES = uint64(0x0101010101010101)
 _INTEGER_SIZE = -2
 """Takes the role of a text's size in the hash of an integer. A negative integer adds 1."""
 _BLOCK_SIZE = 256
+_COUNTER_COUNT = 4096
 _MAX_DIGIT_COUNT = 20
 _MAX_TENTH = uint64(2**64 // 10)
 
@@ -191,6 +192,39 @@ def hash_text_keys(
             else:
                 output[row, 0], output[row, 1] = words[row], words[row + _BLOCK_SIZE]
     return keys
+
+
+@kernel
+def find_exponent_candidates(
+    offsets: NDArray[np.int64], data: NDArray[np.uint8], indices: NDArray[np.int64]
+) -> NDArray[np.int64]:
+    """Return the rows of `hash_text_keys` whose second or third byte is a point or a plus."""
+    rows = np.empty(len(indices), np.int64)
+    count = 0
+    for row in range(len(indices)):
+        start = uint64(offsets[uint64(max(indices[row], 0))])
+        second, third = data[start + uint64(1)], data[start + uint64(2)]
+        has_symbol = (second == _POINT) | (second == _PLUS) | (third == _POINT) | (third == _PLUS)
+        if has_symbol and indices[row] >= 0:
+            rows[count] = row
+            count += 1
+    return rows[:count].copy()
+
+
+@kernel
+def find_frequent_candidates(keys: NDArray[uint64], min_count: float) -> NDArray[np.int64]:
+    """Return the rows of all keys that occur `min_count` times, and of a few other keys."""
+    counters = np.zeros(_COUNTER_COUNT, np.int32)
+    for row in range(len(keys)):
+        counters[keys[row, 0] % uint64(_COUNTER_COUNT)] += keys[row, 0] != 0
+    rows = np.empty(len(keys) if counters.max() >= min_count else 0, np.int64)
+    count = 0
+    for row in range(len(rows)):
+        rows[count] = row
+        count += (counters[keys[row, 0] % uint64(_COUNTER_COUNT)] >= min_count) & (
+            keys[row, 0] != 0
+        )
+    return rows[:count].copy()
 
 
 @kernel

@@ -183,6 +183,7 @@ class TableConverter:
                 end = int(source_rows[rows.stop])
                 skipped_count = _count_malformed_rows(failures, offset, end, max_skipped_count)
                 max_skipped_count -= skipped_count
+                observed += converted.observations
                 observed += observe_categories(part, features, converted.value_samples)
                 observed += observe_spellings(part, features, self._spellings)
                 if names := features.kept_names:
@@ -322,7 +323,7 @@ class TableConverter:
         if self._context.columns.has_positions:
             batch = replace(batch, positions=indices)
         if self._context.columns.has_row_keys:
-            batch = replace(batch, row_keys=self._hash_keys(arrays, str(self._config.row_id)))
+            batch = self._add_row_keys(batch, arrays, str(self._config.row_id))
         if self._context.columns.has_time_ranks and batch.times is not None:
             rank_column = partial(rank_times, times=batch.times)
             ranks = self._convert_column(rank_column, arrays, str(self._config.time))
@@ -338,10 +339,13 @@ class TableConverter:
             is_valid[failure.rows] = False
         return select_rows(batch, slice(None) if is_valid.all() else is_valid, 0), hasher.failures
 
-    def _hash_keys(self, arrays: Arrays, name: str) -> NDArray[np.uint64]:
-        from scatterfit.data.arrow.row_keys import hash_keys
+    def _add_row_keys(self, batch: RowBatch, arrays: Arrays, name: str) -> RowBatch:
+        from scatterfit.data.arrow.row_keys import hash_keys, observe_key_names
 
-        return self._convert_column(hash_keys, arrays, name)
+        keys = self._convert_column(hash_keys, arrays, name)
+        is_join = not self._context.features.fields  # Only the join reads nothing but keys.
+        names = observe_key_names(arrays[name], keys) if is_join else ()
+        return replace(batch, row_keys=keys, observations=names)
 
     def _widen_categories(self, arrays: Arrays) -> Arrays:
         """Before feature version 6, a float16 has the text of its cast to float32."""

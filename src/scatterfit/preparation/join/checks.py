@@ -10,8 +10,8 @@ from scatterfit.config.times import format_time
 from scatterfit.core.join_counts import EventCounts
 from scatterfit.errors import InvalidInputError
 from scatterfit.preparation.join.messages import HourCounts, LabelSummary
-from scatterfit.preparation.join.owner_kernels import HOUR
 from scatterfit.preparation.join.record_kernels import MISSING_TIME
+from scatterfit.preparation.join.time_kernels import HOUR
 
 MIN_MATCHED_EVENT_SHARE = 0.01
 MIN_MATCHED_ROW_SHARE = 0.001
@@ -80,7 +80,7 @@ def check_delays(config: DataConfig, name: str, parts: Sequence[LabelSummary]) -
     is_early = early_count >= max(MIN_JUDGED_ROW_COUNT, MAX_EARLY_SHARE * matched_count)
     table = config.events[name]
     if table.window_microseconds[0] > -HOUR:  # Otherwise the job expects events before their row.
-        times = [part.times for part in parts if part.times]
+        times = [part.times for part in parts]
         prompt_count = sum(part.prompt_row_count for part in times)
         limit = matched_count * np.clip(prompt_count / matched_count / 2, *MAX_SHIFTED_SHARES)
         barely_early_count = sum(part.barely_early_row_count for part in times)

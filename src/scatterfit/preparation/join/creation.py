@@ -27,20 +27,19 @@ from scatterfit.data.schema import (
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
 from scatterfit.preparation.join.reading import create_key_reader
-from scatterfit.preparation.join.record_kernels import PADDING_SIZE
+from scatterfit.preparation.join.record_kernels import Records, encode_frames
+from scatterfit.preparation.join.record_writer import FRAME_RECORD_COUNT
 from scatterfit.preparation.join.renamed_columns import (
     check_first_events,
     check_optional_inputs,
     list_incomplete_files,
     list_optional_inputs,
 )
-from scatterfit.preparation.join.source import RecordWriter, convert_times
+from scatterfit.preparation.join.source import convert_times
 from scatterfit.preparation.join.spec import KeyInput, LabelJoin
 
 SAMPLE_COUNT = 8
 SAMPLE_ROW_COUNT = 50_000
-SAMPLED_OWNER_COUNT = 256
-"""With fewer owners, the differences between their records are slightly smaller."""
 
 _UNREAD_LABEL = "the joined label"
 _UNREAD_EVENTS = {_UNREAD_LABEL: EventsConfig(input=(), key="-", time="-", window_seconds=(0, 0))}
@@ -84,7 +83,7 @@ def create_join(
             raise InvalidInputError(f"data.events.{name}: {error}") from None
 
     rows, *events = map_ahead(create_stream, [None, *config.events], 3)
-    return LabelJoin(rows, dict(zip(config.events, events, strict=True)), has_details=True)
+    return LabelJoin(rows, dict(zip(config.events, events, strict=True)))
 
 
 def _create_events_config(config: DataConfig, name: str) -> DataConfig:
@@ -163,9 +162,7 @@ def _create_input(
         config = sample_types(files, config, source)
 
     def estimate_sizes(typed: DataConfig) -> KeyInput:
-        stream = KeyInput(
-            files=tuple(files), config=typed, requires_times=requires_times, has_time_ranks=True
-        )
+        stream = KeyInput(files=tuple(files), config=typed, requires_times=requires_times)
         if not stream.size:
             return stream
         scales = estimate_file_scales(files, partial(_describe_files, stream, source))
@@ -213,8 +210,11 @@ def _sample_file(stream: KeyInput, source: FileSource, file_index: int) -> _Samp
         return _Sample(layout, 0, 0, excluded_density)
     rows = concatenate_batches(batches)
     assert rows.positions is not None
-    owner_count = min(SAMPLED_OWNER_COUNT, 1 + rows.row_count // 100)
-    writer = RecordWriter(owner_count)
-    writer.add_records(rows, convert_times(rows, file), rows.positions << 1)
-    record_size = sum(len(writer.take_records(i)) - PADDING_SIZE for i in range(owner_count))
+    assert rows.row_keys is not None
+    # A frequent key counts in full, because the keys of other files may be distinct.
+    high_keys, low_keys = np.ascontiguousarray(rows.row_keys.view(np.int64).T)
+    records = Records(high_keys, low_keys, convert_times(rows, file), rows.positions << 1)
+    owner_count = 1 + rows.row_count // FRAME_RECORD_COUNT
+    owners = np.random.default_rng(0).integers(owner_count, size=rows.row_count, dtype=np.uint32)
+    record_size = int(encode_frames(records, owners, np.zeros(owner_count, np.int64))[1][-1])
     return _Sample(layout, rows.row_count / size, record_size / size, excluded_density)

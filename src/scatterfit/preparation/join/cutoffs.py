@@ -11,8 +11,8 @@ import numpy as np
 from scatterfit.config.data import DataConfig
 from scatterfit.config.times import parse_instant
 from scatterfit.preparation.join.messages import HourCounts
-from scatterfit.preparation.join.owner_kernels import HOUR, HOUR_COUNT
 from scatterfit.preparation.join.record_kernels import MISSING_TIME, Integers
+from scatterfit.preparation.join.time_kernels import HOUR, HOUR_COUNT
 
 EVENTS_PER_LATER_EVENT = 1000
 

@@ -1,11 +1,9 @@
 """The label join as a `KeyedExchange`."""
 
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise
+from collections.abc import Iterable, Sequence
 
 import msgspec
-import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
@@ -16,13 +14,15 @@ from scatterfit.data.dataset import Dataset
 from scatterfit.data.order.revision import InputRevision
 from scatterfit.preparation.join.counting import count_results
 from scatterfit.preparation.join.entries import FLAG_BIT_COUNT
-from scatterfit.preparation.join.messages import OwnerSummary, Reply, join_integers
+from scatterfit.preparation.join.frequent_keys import count_retained_events
+from scatterfit.preparation.join.integer_codes import Integers, decode_integers
+from scatterfit.preparation.join.messages import OwnerSummary, Reply, RetainedRecords, join_integers
 from scatterfit.preparation.join.owner import Owner
 from scatterfit.preparation.join.record_kernels import encode_entries
 from scatterfit.preparation.join.revision import create_join_revision
 from scatterfit.preparation.join.source import Source
 from scatterfit.preparation.join.spec import LabelJoin
-from scatterfit.preparation.keyed_exchange import Answer
+from scatterfit.preparation.keyed_exchange import Answer, Split
 
 _REPLY_DECODER = msgspec.msgpack.Decoder(Reply)
 
@@ -43,27 +43,39 @@ class JoinTasks:
         self._train_files = train_files
         self._shard_count = shard_count
 
-    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> Iterator[bytes]:
+    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> Split:
         source = Source(self._join, self._config, self._train_files, self._shard_count)
         return source.split_rows(source_index, batches)
 
     def reply_to_sources(self, owner_index: int, records: Sequence[Buffer]) -> list[bytes]:
         return Owner(self._join, self._config, records).reply_to_sources(owner_index)
 
-    def combine_replies(self, source_index: int, replies: Sequence[Buffer]) -> Answer:
+    def combine_replies(
+        self, source_index: int, retained: Buffer, replies: Sequence[Buffer]
+    ) -> Answer:
         """The answer maps the index of each file to its encoded entries."""
         decoded = list(map(_REPLY_DECODER.decode, replies))
-        entries = join_integers(reply.entries for reply in decoded)
+        duplicates, events = astuple(msgspec.msgpack.decode(retained, type=RetainedRecords))
+        summary = msgspec.msgpack.decode(decoded[source_index].summary, type=OwnerSummary)
+        for index, (name, blocks) in enumerate(zip(self._join.events, events, strict=True)):
+            row_times = join_integers(reply.row_times[index] for reply in decoded)
+            window = self._config.events[name].window_microseconds
+            count_retained_events(summary.labels[name], blocks, row_times, window)
+        entries = decode_integers([*duplicates, *(part for r in decoded for part in r.entries)])
         entries.sort()
+        content = msgspec.msgpack.encode(self._split_by_file(entries))
+        return Answer(msgspec.msgpack.encode(summary), content)
+
+    def _split_by_file(self, entries: Integers) -> dict[int, memoryview]:
         shift = self._join.file_shift
-        file_indices = entries >> (FLAG_BIT_COUNT + shift)
-        starts = np.flatnonzero(np.diff(file_indices, prepend=-1)).tolist()
         flag_count = 1 + len(self._config.label_names)
         content = {}
-        for start, end in pairwise([*starts, len(entries)]):
-            index = int(file_indices[start])
-            content[index] = encode_entries(entries[start:end], index << shift, flag_count).data
-        return Answer(decoded[source_index].summary, msgspec.msgpack.encode(content))
+        while len(entries):
+            index = int(entries[0]) >> (FLAG_BIT_COUNT + shift)
+            end = entries.searchsorted((index + 1) << (FLAG_BIT_COUNT + shift))
+            content[index] = encode_entries(entries[:end], index << shift, flag_count).data
+            entries = entries[end:]
+        return content
 
     def count_results(self, summaries: Sequence[Buffer]) -> JoinCounts:
         """Raises `InvalidInputError` if the counts show that the streams do not fit together."""

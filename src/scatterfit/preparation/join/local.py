@@ -26,18 +26,18 @@ class _PartFiles:
         self._paths = [Path(f"{prefix}-{index}") for index in range(shard_count)]
         self._offsets: dict[int, list[int]] = {}
 
-    def write_parts(self, writer_index: int, parts: Iterable[bytes]) -> None:
+    def write_parts(self, writer_index: int, parts: Iterable[Buffer]) -> None:
         with self._paths[writer_index].open("wb") as file:
             self._offsets[writer_index] = [0, *accumulate(map(file.write, parts))]
 
-    def read_parts(self, reader_index: int) -> list[Buffer]:
-        parts: list[Buffer] = []
-        for writer_index, path in enumerate(self._paths):
-            start, end = self._offsets[writer_index][reader_index : reader_index + 2]
-            with path.open("rb") as file:
-                file.seek(start)
-                parts.append(file.read(end - start))
-        return parts
+    def read_part(self, writer_index: int, part_index: int) -> bytes:
+        start, end = self._offsets[writer_index][part_index : part_index + 2]
+        with self._paths[writer_index].open("rb") as file:
+            file.seek(start)
+            return file.read(end - start)
+
+    def read_parts(self, reader_index: int) -> list[bytes]:
+        return [self.read_part(index, reader_index) for index in range(len(self._paths))]
 
 
 def run_join(
@@ -60,13 +60,15 @@ def run_join(
 
         def write_keys(index: int) -> None:
             batches = iterate_source_keys(join, index, count, source)
-            keys.write_parts(index, tasks.split_rows(index, batches))
+            parts, retained = tasks.split_rows(index, batches)
+            keys.write_parts(index, [*parts, retained])
 
         def write_replies(index: int) -> None:
             replies.write_parts(index, tasks.reply_to_sources(index, keys.read_parts(index)))
 
         def compute_answer(index: int) -> Answer:
-            return tasks.combine_replies(index, replies.read_parts(index))
+            retained = keys.read_part(index, count)
+            return tasks.combine_replies(index, retained, replies.read_parts(index))
 
         list(executor.map(write_keys, range(count)))
         list(executor.map(write_replies, range(count)))

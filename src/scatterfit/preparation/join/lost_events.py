@@ -20,8 +20,8 @@ from scatterfit.preparation.join.event_gaps import (
     find_stream_gap,
 )
 from scatterfit.preparation.join.messages import LabelSummary
-from scatterfit.preparation.join.owner_kernels import HOUR
 from scatterfit.preparation.join.time_counts import BinCounts, sum_bin_counts
+from scatterfit.preparation.join.time_kernels import HOUR
 
 MAX_BIN_DISTANCE = 1 << 18
 """Farther from the median match, only wrong clocks have rows."""
@@ -73,7 +73,7 @@ def check_lost_events(
 ) -> None:
     """Raise `InvalidInputError` if an interval before `cutoff` has almost none of its events, or
     if its rows have lost their ids. For `has_low_traffic`, see `LabelJoin.low_traffic_labels`."""
-    parts = [summary.times for summary in summaries if summary.times]
+    parts = [summary.times for summary in summaries]
     fields = ((p.rows, p.keyless_rows, p.events, p.matches, p.delays) for p in parts)
     rows, keyless_rows, events, matches, delays = map(sum_bin_counts, zip(*fields, strict=True))
     trained_rows = sum_bin_counts(part.trained_rows for part in parts)

@@ -5,10 +5,9 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from msgspec.structs import astuple
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.preparation.join.record_kernels import Integers
+from scatterfit.preparation.join.integer_codes import PADDING_SIZE, Integers
 
 
 class StreamDetails(msgspec.Struct, array_like=True):
@@ -29,18 +28,62 @@ class SourceSummary(msgspec.Struct, array_like=True):
     hour_counts: list[memoryview]
     """For each stream, an encoded `HourCounts`."""
     skipped_counts: list[int]
-    details: list[StreamDetails] | None = None
+    details: list[StreamDetails]
+    retained_row_count: int
+    """The duplicates that the source has found itself."""
+    key_names: list[tuple[int, int, str]]
+    """Both words and the text of each key that has a large share of the source's rows."""
 
 
 class KeyPart(msgspec.Struct, array_like=True):
-    """From a source to an owner. The lists have one item per stream."""
+    """From a source to an owner, after the frames. The lists have one item per stream."""
 
     record_counts: list[int]
-    records: list[memoryview]
+    frame_offsets: list[int]
+    """Where the frames of each stream start, and where the last ones end."""
+    frequent_keys: list[memoryview]
+    """An array of integers with the columns of `FrequentKeys`."""
     event_hour_counts: list[memoryview]
     """Of all events of the source, so that each owner knows the hour of the default cutoff."""
     summary: SourceSummary | None
     """Only for the owner with the source's index."""
+
+    def encode_trailer(self) -> bytes:
+        """Return the bytes that follow the frames, and are also their padding."""
+        encoded = msgspec.msgpack.encode(self)
+        return encoded + len(encoded).to_bytes(PADDING_SIZE, "little")
+
+
+_PART_DECODER = msgspec.msgpack.Decoder(KeyPart)
+
+
+def decode_trailer(part: Buffer) -> KeyPart:
+    size = int.from_bytes(part[-PADDING_SIZE:], "little")
+    return _PART_DECODER.decode(memoryview(part)[-PADDING_SIZE - size : -PADDING_SIZE])
+
+
+class FrequentKeys(NamedTuple):
+    """The keys of which a source has retained records, once for each block."""
+
+    high_keys: Integers
+    low_keys: Integers
+    retained_counts: Integers
+    indices: Integers
+    """The number of each among all of its source and stream."""
+
+
+def decode_frequent_keys(data: Buffer) -> FrequentKeys:
+    columns = join_integers([data]).reshape(-1, len(FrequentKeys._fields)).T
+    return FrequentKeys(*np.ascontiguousarray(columns))
+
+
+class RetainedRecords(msgspec.Struct, array_like=True):
+    """From a source to its own answer. A `memoryview` is a result of `encode_integers`."""
+
+    duplicates: list[memoryview]
+    """Their entries, as in a `Reply`."""
+    events: list[list[tuple[memoryview, memoryview]]]
+    """By stream of events and block, the retained count of each frequent key, and their times."""
 
 
 class EventTimes(msgspec.Struct, array_like=True, kw_only=True):
@@ -62,7 +105,7 @@ class EventTimes(msgspec.Struct, array_like=True, kw_only=True):
     """The rows of `LabelSummary.early_row_count` for which a time zone can explain the event."""
     prompt_row_count: int
     """The rows whose first event is at most `MIN_ZONE_OFFSET` after them."""
-    barely_early_row_count: int = 0
+    barely_early_row_count: int
     """The shifted rows whose event is within the next `MIN_ZONE_OFFSET` before the others."""
 
 
@@ -83,7 +126,9 @@ class LabelSummary(msgspec.Struct, array_like=True, kw_only=True):
     closed_row_counts: list[int]
     """By the minutes after `CutoffHour.start_time` at which their windows have ended."""
     closed_positive_counts: list[int]
-    times: EventTimes | None = None
+    times: EventTimes
+    cutoff_hour: tuple[int, int]
+    """The fields of a `CutoffHour`."""
 
 
 class OwnerSummary(msgspec.Struct, array_like=True):
@@ -91,18 +136,19 @@ class OwnerSummary(msgspec.Struct, array_like=True):
     row_count: int
     duplicate_row_count: int
     labels: dict[str, LabelSummary]
-
-    def encode_summary(self, has_details: bool) -> bytes:
-        """Without `LabelJoin.has_details`, the source and the labels lack their last field."""
-        if has_details:
-            return msgspec.msgpack.encode(self)
-        source, *counts, _ = astuple(self)
-        labels = {name: astuple(label)[:-1] for name, label in self.labels.items()}
-        return msgspec.msgpack.encode([astuple(source)[:-1], *counts, labels])
+    record_count: int
+    """Of the rows, with the duplicates and those outside the training input."""
+    keyless_row_count: int
+    most_frequent_key: tuple[int, int, int]
+    """Its number of records among the rows, and its two words."""
 
 
 class Reply(msgspec.Struct, array_like=True):
-    entries: memoryview
+    entries: list[memoryview]
+    """Results of `encode_integers`."""
+    row_times: list[memoryview]
+    """For each stream of events, pairs of one of `FrequentKeys.indices` and the time of the row
+    that its events can label."""
     summary: memoryview
     """An encoded `OwnerSummary`, only for the source with the owner's index."""
 

@@ -1,229 +1,274 @@
-"""The second step of the join: an owner finds the duplicates and the labels of its keys."""
+"""The second step of the join: an owner finds the duplicates and the labels of its keys.
+
+The records stay encoded, and are decoded once for each pass over them. Two passes over the keys
+select the candidates. Each further pass puts a bounded number of those into a table and matches the
+events, so the task's memory does not depend on how many rows have duplicates or events.
+"""
 
 from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
-from scatterfit.kernels.arrays import view_read_only
+from scatterfit.kernels.arrays import Bytes, view_read_only
 from scatterfit.preparation.join import owner_kernels
-from scatterfit.preparation.join.cutoffs import locate_cutoff
-from scatterfit.preparation.join.entries import (
-    DUPLICATE_FLAG,
-    FLAG_BIT_COUNT,
-    TRAINING_FLAG,
-    get_label_flag,
-)
+from scatterfit.preparation.join.entries import DUPLICATE_FLAG, FLAG_BIT_COUNT, TRAINING_FLAG
+from scatterfit.preparation.join.integer_codes import encode_integers
+from scatterfit.preparation.join.label_matcher import LabelMatcher
 from scatterfit.preparation.join.messages import (
-    KeyPart,
-    LabelSummary,
     OwnerSummary,
     Reply,
+    decode_frequent_keys,
+    decode_trailer,
     sum_hour_counts,
 )
 from scatterfit.preparation.join.owner_kernels import (
-    EARLY_SHIFT,
+    ENTRY,
+    HIGH_KEY,
     LABEL_SHIFT,
-    MATCHED_SHIFT,
-    WINDOW_SHIFT,
+    LOW_KEY,
+    TAG_COUNT,
+    TIME,
     Candidates,
-    LabelRule,
-    count_minutes,
+    ChainRule,
 )
 from scatterfit.preparation.join.record_kernels import (
-    ENTRY,
-    LOW_KEY,
     MISSING_TIME,
-    TIME,
     Integers,
-    decode_records,
+    Records,
+    allocate_records,
+    decode_frames,
 )
+from scatterfit.preparation.join.record_writer import count_block_records
 from scatterfit.preparation.join.source import count_sent_flags, get_late_flag
 from scatterfit.preparation.join.spec import LabelJoin
-from scatterfit.preparation.join.time_counts import EventTimeCounter
 
 BLOCK_RECORD_COUNT = 1 << 14
 RECORDS_PER_FILTER_WORD = 3
 """About 2% of the other rows are then candidates too."""
-SAMPLED_DELAY_COUNT = 32
-_MINUTE_COUNT = 61
-
-_PART_DECODER = msgspec.msgpack.Decoder(KeyPart)
+RECORDS_PER_CANDIDATE = 16
+"""A pass takes at most this share of the records. Each needs about 80 bytes while it is matched."""
+MIN_PASS_ROW_COUNT = 1 << 18
 
 
 class Owner:
-    """The task of one owner. It keeps no event, so a hot key takes only its encoded bytes."""
+    """The task of one owner."""
 
     def __init__(self, join: LabelJoin, config: DataConfig, parts: Sequence[Buffer]) -> None:
-        self._config = config
-        self._parts = list(map(_PART_DECODER.decode, parts))
-        self._sent_flag_count = count_sent_flags(join)
-        self._file_shift = join.file_shift + self._sent_flag_count
-        self._first_new_entry = join.trained_file_count << self._file_shift
-        self._arrival_times = np.array(
-            [join.arrival_times.get(i, MISSING_TIME) for i in range(join.trained_file_count)],
-            np.int64,
-        )
-        self._trained_end_time = join.trained_end_time
-        self._late_flag = get_late_flag(join)
-        self._stream_indices = {name: index for index, name in enumerate(join.events, 1)}
-        self._rules = {name: _create_rule(config, name) for name in join.events}
-        hour_counts = zip(*(part.event_hour_counts for part in self._parts), strict=True)
-        hours = dict(zip(join.events, map(sum_hour_counts, hour_counts), strict=True))
-        self._cutoff_hours = {name: locate_cutoff(config, hours[name]) for name in hours}
-        self._time_counters = {
-            name: EventTimeCounter(hours[name], self._rules[name], self._cutoff_hours[name])
-            for name in hours
-        }
-        self._has_details = join.has_details
+        self._frames = [view_read_only(np.frombuffer(part, np.uint8)) for part in parts]
+        self._parts = list(map(decode_trailer, parts))
         self._record_counts = np.sum([part.record_counts for part in self._parts], axis=0).tolist()
-        row_count = self._record_counts[0]
-        self._candidates = Candidates(
-            np.zeros(1 + sum(self._record_counts) // RECORDS_PER_FILTER_WORD, np.int64),
-            np.zeros(1 + row_count + row_count // 4, np.uint32),
-            np.empty((row_count, 4), np.int64),  # Only the used pages take memory.
-        )
-        self._closed_counts = {name: np.zeros(_MINUTE_COUNT, np.int64) for name in join.events}
-        self._source_ends: list[int] = []
+        max_frame_count = min(count_block_records(len(parts)), max(self._record_counts))
+        self._block = allocate_records(BLOCK_RECORD_COUNT + max_frame_count)
+        self._sent_flag_count = count_sent_flags(join)
+        self._chain_rule = _create_chain_rule(join)
+        hour_counts = zip(*(part.event_hour_counts for part in self._parts), strict=True)
+        self._matchers = {
+            name: LabelMatcher(config, name, sum_hour_counts(counts))
+            for name, counts in zip(join.events, hour_counts, strict=True)
+        }
+        self._source_ends = [0] * len(parts)
+        self._entries: list[list[memoryview]] = [[] for _ in parts]
+        self._row_times = [[bytearray() for _ in join.events] for _ in parts]
+        """The fields of each source's `Reply`."""
         self._training_count = 0
+        self._duplicate_count = 0
+        self._keyless_count = 0
+        self._most_frequent_key = (0, 0, 0)
 
     def reply_to_sources(self, owner_index: int) -> list[bytes]:
         """Return a `Reply` for each source."""
-        for stream_index in range(len(self._record_counts)):
-            for records in self._iterate_records(stream_index, self._parts):
-                owner_kernels.mark_keys(self._candidates.words, records)
-        duplicates = self._find_duplicates()
-        names = sorted(self._rules, key=self._config.conditional_labels.__contains__)
-        labels = {name: self._match_events(name) for name in names}
-        source = self._parts[owner_index].summary
-        assert source is not None
-        row_count = self._training_count - int(np.count_nonzero(duplicates & TRAINING_FLAG))
-        counts = OwnerSummary(source, row_count, len(duplicates), labels)
-        summary = counts.encode_summary(self._has_details)
+        tags, tag_counts = self._tag_candidates()
+        max_count = max(MIN_PASS_ROW_COUNT, sum(self._record_counts) // RECORDS_PER_CANDIDATE)
+        for tag_range in _group_tags(tag_counts, max_count):
+            self._join_candidates(tags, tag_range, int(tag_counts[slice(*tag_range)].sum()))
+        for stream_index, matcher in enumerate(self._matchers.values(), 1):
+            for events in self._iterate_records(stream_index):
+                matcher.count_events(events)
+        summary = msgspec.msgpack.encode(self._summarize_counts(owner_index))
         return [
             msgspec.msgpack.encode(
-                Reply(entries.data, memoryview(summary * (index == owner_index)))
+                Reply(
+                    entries,
+                    list(map(memoryview, self._row_times[index])),
+                    memoryview(summary if index == owner_index else b""),
+                )
             )
-            for index, entries in enumerate(self._split_entries(duplicates))
+            for index, entries in enumerate(self._entries)
         ]
 
-    def _iterate_records(self, stream_index: int, parts: list[KeyPart]) -> Iterator[Integers]:
-        """Yield blocks of decoded records, which share their memory."""
-        block = np.empty((min(BLOCK_RECORD_COUNT, self._record_counts[stream_index]), 4), np.int64)
+    def _iterate_records(self, stream_index: int, has_values: bool = True) -> Iterator[Records]:
+        """Yield blocks of decoded records in the order of their sources. They share memory."""
         size = 0
-        for part in parts:
-            data = view_read_only(np.frombuffer(part.records[stream_index], np.uint8))
-            previous = np.zeros(4, np.int64)
-            offset = 0
-            remaining_count = part.record_counts[stream_index]
-            while count := min(remaining_count, len(block) - size):
-                offset = decode_records(data, offset, previous, block[size : size + count])
-                remaining_count -= count
-                size = (size + count) % len(block)
-                if not size:
-                    yield block
+        for source_index, (data, part) in enumerate(zip(self._frames, self._parts, strict=True)):
+            offset, end = part.frame_offsets[stream_index : stream_index + 2]
+            while offset < end:
+                free = self._block.select_rows(slice(size, None))
+                min_count = BLOCK_RECORD_COUNT - size
+                offset, count = decode_frames(data, offset, end, min_count, free, has_values)
+                size += count
+                if has_values and not stream_index:
+                    last_position = int(free.entries[count - 1]) >> self._sent_flag_count
+                    self._source_ends[source_index] = last_position + 1
+                if size >= BLOCK_RECORD_COUNT:
+                    yield self._block.select_rows(slice(size))
+                    size = 0
         if size:
-            yield block[:size]
+            yield self._block.select_rows(slice(size))
 
-    def _find_duplicates(self) -> Integers:
-        """Fill the candidates' table, count the other rows, and return the duplicates' entries."""
-        duplicates = [np.empty(0, np.int64)]
-        count = end_position = 0
-        for part in self._parts:
-            for records in self._iterate_records(0, [part]):
-                end_position = 1 + (int(records[-1, ENTRY]) >> self._sent_flag_count)
-                self._training_count += int(np.count_nonzero(records[:, ENTRY] & TRAINING_FLAG))
-                count, entries = owner_kernels.insert_rows(
-                    self._candidates,
-                    count,
-                    records,
-                    self._first_new_entry,
-                    self._trained_end_time,
-                    self._late_flag,
-                    self._arrival_times,
-                    self._file_shift,
-                )
-                duplicates.append(entries)
-                for name, rule in self._rules.items():
-                    is_trained = self._mark_trained_rows(records)
-                    self._time_counters[name].add_rows(records, records[:, ENTRY] != 0, is_trained)
-                    if not rule.event_condition:
-                        self._count_closed_rows(name, records, self._closed_counts[name])
-            self._source_ends.append(end_position)
-        self._candidates = self._candidates._replace(records=self._candidates.records[:count])
-        return np.concatenate(duplicates)
+    def _iterate_rows(self, tags: Bytes, has_values: bool) -> Iterator[tuple[Records, Bytes]]:
+        """Yield each block of rows with its part of `tags`."""
+        for records in self._iterate_records(0, has_values):
+            yield records, tags[: len(records.times)]
+            tags = tags[len(records.times) :]
 
-    def _mark_trained_rows(self, records: Integers) -> NDArray[np.bool_]:
-        entries = records[:, ENTRY]
-        is_listed = (entries < self._first_new_entry) & (records[:, TIME] < self._trained_end_time)
-        return np.asarray(is_listed & (entries & (self._late_flag | TRAINING_FLAG) == 0))
+    def _tag_candidates(self) -> tuple[Bytes, Integers]:
+        """Return the tag of each row, and the number of candidates with each tag."""
+        words = np.zeros(1 + sum(self._record_counts) // RECORDS_PER_FILTER_WORD, np.int64)
+        for stream_index in range(len(self._record_counts)):
+            for records in self._iterate_records(stream_index, has_values=False):
+                owner_kernels.mark_keys(words, records.high_keys, records.low_keys)
+        # A row whose only duplicates were retained must be a candidate, so that they are counted.
+        keys = decode_frequent_keys(b"".join(part.frequent_keys[0] for part in self._parts))
+        owner_kernels.mark_keys(words, keys.high_keys, keys.low_keys)
+        tags = np.empty(self._record_counts[0], np.uint8)
+        tag_counts = np.zeros(1 + TAG_COUNT, np.int64)
+        for records, block_tags in self._iterate_rows(tags, has_values=False):
+            owner_kernels.tag_candidates(words, records, block_tags, tag_counts)
+        return tags, tag_counts
 
-    def _count_closed_rows(self, name: str, records: Integers, counts: Integers) -> Integers:
-        rule = self._rules[name]
-        start_time = self._cutoff_hours[name].start_time - rule.upper
-        count_minutes(records, TRAINING_FLAG | rule.column_condition, start_time, counts)
-        return counts
+    def _join_candidates(self, tags: Bytes, tag_range: tuple[int, int], max_count: int) -> None:
+        """Run the pass of the `max_count` rows with a tag in `tag_range`."""
+        candidates, duplicates = self._find_duplicates(tags, tag_range, max_count)
+        self._duplicate_count += len(duplicates)
+        self._training_count -= int(np.count_nonzero(duplicates & TRAINING_FLAG))
+        self._update_most_frequent_key(candidates)
+        rows = candidates.rows
+        self._count_times(rows[:, TIME].copy(), rows[:, ENTRY], np.empty(0, np.int64))
+        matchers = list(enumerate(self._matchers.values(), 1))
+        # A label's condition is matched before it.
+        for stream_index, matcher in sorted(matchers, key=lambda m: m[1].rule.event_condition):
+            matcher.match_candidates(candidates, self._iterate_records(stream_index))
+            self._add_row_times(candidates, stream_index, matcher)
+        self._add_entries(rows, duplicates)
 
-    def _match_events(self, name: str) -> LabelSummary:
-        rule = self._rules[name]
-        cutoff_hour = self._cutoff_hours[name]
-        labelling_count = 0
-        delays: list[int] = []
-        newest_times = np.empty(0, np.int64)
-        rows = self._candidates.records
-        nearest_delays = np.full(len(rows), -MISSING_TIME)
-        time_counter = self._time_counters[name]
-        time_counter.add_rows(rows, slice(None), self._mark_trained_rows(rows))
-        for events in self._iterate_records(self._stream_indices[name], self._parts):
-            count, first_delays = owner_kernels.match_events(
-                self._candidates, rule, events, nearest_delays
-            )
-            time_counter.add_events(events)
-            labelling_count += count
-            delays += first_delays[: SAMPLED_DELAY_COUNT - len(delays)].tolist()
-            newest_times = cutoff_hour.select_newest(np.append(newest_times, events[:, TIME]))
-        flags = rows[:, LOW_KEY].copy()
-
-        def count_rows(flag: int, counts: Integers) -> list[int]:
-            selected = rows.take(np.flatnonzero(flags >> LABEL_SHIFT & flag == flag), axis=0)
-            return list(map(int, self._count_closed_rows(name, selected, counts)))
-
-        early_flag = rule.flag << EARLY_SHIFT
-        window_flag = rule.flag << WINDOW_SHIFT
-        return LabelSummary(
-            event_count=self._record_counts[self._stream_indices[name]],
-            labelling_event_count=labelling_count,
-            matched_row_count=int(np.count_nonzero(flags & rule.flag << MATCHED_SHIFT)),
-            window_row_count=int(np.count_nonzero(flags & window_flag)),
-            early_row_count=int(np.count_nonzero(flags & (early_flag | window_flag) == early_flag)),
-            sampled_delays=delays,
-            newest_times=newest_times.data,
-            closed_row_counts=count_rows(rule.event_condition, self._closed_counts[name]),
-            closed_positive_counts=count_rows(rule.flag, np.zeros(_MINUTE_COUNT, np.int64)),
-            times=time_counter.summarize_times(rows[:, TIME], nearest_delays),
+    def _find_duplicates(
+        self, tags: Bytes, tag_range: tuple[int, int], max_count: int
+    ) -> tuple[Candidates, Integers]:
+        """Return the table of a pass, and the entries of its duplicates."""
+        candidates = Candidates(
+            np.zeros(1 + 2 * max_count, np.uint32),
+            np.empty((max_count, 4), np.int64),
+            np.empty(max_count, np.int64),
         )
+        duplicates = [np.empty(0, np.int64)]
+        count = 0
+        for records, block_tags in self._iterate_rows(tags, has_values=True):
+            count, entries = owner_kernels.insert_rows(
+                candidates, count, records, block_tags, tag_range, self._chain_rule
+            )
+            duplicates.append(entries)
+            if tag_range[0] == 1:
+                self._count_other_rows(records, block_tags)
+        slots, rows, copy_counts = candidates
+        return Candidates(slots, rows[:count], copy_counts[:count]), np.concatenate(duplicates)
 
-    def _split_entries(self, duplicates: Integers) -> list[Integers]:
-        """Return each source's entries that have any flag."""
-        rows = self._candidates.records
+    def _count_other_rows(self, records: Records, tags: Bytes) -> None:
+        """Count the rows that are no candidates. Overwrites the times and entries of the others."""
+        high_keys, low_keys, times, entries = records
+        self._training_count += int(np.count_nonzero(entries & TRAINING_FLAG))
+        keyless_rows = np.flatnonzero((high_keys | low_keys) == 0)
+        self._keyless_count += len(keyless_rows)
+        candidate_rows = np.flatnonzero(tags != 0)
+        times[candidate_rows] = MISSING_TIME
+        entries[candidate_rows] = 0
+        self._count_times(times, entries, times[keyless_rows])
+        for matcher in self._matchers.values():
+            matcher.count_unmatched_rows(times, entries)
+
+    def _count_times(self, times: Integers, entries: Integers, keyless_times: Integers) -> None:
+        rule = self._chain_rule
+        trained_times = times[:0]
+        if rule.first_new_entry:
+            is_listed = (entries < rule.first_new_entry) & (times < rule.trained_end_time)
+            trained_times = times[is_listed & (entries & (rule.late_flag | TRAINING_FLAG) == 0)]
+        for matcher in self._matchers.values():
+            matcher.time_counter.add_rows(times, trained_times, keyless_times)
+
+    def _update_most_frequent_key(self, candidates: Candidates) -> None:
+        keys = decode_frequent_keys(b"".join(part.frequent_keys[0] for part in self._parts))
+        indices = owner_kernels.find_rows(candidates, keys.high_keys, keys.low_keys)
+        counts = candidates.copy_counts
+        np.add.at(counts, indices[indices >= 0], keys.retained_counts[indices >= 0])
+        if len(counts):
+            tied_rows = np.flatnonzero(counts == counts.max())
+            index = tied_rows[candidates.rows[tied_rows, HIGH_KEY].argmax()]
+            high_key, low_key = candidates.rows[index, [HIGH_KEY, LOW_KEY]].tolist()
+            key = (int(counts[index]), high_key, low_key)
+            self._most_frequent_key = max(self._most_frequent_key, key)
+
+    def _add_row_times(
+        self, candidates: Candidates, stream_index: int, matcher: LabelMatcher
+    ) -> None:
+        """Tell the sources which row their retained events can label."""
+        for part, row_times in zip(self._parts, self._row_times, strict=True):
+            if not part.frequent_keys[stream_index]:
+                continue
+            keys = decode_frequent_keys(part.frequent_keys[stream_index])
+            indices = owner_kernels.find_rows(candidates, keys.high_keys, keys.low_keys)
+            rows = candidates.rows[indices[indices >= 0]]
+            pairs = np.stack([keys.indices[indices >= 0], rows[:, TIME]], axis=1)
+            row_times[stream_index - 1] += pairs[matcher.meets_condition(rows)].tobytes()
+
+    def _add_entries(self, rows: Integers, duplicates: Integers) -> None:
+        """Give each source its entries that have any flag."""
         flags = rows[:, LOW_KEY] >> LABEL_SHIFT
-        indices = np.flatnonzero(flags)
+        indices = np.flatnonzero(flags != 0)
         entries = np.append(rows[indices, ENTRY], duplicates)
         entries >>= self._sent_flag_count
         entries <<= FLAG_BIT_COUNT
         entries[: len(indices)] |= flags[indices]
         entries[len(indices) :] |= DUPLICATE_FLAG
         entries.sort()
-        ends = np.array(self._source_ends[:-1], np.int64) << FLAG_BIT_COUNT
-        return np.split(entries, entries.searchsorted(ends))
+        ends = np.maximum.accumulate(np.array(self._source_ends[:-1], np.int64)) << FLAG_BIT_COUNT
+        parts = np.split(entries, entries.searchsorted(ends))
+        for encoded, part in zip(self._entries, parts, strict=True):
+            encoded.append(encode_integers(part))
+
+    def _summarize_counts(self, owner_index: int) -> OwnerSummary:
+        """The summary also covers the duplicates that the source with `owner_index` retains."""
+        source = self._parts[owner_index].summary
+        assert source is not None
+        return OwnerSummary(
+            source=source,
+            row_count=self._training_count,
+            duplicate_row_count=self._duplicate_count + source.retained_row_count,
+            labels={name: matcher.summarize_label() for name, matcher in self._matchers.items()},
+            record_count=self._record_counts[0] + source.retained_row_count,
+            keyless_row_count=self._keyless_count,
+            most_frequent_key=self._most_frequent_key,
+        )
 
 
-def _create_rule(config: DataConfig, name: str) -> LabelRule:
-    flags = {label: get_label_flag(index) for index, label in enumerate(config.label_names)}
-    condition = config.conditional_labels.get(name)
-    condition_flag = 0 if condition is None else flags[condition]
-    conditions = (condition_flag, 0) if condition in config.events else (0, condition_flag)
-    return LabelRule(flags[name], *config.events[name].window_microseconds, *conditions)
+def _group_tags(tag_counts: Integers, max_count: int) -> Iterator[tuple[int, int]]:
+    """Yield at least one half-open range of tags, each with at most about `max_count` rows."""
+    start = 1
+    for tag in range(2, 1 + TAG_COUNT):
+        if tag_counts[start : tag + 1].sum() > max_count:
+            yield start, tag
+            start = tag
+    yield start, 1 + TAG_COUNT
+
+
+def _create_chain_rule(join: LabelJoin) -> ChainRule:
+    file_shift = join.file_shift + count_sent_flags(join)
+    times = [join.arrival_times.get(i, MISSING_TIME) for i in range(join.trained_file_count)]
+    return ChainRule(
+        first_new_entry=join.trained_file_count << file_shift,
+        trained_end_time=join.trained_end_time,
+        late_flag=get_late_flag(join),
+        arrival_times=np.array(times, np.int64),
+        file_shift=file_shift,
+    )

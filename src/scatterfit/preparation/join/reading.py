@@ -13,7 +13,7 @@ from scatterfit.preparation.join.spec import KeyInput, LabelJoin
 
 
 class KeyOrigin(NamedTuple):
-    """The only observation of a batch of keys."""
+    """The first observation of a batch of keys."""
 
     stream_index: int
     file_index: int
@@ -25,7 +25,7 @@ def create_key_reader(
 ) -> RangeReader:
     columns = get_columns(stream.config)._replace(
         has_times=True,
-        has_time_ranks=stream.has_time_ranks,
+        has_time_ranks=True,
         requires_times=stream.requires_times,
         has_row_keys=True,
         has_positions=True,
@@ -41,7 +41,7 @@ def iterate_keys(
     readers = create_key_reader(stream, source).iterate_files(ranges)
     origins = (KeyOrigin(stream_index, index, stream.files[index]) for index, _, _ in ranges)
     return (
-        dataclasses.replace(batch, observations=(origin,))
+        dataclasses.replace(batch, observations=(origin, *batch.observations))
         for origin, batches in zip(origins, readers, strict=True)
         for batch in batches
     )

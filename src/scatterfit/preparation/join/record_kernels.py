@@ -1,128 +1,133 @@
-"""The records that a source sends to an owner. One takes about 14 bytes.
+"""The records that a source sends to an owner, and the entries of an answer.
 
-A record is a header byte, 80 bits of the key's hash, and the differences of its time and its entry
-from those of the previous record. A repeated key is left out. 32 other bits select the owner.
+A source encodes a block of records at a time, as one *frame* for each owner. A frame has 80 bits of
+each key's hash, then the times and then the entries as `integer_codes`, which makes about 13 bytes
+per record. 32 other bits of the hash select the owner.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 from numpy import int64, uint64
-from numpy.typing import NDArray
 
 from scatterfit.kernels.arithmetic import mix_bits
-from scatterfit.kernels.arrays import Bytes
+from scatterfit.kernels.arrays import Bytes, Indices
 from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.kernels.intrinsics import (
-    count_leading_zeros,
-    load_byte,
-    load_word,
-    store_byte,
-    store_word,
-)
+from scatterfit.kernels.intrinsics import load_uint32, load_word, store_word
 from scatterfit.preparation.join.entries import FLAG_BIT_COUNT
+from scatterfit.preparation.join.integer_codes import (
+    COLUMN_HEADER_SIZE,
+    MAX_VALUE_SIZE,
+    PADDING_SIZE,
+    read_column,
+    write_column,
+)
+from scatterfit.preparation.join.integer_codes import Integers as Integers
 
-Integers = NDArray[int64]
-
-HIGH_KEY, LOW_KEY, TIME, ENTRY = range(4)
-"""The columns of decoded records."""
 MISSING_TIME = 2**63 - 1
-MAX_RECORD_SIZE = 27
-PADDING_SIZE = 8
-"""Words are read and written whole, also at the end of a buffer."""
 LOW_KEY_MASK = 0xFFFF
 
 _KEY_SIZE = 10
-_HAS_KEY = 0x80
-_IS_MILLISECONDS = 0x40
-"""The other bits of a header are two size codes, of which 7 stands for 8 bytes."""
-_INVERSE_OF_125 = pow(125, -1, 2**63)
-"""Multiplying by it divides a multiple of 125."""
-_SIZES = np.array([0, 1, 2, 3, 4, 5, 6, 8])
-_MASKS = np.array([2 ** (8 * size) - 1 for size in _SIZES.tolist()], uint64)
+_FRAME_HEADER_SIZE = 8
+"""The record count and the size of the frame, with 4 bytes each."""
+
+
+class Records(NamedTuple):
+    """The columns of some records."""
+
+    high_keys: Integers
+    low_keys: Integers
+    """An owner has only the bits of `LOW_KEY_MASK`. Both words of a missing key are 0."""
+    times: Integers
+    entries: Integers
+
+    def select_rows(self, rows: slice | Integers) -> "Records":
+        return Records(*(column[rows] for column in self))
+
+
+def allocate_records(count: int) -> Records:
+    return Records(*np.empty((len(Records._fields), count), int64))
 
 
 @inline_kernel
-def _get_size_code(value: int) -> int:
-    return int(min((71 - count_leading_zeros(uint64(value))) >> 3, 7))
+def _scale_bits(bits: uint64, owner_count: int) -> uint64:
+    return (bits >> uint64(32)) * uint64(owner_count) >> uint64(32)
 
 
 @kernel
-def encode_records(
-    keys: Integers, times: Integers, entries: Integers, previous: Integers, counts: Integers
-) -> tuple[Bytes, Integers, Integers]:
-    """Return a buffer, and the start and the end of each owner's records in it.
-
-    Updates each owner's `previous` record and its `counts`. Missing keys are spread.
-    """
+def assign_owners(records: Records, owner_count: int) -> Indices:
+    """Return the owner of each record. Those without a key are spread over all owners."""
+    high_keys, low_keys, times, entries = records
     owners = np.empty(len(times), np.uint32)
-    sizes = np.full(len(previous), PADDING_SIZE)
     for row in range(len(times)):
-        bits = uint64(keys[row, 1])
-        if not keys[row, 0] | keys[row, 1]:
-            bits = mix_bits(uint64(times[row] + entries[row]))
-        owners[row] = (bits >> uint64(32)) * uint64(len(previous)) >> uint64(32)
-        sizes[owners[row]] += MAX_RECORD_SIZE
-    counts += sizes // MAX_RECORD_SIZE
-    output = np.empty(sizes.sum(), np.uint8)
-    starts = np.cumsum(sizes) - sizes
-    base = int(int64(output.ctypes.data))
-    addresses = starts + base
+        owners[row] = _scale_bits(uint64(low_keys[row]), owner_count)
     for row in range(len(times)):
-        owner = uint64(owners[row])
-        high = keys[row, 0]
-        low = keys[row, 1] & LOW_KEY_MASK
-        has_key = ((high ^ previous[owner, HIGH_KEY]) | (low ^ previous[owner, LOW_KEY])) != 0
-        delay = times[row] - previous[owner, TIME]
-        quotient = (delay >> 3) * _INVERSE_OF_125 << 12 >> 12
-        is_milliseconds = quotient * 1000 == delay
-        delay = quotient if is_milliseconds else delay
-        delay = (delay << 1) ^ (delay >> 63)
-        distance = entries[row] - previous[owner, ENTRY]
-        time_code = _get_size_code(delay)
-        entry_code = _get_size_code(distance)
-        address = addresses[owner]
-        flags = _HAS_KEY * has_key | _IS_MILLISECONDS * is_milliseconds
-        store_byte(address, flags | time_code << 3 | entry_code)
-        store_word(address + 1, high)
-        store_word(address + 9, low)
-        address += 1 + _KEY_SIZE * has_key
-        store_word(address, delay)
-        address += _SIZES[uint64(time_code)]
-        store_word(address, distance)
-        addresses[owner] = address + _SIZES[uint64(entry_code)]
-        previous[owner, HIGH_KEY] = high
-        previous[owner, LOW_KEY] = low
-        previous[owner, TIME] = times[row]
-        previous[owner, ENTRY] = entries[row]
-    return output, starts, addresses - base
+        if not high_keys[row] | low_keys[row]:
+            bits = mix_bits(mix_bits(uint64(times[row] + entries[row])) + uint64(row))
+            owners[row] = _scale_bits(bits, owner_count)
+    return owners
 
 
 @kernel
-def decode_records(data: Bytes, offset: int, previous: Integers, records: Integers) -> int:
-    """Fill `records` from `offset` on, update `previous`, and return the next offset."""
+def encode_frames(records: Records, owners: Indices, counts: Integers) -> tuple[Bytes, Integers]:
+    """Return the frames of all owners, and their offsets. Adds to the owners' record `counts`."""
+    high_keys, low_keys, times, entries = records
+    ends = np.zeros(len(counts), int64)
+    for row in range(len(owners)):
+        ends[owners[row]] += 1
+    counts += ends
+    column = np.empty(ends.max(), int64)
+    ends = np.cumsum(ends) - ends
+    order = np.empty(len(owners), np.uint32)
+    for row in range(len(owners)):
+        order[uint64(ends[owners[row]])] = row
+        ends[owners[row]] += 1
+
+    size = (_FRAME_HEADER_SIZE + 2 * COLUMN_HEADER_SIZE) * len(counts) + PADDING_SIZE
+    output = np.empty(size + (_KEY_SIZE + 2 * MAX_VALUE_SIZE) * len(owners), np.uint8)
+    base = int(int64(output.ctypes.data))
+    offsets = np.zeros(1 + len(counts), int64)
+    for owner in range(len(counts)):
+        rows = order[ends[owner - 1] if owner else 0 : ends[owner]]
+        start = address = base + offsets[owner]
+        if len(rows):
+            address += _FRAME_HEADER_SIZE
+            for index in range(len(rows)):
+                store_word(address, high_keys[rows[index]])
+                store_word(address + 8, low_keys[rows[index]])
+                address += _KEY_SIZE
+            for values in (times, entries):
+                for index in range(len(rows)):
+                    column[index] = values[rows[index]]
+                address = write_column(column[: len(rows)], address)
+            store_word(start, len(rows) | (address - start) << 32)
+        offsets[owner + 1] = address - base
+    return output, offsets
+
+
+@kernel
+def decode_frames(
+    data: Bytes, offset: int, end: int, min_count: int, records: Records, has_values: bool
+) -> tuple[int, int]:
+    """Decode the frames from `offset` until `end`, or until `records` has `min_count` of them.
+
+    Returns the next offset and the record count. Without `has_values`, only the keys are decoded.
+    """
+    high_keys, low_keys, times, entries = records
     base = int(int64(data.ctypes.data))
-    address = base + offset
-    high, low, time, entry = previous[HIGH_KEY], previous[LOW_KEY], previous[TIME], previous[ENTRY]
-    for index in range(len(records)):
-        header = load_byte(address)
-        address += 1
-        if header & _HAS_KEY:
-            high = int64(load_word(address))
-            low = int64(load_word(address + 8)) & LOW_KEY_MASK
+    count = 0
+    while offset < end and count < min_count:
+        first = count
+        count += load_uint32(base + offset)
+        address = base + offset + _FRAME_HEADER_SIZE
+        for row in range(first, count):
+            high_keys[uint64(row)] = int64(load_word(address))
+            low_keys[uint64(row)] = load_uint32(address + 8) & LOW_KEY_MASK
             address += _KEY_SIZE
-        time_code = uint64(header >> 3 & 7)
-        entry_code = uint64(header & 7)
-        bits = load_word(address) & _MASKS[time_code]
-        delay = int64(bits >> uint64(1)) ^ -int64(bits & uint64(1))
-        time += delay * (1000 if header & _IS_MILLISECONDS else 1)
-        address += _SIZES[time_code]
-        entry += int64(load_word(address) & _MASKS[entry_code])
-        address += _SIZES[entry_code]
-        records[index, HIGH_KEY] = high
-        records[index, LOW_KEY] = low
-        records[index, TIME] = time
-        records[index, ENTRY] = entry
-    previous[HIGH_KEY], previous[LOW_KEY], previous[TIME], previous[ENTRY] = high, low, time, entry
-    return address - base
+        if has_values:
+            read_column(read_column(address, times[first:count]), entries[first:count])
+        offset += load_uint32(base + offset + 4)
+    return offset, count
 
 
 @kernel

@@ -1,62 +1,32 @@
 """The first step of the join: a source divides its rows and events among the owners."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
+from itertools import accumulate
 
 import msgspec
 import numpy as np
 
 from scatterfit.config.data import DataConfig
+from scatterfit.core.buffers import Buffer
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.arrow.row_keys import MIN_NAMED_KEY_SHARE, KeyNames
 from scatterfit.data.order.times import MAX_TIME
 from scatterfit.preparation.join.entries import FLAG_BIT_COUNT, TRAINING_FLAG, get_label_flag
+from scatterfit.preparation.join.frequent_keys import RetainedEvents, RetainedRows
 from scatterfit.preparation.join.key_classes import KeyClasses, count_key_classes
 from scatterfit.preparation.join.messages import (
-    HourCounts,
     KeyPart,
+    RetainedRecords,
     SourceSummary,
     StreamDetails,
     sum_hour_counts,
 )
-from scatterfit.preparation.join.owner_kernels import count_hours
 from scatterfit.preparation.join.reading import KeyOrigin
-from scatterfit.preparation.join.record_kernels import (
-    MISSING_TIME,
-    PADDING_SIZE,
-    Integers,
-    encode_records,
-)
+from scatterfit.preparation.join.record_kernels import MISSING_TIME, Integers, Records
+from scatterfit.preparation.join.record_writer import RecordWriter
 from scatterfit.preparation.join.spec import LabelJoin
-
-
-class RecordWriter:
-    """Encodes one stream for all owners. The bytes do not depend on the sizes of the batches."""
-
-    def __init__(self, owner_count: int) -> None:
-        self._chunks: list[list[bytes]] = [[] for _ in range(owner_count)]
-        self._previous = np.zeros((owner_count, 4), np.int64)
-        self.record_counts = np.zeros(owner_count, np.int64)
-        self.hour_counts: list[memoryview] = []
-        self.skipped_count = 0
-
-    def add_records(self, batch: RowBatch, times: Integers, entries: Integers) -> None:
-        assert batch.row_keys is not None
-        keys = batch.row_keys.view(np.int64)
-        data, starts, ends = encode_records(
-            keys, times, entries, self._previous, self.record_counts
-        )
-        view = data.data
-        for chunks, start, end in zip(self._chunks, starts.tolist(), ends.tolist(), strict=True):
-            chunks.append(bytes(view[start:end]))
-        first_hour, counts = count_hours(times)
-        hours = np.flatnonzero(counts)
-        self.hour_counts.append(HourCounts(first_hour + hours, counts[hours]).encode_counts())
-
-    def take_records(self, owner_index: int) -> memoryview:
-        """Return the padded records of an owner, which this writer then no longer holds."""
-        records = b"".join([*self._chunks[owner_index], bytes(PADDING_SIZE)])
-        self._chunks[owner_index].clear()
-        return memoryview(records)
+from scatterfit.preparation.keyed_exchange import PartBuffer, Split
 
 
 def convert_times(batch: RowBatch, file: InputFile) -> Integers:
@@ -106,49 +76,92 @@ class Source:
         self._join = join
         self._config = config
         self._train_files = {file.name: file for file in train_files}
-        self._owner_count = owner_count
-        self._writers = [RecordWriter(owner_count) for _ in join.list_inputs()]
+        self._buffers = [PartBuffer() for _ in range(owner_count)]
+        self._duplicates = RetainedRows(count_sent_flags(join), get_late_flag(join))
+        windows = (config.events[name].window_microseconds for name in join.events)
+        self._events = [RetainedEvents(upper - lower) for lower, upper in windows]
+        self._writers = [
+            RecordWriter(self._buffers, retention)
+            for retention in (self._duplicates, *self._events)
+        ]
         self._details = [StreamDetails(0, [], [0] * len(KeyClasses._fields)) for _ in self._writers]
+        self._skipped_counts = [0] * len(self._writers)
+        self._key_names: list[KeyNames] = []
+        self._record_class: tuple[int, int | None] = (0, None)
         self._end_position = 0
         self._first_training_time = MISSING_TIME
 
-    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> Iterator[bytes]:
-        """Return a `KeyPart` for each owner, given the batches of `iterate_source_keys`."""
+    def split_rows(self, source_index: int, batches: Iterable[RowBatch]) -> Split:
+        """Return the frames and a `KeyPart` for each owner, given `iterate_source_keys`."""
         for batch in batches:
             self._add_batch(batch)
         writers = self._writers
+        writers[self._record_class[0]].write_block()
         hour_counts = [sum_hour_counts(writer.hour_counts).encode_counts() for writer in writers]
-        skipped_counts = [writer.skipped_count for writer in writers]
         summary = SourceSummary(
             self._end_position,
             self._first_training_time,
             hour_counts,
-            skipped_counts,
+            self._skipped_counts,
             self._details,
+            self._duplicates.count,
+            self._name_frequent_keys(),
         )
 
-        def encode_part(index: int) -> bytes:
-            counts = [int(writer.record_counts[index]) for writer in writers]
-            records = [writer.take_records(index) for writer in writers]
-            own_summary = summary if index == source_index else None
-            return msgspec.msgpack.encode(KeyPart(counts, records, hour_counts[1:], own_summary))
+        def finish_part(index: int) -> Buffer:
+            part = KeyPart(
+                [int(writer.record_counts[index]) for writer in writers],
+                [0, *accumulate(int(writer.sizes[index]) for writer in writers)],
+                [memoryview(writer.frequent_keys[index]) for writer in writers],
+                hour_counts[1:],
+                summary if index == source_index else None,
+            )
+            return self._buffers[index].finish_part(part.encode_trailer())
 
-        return map(encode_part, range(self._owner_count))
+        retained = RetainedRecords(self._duplicates.entries, [e.blocks for e in self._events])
+        parts = list(map(finish_part, range(len(self._buffers))))
+        return Split(parts, msgspec.msgpack.encode(retained))
 
     def _add_batch(self, batch: RowBatch) -> None:
-        (origin,) = batch.observations
+        origin, *observations = batch.observations
         assert isinstance(origin, KeyOrigin)
-        writer = self._writers[origin.stream_index]
-        writer.skipped_count += batch.skipped_row_count
+        self._skipped_counts[origin.stream_index] += batch.skipped_row_count
         if self._join.events:
             _add_details(self._details[origin.stream_index], batch, origin)
+        if not origin.stream_index:
+            self._key_names += (item for item in observations if isinstance(item, KeyNames))
         if not batch.row_count:
             return
+        if (record_class := self._classify_records(origin)) != self._record_class:
+            self._writers[self._record_class[0]].write_block()
+            self._record_class = record_class
         times = convert_times(batch, origin.file)
         if origin.stream_index:
-            writer.add_records(batch, times, np.zeros(batch.row_count, np.int64))
+            entries = np.zeros(batch.row_count, np.int64)
         else:
-            writer.add_records(batch, times, self._create_entries(batch, origin, times))
+            entries = self._create_entries(batch, origin, times)
+        assert batch.row_keys is not None
+        high_keys, low_keys = batch.row_keys.view(np.int64).T
+        self._writers[origin.stream_index].add_records(Records(high_keys, low_keys, times, entries))
+
+    def _classify_records(self, origin: KeyOrigin) -> tuple[int, int | None]:
+        """A block has one stream, and files that a chain has first trained on in the same night.
+
+        Only among such records does the earliest supersede the others, as `RetainedRows` assumes.
+        """
+        if origin.stream_index or origin.file_index >= self._join.trained_file_count:
+            return origin.stream_index, None
+        return 0, self._join.arrival_times.get(origin.file_index, MISSING_TIME)
+
+    def _name_frequent_keys(self) -> list[tuple[int, int, str]]:
+        """Some batch has at least the source's share of a key, so its name was observed."""
+        writer = self._writers[0]
+        min_count = MIN_NAMED_KEY_SHARE * (int(writer.record_counts.sum()) + self._duplicates.count)
+        names = []
+        for high_key, low_key in writer.list_retained_keys(min_count):
+            texts = (observed.find_name(high_key) for observed in self._key_names)
+            names.append((high_key, low_key, next(filter(None, texts), "")))
+        return names
 
     def _create_entries(self, batch: RowBatch, origin: KeyOrigin, times: Integers) -> Integers:
         assert batch.positions is not None

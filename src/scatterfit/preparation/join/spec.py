@@ -13,7 +13,7 @@ from scatterfit.data.order.intervals import Intervals
 from scatterfit.data.order.plan import Stream
 from scatterfit.preparation.join.entries import FLAG_BIT_COUNT
 
-TYPICAL_RECORD_SIZE = 15
+TYPICAL_RECORD_SIZE = 14
 SMALL_TASK_SIZE = 64 << 20
 MAX_SMALL_TASK_COUNT = 32
 MAX_TASK_SIZE = 384 << 20
@@ -35,8 +35,6 @@ class KeyInput(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """The bytes of all its records."""
     excluded_row_count: int = 0
     """The estimated rows that a filter or a range drops. The sample may have missed kept ones."""
-    has_time_ranks: bool = False
-    """See `Columns`. The repair of an earlier release's join must round the times as that did."""
     file_scales: tuple[int, ...] = ()
     """See `Dataset.file_scales`. Without them, one source could hold most records."""
 
@@ -62,9 +60,6 @@ class LabelJoin(msgspec.Struct, frozen=True):
     trained_end_time: int = 2**62
     """A chain has trained on the records before this time in that many first files, so those
     supersede the records of later files."""
-    has_details: bool = False
-    """Whether the summaries have the counts that find lost events and changed keys. The answers of
-    an earlier release lack them, and a repair must reproduce their bytes."""
     late_times: dict[int, Intervals] = {}
     """By the index of one of the trained files, the times of its records that are not trained."""
     low_traffic_labels: tuple[str, ...] = ()

@@ -5,6 +5,11 @@ from scatterfit.worker.rounds.keyed_exchange import KeyedExchangeRound
 
 
 class JoinRound(KeyedExchangeRound):
+    def estimate_task_size(self) -> float:
+        join = self._worker.run.get_inputs(self._stage).join
+        assert join is not None
+        return join.max_exchange_size / len(self._stage.graph.shards)
+
     def create_exchange(self) -> KeyedExchange:
         from scatterfit.preparation.join.exchange import JoinExchange  # Loads Numba.
 

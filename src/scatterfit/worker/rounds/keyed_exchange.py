@@ -5,16 +5,17 @@ from abc import abstractmethod
 from collections.abc import Iterable
 from contextlib import ExitStack
 from functools import cached_property, partial
-from itertools import islice
 
-from scatterfit.core.buffers import Buffer, join_parts, split_parts
+from scatterfit.core.buffers import Buffer, encode_part_sizes, join_parts, split_parts
+from scatterfit.core.memory import trim_heap
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
-from scatterfit.preparation.keyed_exchange import KeyedExchange, check_input_size
+from scatterfit.preparation.keyed_exchange import KeyedExchange, PartBuffer, check_input_size
 from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
 from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.rounds.large_tasks import LargeTasks
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
 from scatterfit.worker.rounds.step_order import StepOrder
@@ -22,8 +23,9 @@ from scatterfit.worker.rounds.tasks import RowFunction, translate_corruption
 from scatterfit.worker.rounds.work_stealing import WorkStealer
 
 MAX_READ_GAP_SECONDS = 1.0
-LARGE_TASK_COUNT = 2
-"""Of a worker's sources, and then of its owners: one transfers keys while the other computes."""
+SCAN_MARGIN_BYTES = 32 << 20
+MAX_CACHED_SIZE = 1 << 16
+"""If a source retains no more bytes than this, its answer need not download them."""
 
 
 class KeyedExchangeRound(Round):
@@ -31,16 +33,21 @@ class KeyedExchangeRound(Round):
 
     def __init__(self, worker: WorkerContext) -> None:
         super().__init__(worker)
-        self._source_slots = asyncio.Semaphore(LARGE_TASK_COUNT)
-        self._owner_slots = asyncio.Semaphore(LARGE_TASK_COUNT)
+        memory_mb = worker.supervisor.control.fleet.memory_mb
+        self._large_tasks = LargeTasks(memory_mb, self.estimate_task_size())
         self._owner_read_lock = asyncio.Lock()
-        self._relay_lock = asyncio.Lock()
+        self._answer_lock = asyncio.Lock()
+        self._retained: dict[int, Buffer] = {}
         self._order = StepOrder()
         self._stealer = WorkStealer(worker, self.outputs, self._waiter)
         self._stolen_steps: set[Step] = set()
 
     @abstractmethod
     def create_exchange(self) -> KeyedExchange: ...
+
+    def estimate_task_size(self) -> float:
+        """Return the bytes of the records of one source or owner."""
+        return self._stage.spec.output_sizes.get(Step.KEYS, 0)
 
     @cached_property
     def _exchange(self) -> KeyedExchange:
@@ -53,7 +60,7 @@ class KeyedExchangeRound(Round):
             Step.KEYS: self._scatter_keys,
             Step.RELAYED_KEYS: self._relay_keys,
             Step.REPLIES: self._reply_to_sources,
-            Step.RELAYED_REPLIES: self._relay_parts,
+            Step.RELAYED_REPLIES: self._relay_replies,
             Step.ANSWER: self._combine_replies,
             Step.MANIFEST: self._commit_answers,
         }
@@ -80,59 +87,82 @@ class KeyedExchangeRound(Round):
             self._scope.start(self._stealer.steal_tasks(step, function))
 
     async def _scatter_keys(self, task: Task) -> None:
-        def split_rows(batches: Iterable[RowBatch]) -> list[bytes]:
-            return self._pack_parts(task, self._exchange.split_rows(task.shard_index, batches))
+        # The prefetch continues while the source is blocked.
+        reserved_size = self._worker.budget.prefetch_bytes + SCAN_MARGIN_BYTES
 
-        async def get_function() -> RowFunction[RowBatch, list[bytes]]:
+        def split_rows(batches: Iterable[RowBatch]) -> list[Buffer]:
+            batches = self._large_tasks.throttle_batches(batches, reserved_size)
+            parts, retained = self._exchange.split_rows(task.shard_index, batches)
+            return [*self._pack_parts(task, parts), retained]
+
+        async def get_function() -> RowFunction[RowBatch, list[Buffer]]:
             return split_rows
 
         async def write_keys() -> None:
-            sections: list[bytes]
+            sections: list[Buffer]
             sections, _ = await self._operations.scan_rows(task, get_function)
-            await self._operations.write_shard_output(task, sections, Statistics())
+            if len(sections[-1]) <= MAX_CACHED_SIZE:
+                self._retained[task.shard_index] = sections[-1]
+            with self._large_tasks.mark_upload():
+                await self._operations.write_shard_output(task, sections, Statistics())
 
-        async with self._source_slots:
+        async with self._large_tasks.admit_source():
             if not await self._stealer.is_stored(task):
                 await self._stealer.run_until_stored(task, write_keys())
 
     async def _relay_keys(self, task: Task) -> None:
-        async with self._relay_lock:
-            await self._relay_parts(task)
+        read_input = partial(self._read_sections, task)
+        await self._large_tasks.run_reader(task.step, read_input, partial(self._relay_parts, task))
 
-    async def _relay_parts(self, task: Task) -> None:
-        headers, sections = await self._read_sections(task)
+    async def _relay_replies(self, task: Task) -> None:
+        await self._relay_parts(task, await self._read_sections(task))
+
+    async def _relay_parts(self, task: Task, inputs: tuple[list[Header], list[Buffer]]) -> None:
+        headers, sections = inputs
         with translate_corruption():
             coverage = sum_coverage(headers)
-
-        def transpose_parts() -> Payloads:
-            columns = zip(*map(split_parts, sections), strict=True)
-            return Payloads(list(map(join_parts, columns)))
-
-        payloads = await self._operations.compute_in_thread(task, transpose_parts)
-        sections.clear()
+        payloads = await self._operations.compute_in_thread(
+            task, lambda: Payloads(_transpose_parts(sections))
+        )
         await self._operations.write_output(task, payloads, coverage, PayloadSizes())
 
     async def _reply_to_sources(self, task: Task) -> None:
-        def create_replies() -> list[bytes]:
-            return self._pack_parts(
-                task, self._exchange.reply_to_sources(task.shard_index, records)
-            )
-
-        async with self._owner_slots:
+        async def read_records() -> list[Buffer] | None:
             async with self._owner_read_lock:
                 if await self._stealer.is_stored(task):
-                    return
-                _, records = await self._read_parts(task)
-            sections = await self._operations.compute_in_thread(task, create_replies)
+                    return None
+                trim_heap()  # The scan, or a read that was cancelled, has left free pages.
+                return (await self._read_parts(task))[1]
+
+        async def compute_replies(records: list[Buffer] | None) -> list[Buffer] | None:
+            if records is None:
+                return None
+            reply_to_sources = partial(self._exchange.reply_to_sources, task.shard_index, records)
+            replies = await self._operations.compute_in_thread(task, reply_to_sources)
             records.clear()
-        await self._operations.write_shard_output(task, sections, Statistics())
+            return self._pack_parts(task, list(replies))
+
+        if sections := await self._large_tasks.run_reader(task.step, read_records, compute_replies):
+            await self._operations.write_shard_output(task, sections, Statistics())
 
     async def _combine_replies(self, task: Task) -> None:
         coverage, replies = await self._read_parts(task)
-        payloads = await self._operations.compute_in_thread(
-            task, lambda: Payloads(self._exchange.combine_replies(task.shard_index, replies))
-        )
+        async with self._answer_lock:  # With a frequent key, an answer can have most of its rows.
+            retained = await self._read_retained(task)
+            combine = partial(self._exchange.combine_replies, task.shard_index, retained, replies)
+            payloads = await self._operations.compute_in_thread(task, lambda: Payloads(combine()))
         await self._operations.write_output(task, payloads, coverage, PayloadSizes())
+
+    async def _read_retained(self, task: Task) -> Buffer:
+        """Return the last section of the source's keys, which exist once any reply does."""
+        if task.shard_index in self._retained:
+            return self._retained.pop(task.shard_index)
+        source = task._replace(step=Step.KEYS)
+        index = self._stage.graph.get_node(source).section_count - 1
+        read_section = partial(self.outputs.read_section, section_index=index)
+        with translate_corruption():
+            (section,) = await self._waiter.read_all("read retained", [source], read_section)
+        return section.payload
 
     async def _commit_answers(self, task: Task) -> None:
         operations = self._operations
@@ -167,10 +197,31 @@ class KeyedExchangeRound(Round):
         """Return what each shard has sent to the shard of `task`, each exactly once."""
         headers, sections = await self._read_sections(task)
         coverage = self._operations.sum_complete_coverage(headers)
-        return coverage, [part for section in sections for part in split_parts(section)]
+        graph = self._stage.graph
+        if graph.get_node(task).input_step in (Step.RELAYED_KEYS, Step.RELAYED_REPLIES):
+            return coverage, [part for section in sections for part in split_parts(section)]
+        return coverage, sections
 
-    def _pack_parts(self, task: Task, parts: Iterable[Buffer]) -> list[bytes]:
-        """Return the sections of a task that has one part for each shard."""
-        remaining_parts = iter(parts)
-        groups = self._stage.graph.get_grid(task.step).slice_groups
-        return [join_parts(list(islice(remaining_parts, len(group)))) for group in groups]
+    def _pack_parts(self, task: Task, parts: list[Buffer]) -> list[Buffer]:
+        """Return the sections of a task that has one part for each shard. May empty `parts`."""
+        grid = self._stage.graph.get_grid(task.step)
+        if not grid.is_two_level:
+            return parts
+        sections: list[Buffer] = []
+        for group in grid.slice_groups:
+            sections.append(join_parts(parts[: len(group)]))
+            del parts[: len(group)]
+        return sections
+
+
+def _transpose_parts(sections: list[Buffer]) -> list[Buffer]:
+    """Return a section for each index of a part. Frees each of `sections` once it is copied."""
+    rows = list(map(split_parts, sections))
+    sections.clear()
+    columns = [PartBuffer() for _ in rows[0]]
+    for index, column in enumerate(columns):
+        column.append_bytes(encode_part_sizes([row[index] for row in rows]))
+    while rows:
+        for column, part in zip(columns, rows.pop(0), strict=True):
+            column.append_bytes(part)
+    return [column.finish_part() for column in columns]

@@ -166,7 +166,7 @@ class TaskOperations:
         sizes = PayloadSizes(get_max_size(sections), response=response_size)
         is_stored = await self.write_output(task, payloads, coverage, sizes)
         if is_stored and len(self._outputs.graph.shards) == 1:
-            (view,) = payloads.views
+            view = payloads.views[0]
             identity = self._outputs.get_identity(task)
             position = (0, len(view), payloads.checksums[0], 0)
             header = Header(identity, coverage, sizes, payloads.digest, *position)

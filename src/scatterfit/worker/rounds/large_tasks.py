@@ -1,0 +1,120 @@
+"""Admits the large tasks of a keyed exchange to a worker's memory.
+
+Requests grow with the square of the shards, so a task is planned to take most of the memory. A
+worker that takes over or steals a source may already hold the records of an owner, which waits for
+that very source. The owner then discards its records, and reads them again afterwards.
+"""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import asynccontextmanager, contextmanager
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from scatterfit.core.concurrency import TaskScope
+from scatterfit.core.memory import has_free_memory
+from scatterfit.protocol.topology import Step
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+RESERVED_BYTES = 420 << 20
+"""The libraries, and the buffers of the scan."""
+TASK_MEMORY_FACTOR = 1.6
+"""A task's memory per byte of its records. That covers an owner's tables, or a source and the part
+of the next one that is read during its upload."""
+MAX_STEP_TASK_COUNT = 2
+"""One transfers records while the other computes."""
+UPLOAD_POLL_SECONDS = 0.05
+
+_STEP_INDICES = {step: index for index, step in enumerate(Step)}
+
+
+def get_max_task_size(memory_mb: int) -> float:
+    """Return the bytes of records that the tasks of a worker may hold together."""
+    return max(0, (memory_mb << 20) - RESERVED_BYTES) / TASK_MEMORY_FACTOR
+
+
+@dataclass(eq=False)
+class _Entry:
+    step: Step
+    reading: asyncio.Task[Any] | None = None
+
+    def precedes(self, other: "_Entry") -> bool:
+        return _STEP_INDICES[self.step] < _STEP_INDICES[other.step]
+
+
+class LargeTasks:
+    """Earlier steps have priority. No task waits for a later step, so that causes no deadlock."""
+
+    def __init__(self, memory_mb: int, task_size: float) -> None:
+        self._capacity = max(1, get_max_task_size(memory_mb) // max(1, task_size))
+        self._waiting: list[_Entry] = []
+        self._admitted: list[_Entry] = []
+        self._has_changed = asyncio.Event()
+        self._upload_count = 0
+
+    @asynccontextmanager
+    async def admit_source(self) -> AsyncIterator[None]:
+        async with self._admit_entry(_Entry(Step.KEYS)):
+            yield
+
+    async def run_reader(
+        self,
+        step: Step,
+        read_input: Callable[[], Coroutine[Any, Any, Item]],
+        consume_input: Callable[[Item], Awaitable[Result]],
+    ) -> Result:
+        """Return `consume_input` of the input. `read_input` may be cancelled and repeated."""
+        while True:
+            entry = _Entry(step)
+            async with self._admit_entry(entry), TaskScope() as scope:
+                entry.reading = scope.start(read_input())
+                await asyncio.wait([entry.reading])
+                if not entry.reading.cancelled():
+                    return await consume_input(entry.reading.result())
+
+    @contextmanager
+    def mark_upload(self) -> Iterator[None]:
+        self._upload_count += 1
+        try:
+            yield
+        finally:
+            self._upload_count -= 1
+
+    def throttle_batches(self, batches: Iterable[Item], reserved_size: int) -> Iterator[Item]:
+        """Block a source's thread while memory is short, until the previous one is uploaded."""
+        for batch in batches:
+            while self._upload_count and not has_free_memory(reserved_size):
+                time.sleep(UPLOAD_POLL_SECONDS)
+            yield batch
+
+    @asynccontextmanager
+    async def _admit_entry(self, entry: _Entry) -> AsyncIterator[None]:
+        self._waiting.append(entry)
+        try:
+            while not self._try_admission(entry):
+                self._has_changed.clear()
+                await self._has_changed.wait()
+            yield
+        finally:
+            (self._admitted if entry in self._admitted else self._waiting).remove(entry)
+            self._has_changed.set()
+
+    def _try_admission(self, entry: _Entry) -> bool:
+        """Admit `entry`, or else cancel the reads of later steps whose memory it needs."""
+        peer_count = sum(other.step is entry.step for other in self._admitted)
+        if peer_count >= MAX_STEP_TASK_COUNT or any(e.precedes(entry) for e in self._waiting):
+            return False
+        # `throttle_batches` bounds a second source.
+        has_only_sources = entry.step is Step.KEYS and peer_count == len(self._admitted)
+        if has_only_sources or len(self._admitted) < self._capacity:
+            self._waiting.remove(entry)
+            self._admitted.append(entry)
+            self._has_changed.set()
+            return True
+        for other in self._admitted:
+            if other.reading and entry.precedes(other):
+                other.reading.cancel()
+        return False
