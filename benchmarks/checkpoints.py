@@ -19,7 +19,7 @@ import tomli_w
 
 import scatterfit
 from benchmarks.main_job import read_round_seconds
-from benchmarks.working_sets.rows import LABEL, generate_table
+from benchmarks.working_sets.rows import LABEL, LABELS, generate_table
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.service.operations import operate_on_run
@@ -34,7 +34,7 @@ def write_logs(arguments, directory):
         pq.write_table(table, directory / f"part-{index:04}.parquet", row_group_size=50_000)
     parameter_count = arguments.shard_count * arguments.slice_parameter_count
     counts = {"shard_count": arguments.shard_count, "round_count": arguments.round_count}
-    features = table.drop_columns(LABEL).column_names
+    features = table.drop_columns(LABELS).column_names
     return {
         "data": {"train": str(directory), "label": LABEL, "categorical": features},
         "model": {"type": arguments.type, "parameter_count": parameter_count},

@@ -7,37 +7,14 @@ The logs stay in DIRECTORY for the next call. The exit status is 1 if the digest
 
 import argparse
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pyarrow.parquet as pq
-
 from benchmarks.plan_accuracy import format_comparison, format_steps, run_job
-from benchmarks.working_sets.rows import LABEL, generate_table
-from scatterfit.core.concurrency import get_core_count
-
-FILE_ROW_COUNT = 500_000
-HOLDOUT_ROW_COUNT = 200_000
-NUMERIC_NAMES = ["visit_count", "price", "rating"]
-
-
-def write_logs(directory, row_count):
-    starts = range(0, row_count, FILE_ROW_COUNT)
-    parts = [("train", start, min(FILE_ROW_COUNT, row_count - start)) for start in starts]
-    parts.append(("holdout", row_count, HOLDOUT_ROW_COUNT))
-
-    def write_file(part):
-        role, start, count = part
-        (directory / role).mkdir(parents=True, exist_ok=True)
-        path = directory / role / f"{start:012}.parquet"
-        pq.write_table(generate_table(start, count), path, row_group_size=50_000)
-
-    with ThreadPoolExecutor(get_core_count()) as executor:
-        list(executor.map(write_file, parts))
+from benchmarks.working_sets.rows import LABEL, NUMERIC_NAMES, list_categorical_names, write_logs
 
 
 def create_tables(options, update):
-    categorical_names = generate_table(0, 1).drop_columns([LABEL, *NUMERIC_NAMES]).column_names
+    categorical_names = list_categorical_names()
     return {
         "data": {"label": LABEL, "numeric": NUMERIC_NAMES, "categorical": categorical_names},
         "model": {"type": options.type, "parameter_count": options.parameter_count},

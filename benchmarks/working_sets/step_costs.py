@@ -1,40 +1,33 @@
-"""Measures the bytes and the CPU time of each task in one round of the fortnight job.
+"""Measures the bytes and the CPU time of each task in a round of the fortnight job.
 
-    python -m benchmarks.working_sets.step_costs --max-one-level-shards 64
+    python -m benchmarks.working_sets.step_costs              # 10 GB and three minutes.
+    python -m benchmarks.working_sets.step_costs --scale 50 --trained-round-count 96
 
-It needs about 12 GB and three minutes. All figures are means per task.
+The first command gives the CPU times. A response's size depends on how far its rows are trained, so
+the second one runs all rounds, with the rows, the ids and the table divided by 50. All figures are
+means per task.
 """
 
 import argparse
 import statistics
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 
-from benchmarks.working_sets.rows import FORTNIGHT_ROW_COUNT, LABEL, generate_table
+from benchmarks.working_sets.rows import FORTNIGHT_ROW_COUNT, generate_batch
 from scatterfit.config.model import ModelConfig, TrainingConfig
+from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.grid import create_grid
-from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.core.memory import retain_freed_memory
+from scatterfit.core.rows import HeadSummary, InputSummary, RowOverlap
 from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface.defaults import resolve_model
 
-
-def generate_batch(start, row_count):
-    table = generate_table(start, row_count)
-    columns = []
-    for index, column in enumerate(table.drop_columns(LABEL).columns):
-        if pa.types.is_integer(column.type):
-            values = column.to_numpy()
-        else:
-            values = pc.index_in(column, column.unique().sort()).to_numpy()
-        mixed = (values.astype(np.uint64) + np.uint64(index << 40)) * np.uint64(0x9E3779B97F4A7C15)
-        columns.append((mixed ^ mixed >> 29) * np.uint64(0xBF58476D1CE4E5B9) >> 32)
-    labels = table[LABEL].to_numpy().astype(np.float32)
-    return RowBatch(labels, np.stack(columns, axis=1).astype(np.uint32))
+REPORTED_ROUND_COUNT = 4
 
 
 class RoundMeter:
@@ -52,6 +45,12 @@ class RoundMeter:
         if isinstance(sections := getattr(result, "sections", result), list):
             self.sizes[function.__name__].append(sum(map(len, sections)))
         return result
+
+    def measure_training(self, batch):
+        """The rest of the time of `train_shard` follows its last row, and is the encoding."""
+        start_time = time.process_time()
+        yield batch
+        self.seconds["its training"].append(time.process_time() - start_time)
 
     def send_to_owners(self, outputs, combine):
         """Return the inputs of each owner, given the sections of each shard."""
@@ -94,7 +93,7 @@ class RoundMeter:
         contributions = []
         for index, responses in enumerate(self.pull_rows(batches)):
             working_set = self.measure_call(self.model.create_working_set, responses)
-            arguments = ([batches[index]], index, history)
+            arguments = (self.measure_training(batches[index]), index, history)
             contributions.append(self.measure_call(working_set.train_shard, *arguments))
         history.append(sum_statistics(part.statistics for part in contributions))
         sections = [part.sections for part in contributions]
@@ -103,36 +102,79 @@ class RoundMeter:
             self.states[index], _ = self.measure_call(self.model.merge_slice, *arguments)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--type", default="deepfm")
-    parser.add_argument("--parameter-count", type=int, default=1_000_000_000)
-    parser.add_argument("--shard-count", type=int, default=64)
-    parser.add_argument("--round-count", type=int, default=128)
-    parser.add_argument("--max-one-level-shards", type=int, default=32)
-    options = parser.parse_args()
-    row_count = FORTNIGHT_ROW_COUNT // options.shard_count // options.round_count
-    batches = [generate_batch(i * row_count, row_count) for i in range(options.shard_count)]
-    first = batches[0]
+def generate_batches(options, round_index):
+    total_count = FORTNIGHT_ROW_COUNT // options.scale
+    row_count = total_count // options.shard_count // options.round_count
+
+    def generate_shard(shard_index):
+        start = (round_index * options.shard_count + shard_index) * row_count
+        batch = generate_batch(start, row_count, options.negative_rate, total_count)
+        return batch if options.type == "deepfm" else replace(batch, label_flags=None)
+
+    with ThreadPoolExecutor(get_core_count()) as executor:
+        return list(executor.map(generate_shard, range(options.shard_count)))
+
+
+def create_meter(options, first):
+    """The model takes the sampled rows for its whole input."""
+    click_rate = float(first.labels.mean())
+    heads = ()
+    if first.label_flags is not None:
+        conversion_rate = float(first.label_flags[first.labels > 0, 1].mean())
+        heads = HeadSummary(click_rate, 1.0), HeadSummary(conversion_rate, click_rate)
     summary = InputSummary(
-        first.hashes.shape[1], 0, FORTNIGHT_ROW_COUNT, float(first.labels.mean())
+        field_count=first.hashes.shape[1],
+        numeric_count=0,
+        row_count=first.row_count * options.shard_count * options.round_count,
+        positive_rate=click_rate,
+        heads=heads,
+        conditional_label_indices=(1,) * bool(heads),
+        overlap=RowOverlap(float((first.hashes[1:] == first.hashes[:-1]).sum(axis=1).mean()), 0.0),
     )
     configs = resolve_model(
-        ModelConfig(type=options.type, parameter_count=options.parameter_count),
+        ModelConfig(type=options.type, parameter_count=options.parameter_count // options.scale),
         TrainingConfig(shard_count=options.shard_count, round_count=options.round_count),
         summary,
     )
     grid = create_grid(options.shard_count, options.max_one_level_shards)
-    meter = RoundMeter(create_model(*configs, summary, grid), grid)
-    history = [Statistics()]  # Stands for the pilot round.
-    for _ in range(2):  # The second round finds no initial row, which a response would omit.
-        meter.seconds.clear()
-        meter.sizes.clear()
-        meter.run_round(batches, history)
-    print(f"{row_count:,} rows and {len(np.unique(first.hashes)):,} distinct hashes per shard")
+    return RoundMeter(create_model(*configs, summary, grid), grid)
+
+
+def print_round(meter, round_index, batch):
+    hash_count = len(np.unique(batch.hashes))
+    print(f"round {round_index}: {batch.row_count:,} rows and {hash_count:,} hashes per shard")
     for name, seconds in meter.seconds.items():
         size = statistics.mean(meter.sizes.get(name, [0]))
-        print(f"{name:20} {statistics.mean(seconds):6.3f} s {size / 1e6:6.1f} MB")
+        print(f"  {name:20} {statistics.mean(seconds):6.3f} s {size / 1e6:7.3f} MB", flush=True)
+
+
+def create_parser():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--type", default="deepfm")
+    parser.add_argument("--parameter-count", type=int, default=1_000_000_000)
+    parser.add_argument("--shard-count", type=int, default=16)
+    parser.add_argument("--round-count", type=int, default=96)
+    parser.add_argument("--negative-rate", type=float, default=0.25)
+    parser.add_argument("--scale", type=int, default=1)
+    parser.add_argument("--trained-round-count", type=int, default=3)
+    parser.add_argument("--max-one-level-shards", type=int, default=64)
+    return parser
+
+
+def main():
+    options = create_parser().parse_args()
+    retain_freed_memory()  # As a worker does.
+    meter = create_meter(options, generate_batches(options, 0)[0])
+    history = [Statistics()]  # Stands for the pilot round.
+    last_index = min(options.trained_round_count, options.round_count)
+    interval = max(options.round_count // REPORTED_ROUND_COUNT, 1)
+    for round_index in range(2, last_index + 1):
+        meter.seconds.clear()
+        meter.sizes.clear()
+        batches = generate_batches(options, round_index - 1)
+        meter.run_round(batches, history)
+        if round_index == last_index or round_index % interval == 0:
+            print_round(meter, round_index, batches[0])
 
 
 if __name__ == "__main__":

@@ -144,15 +144,6 @@ def test_a_replica_reads_ahead_in_its_base_by_bytes(slice_size, max_held_count, 
     assert loaded_indices == list(range(20))
 
 
-@pytest.mark.parametrize("model_type", ["fm", "linear", "deepfm"])
-def test_the_planner_knows_whether_a_merge_joins_its_slice_in_a_new_buffer(model_type):
-    job = create_job(model_type, 1)
-    family = load_family(job.tables[0])
-    expected = len(job.model.exchanges) > 1
-    assert family.estimate_sizes(*job.tables).has_dense_parameters == expected
-    assert family.profile_model(*job.tables, SUMMARY).has_dense_parameters == expected
-
-
 @pytest.mark.parametrize("model_type", ["fm", "linear", "deepfm", "dcn"])
 @pytest.mark.parametrize("shard_count", [1, 3])
 @pytest.mark.parametrize("encoding", ["quantized", "float32"])

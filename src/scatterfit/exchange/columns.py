@@ -7,6 +7,8 @@ from typing import Literal, NamedTuple
 NARROW_ROW_SIZE = 10
 NARROW_VALUE_COUNT = 10
 """The bytes and the values of a row of `exchange/narrow_rows.py`."""
+MAX_PACKED_FRACTION = 0.5
+"""A checkpoint is packed only below this part of its slice, for which a worker has memory."""
 
 
 class Kind(IntEnum):

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.model import SliceState
-from scatterfit.exchange.columns import NARROW_ROW_SIZE
+from scatterfit.exchange.columns import MAX_PACKED_FRACTION, NARROW_ROW_SIZE
 from scatterfit.exchange.narrow_rows import NarrowRows, encode_narrow_rows
 from scatterfit.exchange.partition import split_into_blocks
 from scatterfit.exchange.sparse_rows import PayloadReader
@@ -24,8 +24,6 @@ from scatterfit.kernels.pages import map_pages
 BLOCK_VALUE_COUNT = 2**17
 SEED_SIZE = 8
 ALL_ROWS = slice(None)
-MAX_PACKED_FRACTION = 0.5
-"""A worker has memory for a copy of this part of its slice."""
 
 SentRows = StoredMatrix | NarrowRows
 Initializer = Callable[[Floats, Indices | range, int], None]

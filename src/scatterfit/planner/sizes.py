@@ -8,6 +8,7 @@ from scatterfit.core.grid import Grid
 from scatterfit.data.order.plan import WINDOW_SIZE
 from scatterfit.data.reader import CURSOR_CACHE_SIZE
 from scatterfit.data.sources.content import READ_SIZE
+from scatterfit.exchange.columns import MAX_PACKED_FRACTION
 from scatterfit.models.interface.sizes import KEY_INDEX_SIZE, KEY_SIZE, ModelProfile
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
@@ -161,12 +162,12 @@ def _estimate_cursor_bytes(train: DatasetProfile, shard_count: int) -> float:
 def estimate_slice_bytes(
     model: ModelProfile, payloads: Payloads, fleet: FleetModel, budget: MemoryBudget
 ) -> float:
-    """A merge overwrites its slice, or copies one with dense parameters. A checkpoint packs it."""
+    """A merge overwrites its slice, unless it copies it. A checkpoint packs it."""
     count = fleet.worker_shard_count
     concurrent_count = min(count, budget.merge_count)
-    copied_fraction = float(model.has_dense_parameters)
+    copied_fraction = float(model.has_copying_merge)
     if payloads.has_working_sets:  # The last checkpoint has at most twice the mean size.
-        copied_fraction = 1.0 if model.dense_bytes else min(1.0, 2 * payloads.trained_fraction)
+        copied_fraction = min(MAX_PACKED_FRACTION, 2 * payloads.trained_fraction)
     slice_count = min(count, budget.cached_count + concurrent_count)
     return (
         payloads.state_bytes

@@ -28,7 +28,8 @@ MODEL_BYTES_PER_MEMORY_MB = 310_000
 """For the replica and the slices together."""
 QUANTIZED_MERGE_FACTOR = 0.5
 FLOAT32_MERGE_FACTOR = 2.0
-"""What a merge holds besides its slice, relative to that: mainly its sections and its delta."""
+"""What a merge holds besides its slice, relative to that: its sections and its delta, or the
+packed copy of a checkpoint."""
 
 
 class MemoryBudget(NamedTuple):
@@ -96,6 +97,6 @@ def estimate_model_sizes(job: ResolvedJob) -> tuple[int, int, int]:
     sizes = load_family(job.model).estimate_sizes(job.model, job.training)
     slice_bytes = sizes.hash_bucket_count * sizes.version_size // job.training.shard_count
     factor = QUANTIZED_MERGE_FACTOR if sizes.is_quantized else FLOAT32_MERGE_FACTOR
-    factor += sizes.has_dense_parameters
+    factor += sizes.has_copying_merge
     replica_bytes = sizes.hash_bucket_count * sizes.resident_size
     return replica_bytes, max(1, slice_bytes), max(1, int(factor * slice_bytes))

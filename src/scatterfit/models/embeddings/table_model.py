@@ -23,6 +23,7 @@ from scatterfit.models.interface.composite import (
     apply_intercept,
     join_payloads,
     join_split_payloads,
+    join_table_payloads,
     split_payloads,
 )
 
@@ -166,4 +167,4 @@ class TableModel(CompositeModel):
         old, new = (np.frombuffer(data, np.uint8) for data in (previous, table))
         if (old.ctypes.data, len(old)) == (new.ctypes.data, len(new)):
             return joined
-        return join_payloads([table, *dense])
+        return join_table_payloads([table, *dense])

@@ -19,7 +19,9 @@ from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.model import Contribution, Replica, SliceState, WorkingSet
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
+from scatterfit.exchange.table import TableExchange
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
+from scatterfit.kernels.pages import move_bytes
 
 
 class Exchange(Protocol):
@@ -151,11 +153,12 @@ class CompositeModel:
             results.append((state.parameters, state.optimizer_state, delta))
         parameters, optimizer_states, deltas = zip(*results, strict=True)
         del results, state
-        joined_parameters = _replace_payloads(parent.parameters if parent else None, parameters)
-        del parameters  # Only one of the two buffers exists twice at a time.
-        joined_state = _replace_payloads(
-            parent.optimizer_state if parent else None, optimizer_states
+        join = (
+            join_table_payloads if isinstance(self.exchanges[0], TableExchange) else join_payloads
         )
+        joined_parameters = _replace_payloads(parent and parent.parameters, parameters, join)
+        del parameters  # At most one of the two buffers exists twice at a time.
+        joined_state = _replace_payloads(parent and parent.optimizer_state, optimizer_states, join)
         return SliceState(joined_parameters, joined_state), join_payloads(deltas)
 
     def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
@@ -195,13 +198,29 @@ def join_split_payloads(payloads: Sequence[Sequence[Buffer]]) -> Buffer:
     return np.concatenate([sizes.view(np.uint8), *arrays]).data  # NumPy asks for huge pages.
 
 
-def _replace_payloads(joined: Buffer | None, payloads: Sequence[Buffer]) -> Buffer:
-    """Like `join_payloads`, but reuse `joined` if it is writable and has the same sizes."""
-    if joined is None or memoryview(joined).readonly:
+def join_table_payloads(payloads: Sequence[Buffer]) -> Buffer:
+    """Like `join_payloads`, but consume the first payload, so that a slice never exists twice."""
+    table = memoryview(payloads[0])
+    if len(payloads) == 1 or table.readonly:
         return join_payloads(payloads)
+    sizes = np.array(list(map(len, payloads[:-1])), np.uint64).tobytes()
+    rest = b"".join(payloads[1:])
+    joined = np.empty(len(sizes) + len(table) + len(rest), np.uint8).data
+    joined[: len(sizes)] = sizes
+    joined[len(sizes) + len(table) :] = rest
+    move_bytes(table, joined[len(sizes) :])
+    return joined
+
+
+def _replace_payloads(
+    joined: Buffer | None, payloads: Sequence[Buffer], join: Callable[[Sequence[Buffer]], Buffer]
+) -> Buffer:
+    """Return `join(payloads)`, but reuse `joined` if it is writable and has the same sizes."""
+    if joined is None or memoryview(joined).readonly:
+        return join(payloads)
     targets = [np.frombuffer(part, np.uint8) for part in split_payloads(joined, len(payloads))]
     if list(map(len, targets)) != list(map(len, payloads)):
-        return join_payloads(payloads)
+        return join(payloads)
     for target, payload in zip(targets, payloads, strict=True):
         if not np.may_share_memory(target, source := np.frombuffer(payload, np.uint8)):
             target[:] = source

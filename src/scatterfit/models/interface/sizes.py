@@ -27,8 +27,8 @@ class ModelSizes:
     is_quantized: bool = False
     is_bfloat16: bool = False
     """Whether a version stores its values as bfloat16."""
-    has_dense_parameters: bool = False
-    """If so, a merge copies its slice instead of overwriting it."""
+    has_copying_merge: bool = False
+    """Whether a merge copies its slice instead of overwriting it."""
     has_working_sets: bool = False
     """Whether the model is a `WorkingSetModel`."""
     has_sparse_merge: bool = False

@@ -55,7 +55,7 @@ class DeepFmFamily(ModelFamily):
 
     def estimate_sizes(self, model: ModelConfig, training: ResolvedTraining) -> ModelSizes:
         sizes = FM_FAMILY.estimate_sizes(model, training)
-        return dataclasses.replace(sizes, has_dense_parameters=True, has_sparse_merge=True)
+        return dataclasses.replace(sizes, has_sparse_merge=True)
 
     def profile_model(
         self,
@@ -71,7 +71,6 @@ class DeepFmFamily(ModelFamily):
         pass_count = sum(head.row_fraction or 1 for head in summary.heads) or 1
         return dataclasses.replace(
             table,
-            has_dense_parameters=True,
             has_sparse_merge=True,
             # An update also has the convergence fraction of each parameter group.
             update_count=table.update_count + FM_SHAPE.group_count,

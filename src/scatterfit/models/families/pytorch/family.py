@@ -93,7 +93,7 @@ class NetworkFamily(ModelFamily):
             state_count=width,
             resident_size=4 * (3 * width + 3),
             is_quantized=training.is_quantized,
-            has_dense_parameters=True,
+            has_copying_merge=True,
         )
 
     def profile_model(
