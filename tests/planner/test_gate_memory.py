@@ -3,7 +3,8 @@ import re
 import pytest
 
 from scatterfit.config.job import assign_workers, load_job
-from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, get_gate_memory_mb, predict_gate_seconds
+from scatterfit.config.platform import DEFAULT_LIFETIME_SECONDS
+from scatterfit.planner.gate import get_gate_memory_mb, predict_gate_seconds
 from scatterfit.service.submission.defaults import resolve_computation
 from tests.planner.datasets import describe_logs, plan_logs
 
@@ -17,7 +18,7 @@ def test_gate_of_four_billion_parameters_fits_the_default_function(model_type):
     }
     job = assign_workers(resolve_computation(load_job(tables), describe_logs(10**8)), 32, 3008)
     assert get_gate_memory_mb(job) == 3008
-    assert predict_gate_seconds(job, bucket_count=8) < MAX_LIFETIME_SECONDS
+    assert predict_gate_seconds(job, bucket_count=8) < DEFAULT_LIFETIME_SECONDS
 
 
 def test_gate_that_outlasts_a_function_is_refused_with_a_size_that_fits():

@@ -32,7 +32,12 @@ from scatterfit.config.nightly import (
     split_date,
 )
 from scatterfit.config.overrides import Overrides, apply_overrides
-from scatterfit.config.platform import FunctionConfig, StoreConfig
+from scatterfit.config.platform import (
+    DEFAULT_LIFETIME_SECONDS,
+    MAX_LIFETIME_SECONDS,
+    FunctionConfig,
+    StoreConfig,
+)
 from scatterfit.config.section import ConfigSection, PositiveFloat, extend_section
 from scatterfit.config.sql.program import check_new_job, list_steps
 from scatterfit.config.templates import INSTANT_KEYS, expand_dates, expand_value_dates, uses_date
@@ -56,7 +61,9 @@ class WorkersConfig(ConfigSection, frozen=True, kw_only=True):
     """The number of concurrent invocations. More than `shard_count` are never started."""
     memory_mb: Annotated[int, msgspec.Meta(ge=128, le=10240)] | None = None
     """The memory of an invocation. 1,769 MB come with one vCPU."""
-    lifetime_seconds: Annotated[int, msgspec.Meta(ge=1, le=900)] = 900
+    lifetime_seconds: Annotated[int, msgspec.Meta(ge=1, le=MAX_LIFETIME_SECONDS)] = (
+        DEFAULT_LIFETIME_SECONDS
+    )
     """The time after which the platform kills an invocation."""
     update: Literal["broadcast", "working-sets"] | None = None
     """Whether a worker holds the whole table, or only the rows that its next round touches."""

@@ -11,6 +11,9 @@ from scatterfit.errors import InvalidJobError
 
 WORKER_BYTES_PER_SECOND = 78e6
 """The bandwidth of a function to the store, in each direction."""
+MAX_LIFETIME_SECONDS = 1800
+"""The longest timeout of a Lambda function."""
+DEFAULT_LIFETIME_SECONDS = 900
 UNFINISHED_RUNS_RESPONSE = "the watchdog checked all schedules and runs, and a run is unfinished"
 """After this response of the function, the emulator of a detached run keeps running."""
 

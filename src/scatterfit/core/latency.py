@@ -12,6 +12,11 @@ WRITE_QUANTILES_MS = {
     "standard": (18.6, 24.0, 28.3, 41.4, 57.1, 77.3, 91.8, 125, 210, 401, 1288, 5213),
     "express": (6.1, 6.7, 7.0, 7.3, 7.6, 7.9, 8.1, 8.8, 49, 81, 131, 6606),
 }
+NEW_CONNECTION_SECONDS = 0.02
+"""The TCP and TLS handshakes, which the quantiles are taken to exclude. This figure is assumed."""
+MAX_CONNECTION_REQUEST_COUNT = 100
+CONNECTION_IDLE_SECONDS = 5.0
+"""Users report that S3 closes a connection after 100 requests, or after 5 to 20 idle seconds."""
 _TAIL_EXPONENTS = [-math.log1p(-probability) for probability in PROBABILITIES]
 
 
@@ -22,3 +27,23 @@ def interpolate_quantile(quantiles: tuple[float, ...], probability: float) -> fl
     low, high = _TAIL_EXPONENTS[index - 1 : index + 1]
     fraction = (exponent - low) / (high - low)
     return quantiles[index - 1] + fraction * (quantiles[index] - quantiles[index - 1])
+
+
+class ConnectionState:
+    """Tells which requests of one connection would need a new connection to S3."""
+
+    def __init__(self) -> None:
+        self._request_count = 0
+        self._idle_since = -math.inf
+
+    def start_request(self, now: float) -> bool:
+        """Return whether a request at the time `now` must wait for the handshakes."""
+        is_new = (
+            self._request_count == MAX_CONNECTION_REQUEST_COUNT
+            or now - self._idle_since > CONNECTION_IDLE_SECONDS
+        )
+        self._request_count = 1 if is_new else self._request_count + 1
+        return is_new
+
+    def finish_request(self, now: float) -> None:
+        self._idle_since = now

@@ -10,7 +10,6 @@ from scatterfit.models.interface.sizes import KEY_INDEX_SIZE, MB
 from scatterfit.protocol.model_copies import MAX_LOCALLY_CHECKED_BYTES, MAX_TRANSFERRED_BYTES
 from scatterfit.protocol.versions import SLICE_BYTES_PER_PARAMETER_BYTE
 
-MAX_LIFETIME_SECONDS = 900
 MIN_MEMORY_MB = 3008
 MAX_MEMORY_MB = 10_240
 WORKING_MEMORY_MB = 1800

@@ -8,12 +8,13 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import MAX_SHARD_COUNT, ModelConfig
+from scatterfit.config.platform import DEFAULT_LIFETIME_SECONDS, MAX_LIFETIME_SECONDS
 from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.checkpoints import estimate_checkpoint_bytes
 from scatterfit.planner.choice import SHARD_COUNTS, predict_memory_sizes
 from scatterfit.planner.environment import Environment
-from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
+from scatterfit.planner.gate import predict_gate_seconds
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
 
@@ -22,7 +23,7 @@ CERTAINTY_FACTOR = 0.8
 MAX_MACHINE_MEMORY_FRACTION = 0.9
 """Here a doubt counts against the job, because the kernel would kill other programs too."""
 TIME_MARGIN = 1.5
-MAX_GATE_SECONDS = 0.9 * MAX_LIFETIME_SECONDS
+MAX_GATE_SECONDS = 0.9 * DEFAULT_LIFETIME_SECONDS
 PARAMETER_COUNT_STEP = 100_000_000
 MIN_ADVISED_PARAMETER_COUNT = 1000
 

@@ -12,6 +12,7 @@ import msgspec
 
 from scatterfit.config.nightly import format_date, join_date, split_date
 from scatterfit.config.platform import (
+    DEFAULT_LIFETIME_SECONDS,
     UNFINISHED_RUNS_RESPONSE,
     FunctionConfig,
     PlatformConfig,
@@ -28,7 +29,7 @@ from scatterfit.nightly.schedule_mirror import (
 )
 from scatterfit.nightly.schedules import SubmissionError, SubmissionKeys, read_schedule
 from scatterfit.nightly.verdicts import read_promotion
-from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, predict_gate_seconds
+from scatterfit.planner.gate import predict_gate_seconds
 from scatterfit.protocol.control import find_last_control_record
 from scatterfit.protocol.outcome import has_succeeded, read_success
 from scatterfit.protocol.records import encode_record
@@ -222,4 +223,4 @@ async def invoke_action(connection: Connection, action: Promote | Submit, memory
 
 
 def _get_lifetime_seconds(function: FunctionConfig) -> int:
-    return max(function.lifetimes_seconds, default=MAX_LIFETIME_SECONDS)
+    return max(function.lifetimes_seconds, default=DEFAULT_LIFETIME_SECONDS)

@@ -10,7 +10,7 @@ from scatterfit.emulator.functions.host import draw_cold_start_seconds
 from scatterfit.emulator.functions.limits import CPU_PERIOD_SECONDS, CpuQuota, parse_function_name
 
 
-@given(st.integers(128, 10_240), st.integers(1, 900))
+@given(st.integers(128, 10_240), st.integers(1, 1800))
 def test_function_name_round_trips(memory_mb, lifetime_seconds):
     name = get_function_name(FunctionConfig(), memory_mb, lifetime_seconds)
     function = parse_function_name(name)
@@ -19,7 +19,11 @@ def test_function_name_round_trips(memory_mb, lifetime_seconds):
 
 @pytest.mark.parametrize(
     ("name", "cause"),
-    [("worker", "form"), ("w-127mb-9s", "memory_mb=127"), ("w-128mb-901s", "lifetime_seconds=901")],
+    [
+        ("worker", "form"),
+        ("w-127mb-9s", "memory_mb=127"),
+        ("w-128mb-1801s", "lifetime_seconds=1801"),
+    ],
 )
 def test_invalid_function_name_is_rejected(name, cause):
     with pytest.raises(ValueError, match=cause):

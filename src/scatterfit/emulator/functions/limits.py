@@ -3,10 +3,11 @@
 import re
 from dataclasses import dataclass
 
+from scatterfit.config.platform import MAX_LIFETIME_SECONDS
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 
 MEMORY_MB_RANGE = range(128, 10_240 + 1)
-LIFETIME_SECONDS_RANGE = range(1, 900 + 1)
+LIFETIME_SECONDS_RANGE = range(1, MAX_LIFETIME_SECONDS + 1)
 MAX_EVENT_PAYLOAD_BYTES = 2**20
 MAX_SYNCHRONOUS_PAYLOAD_BYTES = 6 * 2**20
 CPU_PERIOD_SECONDS = 0.1

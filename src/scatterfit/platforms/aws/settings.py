@@ -5,13 +5,19 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from scatterfit.config.platform import FunctionConfig, PlatformConfig, StoreConfig
+from scatterfit.config.platform import (
+    DEFAULT_LIFETIME_SECONDS,
+    MAX_LIFETIME_SECONDS,
+    FunctionConfig,
+    PlatformConfig,
+    StoreConfig,
+)
 from scatterfit.config.section import ConfigSection
 
 DEFAULT_NAME = "scatterfit"
 DEFAULT_BUCKET_COUNT = 8
 DEFAULT_MEMORY_SIZES_MB = (768, 1024, 1769, 3008)
-DEFAULT_LIFETIMES_SECONDS = (900,)
+DEFAULT_LIFETIMES_SECONDS = (DEFAULT_LIFETIME_SECONDS,)
 MAX_FUNCTION_COUNT = 12
 """The template must fit CloudFormation's 51,200 bytes, and the role's policy IAM's 10,240."""
 
@@ -54,7 +60,7 @@ class Deployment(ConfigSection, frozen=True, kw_only=True):
         DEFAULT_MEMORY_SIZES_MB
     )
     """The values of `workers.memory_mb` that jobs can use."""
-    lifetimes_seconds: tuple[Annotated[int, msgspec.Meta(ge=1, le=900)], ...] = (
+    lifetimes_seconds: tuple[Annotated[int, msgspec.Meta(ge=1, le=MAX_LIFETIME_SECONDS)], ...] = (
         DEFAULT_LIFETIMES_SECONDS
     )
     """There is one function for each pair of a memory size and a lifetime."""

@@ -10,11 +10,11 @@ from contextlib import suppress
 
 import msgspec
 
-from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
+from scatterfit.config.platform import DEFAULT_LIFETIME_SECONDS, WORKER_BYTES_PER_SECOND
 from scatterfit.core.concurrency import get_monotonic_time, map_concurrently
 from scatterfit.core.grid import split_evenly
 from scatterfit.errors import CorruptObjectError, FunctionError
-from scatterfit.planner.gate import MAX_LIFETIME_SECONDS, count_slice_checks
+from scatterfit.planner.gate import count_slice_checks
 from scatterfit.platforms.interface import Platform
 from scatterfit.protocol.model_copies import check_slices, copy_slices
 from scatterfit.protocol.run import Run
@@ -67,7 +67,7 @@ async def delegate_slice_checks(platform: Platform, run: Run, must_copy: bool) -
         for indices in split_evenly(run.spec.shard_count, count)
     ]
     memory_mb = run.spec.job.workers.memory_mb  # It has held a slice.
-    lifetime_seconds = max(platform.function.lifetimes_seconds, default=MAX_LIFETIME_SECONDS)
+    lifetime_seconds = max(platform.function.lifetimes_seconds, default=DEFAULT_LIFETIME_SECONDS)
     transfer_seconds = TRANSFER_TIMEOUT_FACTOR * size / count / WORKER_BYTES_PER_SECOND
 
     async def invoke_action(action: CheckSlices) -> None:
