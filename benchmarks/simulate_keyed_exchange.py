@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from scatterfit.core.billing import compute_cost
 from scatterfit.planner.join import SLOT_MARGIN
-from scatterfit.preparation.keyed_exchange import Answer
+from scatterfit.preparation.keyed_exchange import Answer, Split
 from scatterfit.protocol.topology import Step
 from simulation.scenario import Scenario, Workload
 from simulation.spec import create_spec
@@ -38,13 +38,13 @@ class SizedExchange:
         self._row_count = task_row_count
 
     def split_rows(self, source_index, batches):
-        return self._create_parts(RECORD_SIZE)
+        return Split(self._create_parts(RECORD_SIZE), b"")
 
     def reply_to_sources(self, owner_index, records):
         self._runtime.charge_cpu(OWNER_SECONDS_PER_ROW * self._row_count)
         return self._create_parts(REPLY_BYTES_PER_ROW)
 
-    def combine_replies(self, source_index, replies):
+    def combine_replies(self, source_index, retained, replies):
         return Answer(b"", b"".join(replies))
 
     def revise_input(self, summaries):

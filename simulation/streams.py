@@ -25,6 +25,8 @@ class StreamSettings:
     seed: int
     row_count: int
     key_kind: str = "integer"
+    frequent_id_count: int = 0
+    """The ids that each have up to a tenth of the rows, and so of the events."""
 
 
 def generate_streams(settings: StreamSettings) -> dict[str, pa.Table]:
@@ -39,12 +41,19 @@ def generate_streams(settings: StreamSettings) -> dict[str, pa.Table]:
     copies, originals = random.integers(count, size=(2, count // 10))
     ids[copies] = ids[originals]
     times[copies] = times[originals] + random.choice([-unit, 0, 0, unit, 10**11], len(copies))
+    # Placeholders, whose records have the times of other rows or a few equal times.
+    generator = np.random.default_rng([settings.seed, 1])
+    for row in generator.integers(count, size=settings.frequent_id_count):
+        rows = generator.integers(count, size=count // 10)
+        ids[rows] = ids[row]
+        if generator.random() < 0.5:
+            times[rows] = times[row] + unit * generator.integers(-2, 3, len(rows))
 
     def add_nulls(values: np.ndarray) -> pa.Array:
         return pa.array(values, mask=random.random(len(values)) < 0.01)
 
-    rows = {"id": add_nulls(ids), "time": add_nulls(times), "serial": np.arange(count)}
-    tables = {"rows": pa.table(rows | {"site": ids % 7, "viewed": rows["serial"] % 3 == 0})}
+    columns = {"id": add_nulls(ids), "time": add_nulls(times), "serial": np.arange(count)}
+    tables = {"rows": pa.table(columns | {"site": ids % 7, "viewed": columns["serial"] % 3 == 0})}
     for name, (lower, upper) in WINDOW_SECONDS.items():
         lower, upper = lower * 10**6, upper * 10**6
         indices = random.integers(count, size=count // 2)

@@ -15,7 +15,7 @@ def test_any_fleet_gives_the_reference_digest_and_the_counts_of_duckdb(
     monkeypatch.setattr("scatterfit.preparation.join.spec.SMALL_TASK_SIZE", 150_000)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
-    settings = StreamSettings(worker_count, 20_000, "uuid")
+    settings = StreamSettings(worker_count, 20_000, "uuid", frequent_id_count=2)
     write_streams(settings)
     data = create_data_table("", LABEL_NAMES) | {"conditional_labels": {"converted": "clicked"}}
     job = {

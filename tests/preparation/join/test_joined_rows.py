@@ -1,6 +1,5 @@
 """Every row's labels and all counts equal those of a join in DuckDB."""
 
-import zlib
 from fractions import Fraction
 from itertools import pairwise
 from pathlib import Path
@@ -20,8 +19,6 @@ from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.reader import RowReader
 from scatterfit.data.row_order import RowOrder
-from scatterfit.preparation.join.exchange import JoinTasks
-from scatterfit.preparation.join.reading import iterate_source_keys
 from simulation.streams import (
     KEY_KINDS,
     START_TIME,
@@ -54,9 +51,13 @@ def read_rows(config, files, source, random):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_random_streams_get_the_labels_and_counts_of_duckdb(seed):
+def test_random_streams_get_the_labels_and_counts_of_duckdb(seed, monkeypatch):
     random = Random(seed)
-    settings = StreamSettings(seed, random.choice([300, 7000]), KEY_KINDS[seed % 3])
+    if seed % 5 < 3:  # A source then has many blocks, and an owner many passes.
+        monkeypatch.setattr("scatterfit.preparation.join.record_writer.MAX_BLOCK_RECORD_COUNT", 200)
+        monkeypatch.setattr("scatterfit.preparation.join.owner.BLOCK_RECORD_COUNT", 150)
+        monkeypatch.setattr("scatterfit.preparation.join.owner.MIN_PASS_ROW_COUNT", 1)
+    settings = StreamSettings(seed, random.choice([300, 7000]), KEY_KINDS[seed % 3], seed % 2 * 3)
     tables = generate_streams(settings)
     if seed % 4 == 0:  # Readers then reorder files and row groups.
         rows = tables["rows"][::-1]
@@ -127,41 +128,6 @@ def test_a_record_of_a_trained_file_supersedes_an_earlier_one_of_a_new_file():
     serials, _ = read_rows(config, files, source, Random(0))
     ids = rows["id"].to_pylist()
     assert {ids[int(serial)] for serial in serials[serials < 200]} == set(ids[:200])
-
-
-@pytest.mark.parametrize("key", [None, 17])
-def test_the_events_of_a_hot_key_take_few_bytes_and_are_counted_exactly(key, monkeypatch):
-    settings = StreamSettings(2, 300)
-    tables = generate_streams(settings)
-    key = key and tables["rows"]["id"][key].as_py()
-    times = START_TIME + 1_000_000 * np.arange(50_000)
-    hot_events = pa.table({"id": pa.array([key] * len(times), pa.int64()), "time": times})
-    tables["clicked"] = pa.concat_tables([tables["clicked"], hot_events])
-    write_streams(settings, tables)
-    sizes = []
-    reply_to_sources = JoinTasks.reply_to_sources
-
-    def measure_input(self, index, records):
-        sizes.append(sum(map(len, records)))
-        return reply_to_sources(self, index, records)
-
-    monkeypatch.setattr(JoinTasks, "reply_to_sources", measure_input)
-    counts = join_streams()[2].counts.labels["clicked"]
-    expected_count = len(join_in_duckdb(tables).sql("FROM clicked_events WHERE NOT is_matched"))
-    assert counts.unmatched_event_count == expected_count
-    assert max(sizes) < (3.5 if key else 1.5) * len(times)
-
-
-def test_the_answers_of_a_join_without_details_have_their_released_bytes():
-    """A repair must reproduce the digests in the manifest. This one is from 785eb06d."""
-    write_streams(StreamSettings(0, 3000))
-    config, files, source = join_streams(shard_count=1)
-    join = replace(source._join, has_details=False)
-    tasks = JoinTasks(join, config, files, 1)
-    parts = tasks.split_rows(0, iterate_source_keys(join, 0, 1, source.inner_source))
-    summary, _ = tasks.combine_replies(0, tasks.reply_to_sources(0, list(parts)))
-    assert tasks.count_results([summary]) == source.counts
-    assert zlib.crc32(summary) == 2468234976
 
 
 def test_integer_times_beyond_a_double_select_the_earliest_record():

@@ -79,7 +79,7 @@ def join_streams(streams, shard_count=1, row_ids=None, **join_fields):
     config = replace(config, label_cutoff=str(cutoff), filter="is_selected")
     file = InputFile("file", 1, time_kind="instant")
     stream = KeyInput(files=(file,), config=config, requires_times=True)
-    join = replace(LabelJoin(stream, {"y": stream}, has_details=True), **join_fields)
+    join = replace(LabelJoin(stream, {"y": stream}), **join_fields)
     trained_intervals = ((-(2**62), join.trained_end_time),) * join.trained_file_count
     train_file = replace(file, excluded_intervals=trained_intervals)
     tasks = JoinTasks(join, config, [train_file], shard_count)
@@ -102,9 +102,10 @@ def join_streams(streams, shard_count=1, row_ids=None, **join_fields):
         create_batch(1, streams.event_ids, streams.event_times),
     ]
     shards = range(shard_count)
-    parts = zip(*(tasks.split_rows(i, batches * (i == 0)) for i in shards), strict=True)
-    replies = zip(*map(tasks.reply_to_sources, shards, parts), strict=True)
-    return tasks.count_results([a.summary for a in map(tasks.combine_replies, shards, replies)])
+    parts, retained = zip(*(tasks.split_rows(i, batches * (i == 0)) for i in shards), strict=True)
+    replies = zip(*map(tasks.reply_to_sources, shards, zip(*parts, strict=True)), strict=True)
+    answers = map(tasks.combine_replies, shards, retained, replies)
+    return tasks.count_results([answer.summary for answer in answers])
 
 
 def lose_events(streams, start, end, kind):
@@ -200,13 +201,6 @@ def test_late_events_do_not_hide_a_gap_under_a_filter():
     is_kept = (streams.event_times // 3600 != 30) | (streams.event_ids % 21 == 0)
     with pytest.raises(InvalidInputError, match="from 2026-03-02T06:"):
         join_streams(select_events(streams, is_kept))
-
-
-def test_a_join_of_an_earlier_release_is_refused_for_lost_hours():
-    streams = generate_steady_streams()
-    join_streams(streams, has_details=False)
-    with pytest.raises(InvalidInputError, match="is missing the hour from 2026-03-02T06:00"):
-        join_streams(lose_events(streams, 30 * 3600, 42 * 3600, "removed"), has_details=False)
 
 
 @pytest.mark.parametrize("step", [2, 5, 20])

@@ -85,9 +85,9 @@ def mark_later_rows(records: Records, groups: Integers, group_count: int, late_f
             if earliest_rows[index] < 0 or times[row] < times[earliest_rows[index]]:
                 earliest_rows[index] = row
     is_later = groups >= 0
-    for row in earliest_rows:
-        if row >= 0:
-            is_later[row] = False
+    for index in range(len(earliest_rows)):
+        if earliest_rows[index] >= 0:
+            is_later[earliest_rows[index]] = False
     return is_later
 
 

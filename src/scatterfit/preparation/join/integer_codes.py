@@ -134,8 +134,8 @@ def write_column(values: Integers, address: int) -> int:
 @inline_kernel_without_refcounts
 def read_column(address: int, values: Integers) -> int:
     """Fill `values` from the result of `write_column` at `address`, and return its end."""
-    value = int64(load_word(address))
-    fields = int64(load_word(address + 8))
+    value = int(int64(load_word(address)))
+    fields = int(int64(load_word(address + 8)))
     start = address + COLUMN_HEADER_SIZE
     if not fields:
         for index in range(len(values)):
@@ -162,7 +162,7 @@ def read_column(address: int, values: Integers) -> int:
             bits |= high_bits << _ONE << uint64(63 - (binary_offset & 7))
         binary_offset += count
         bits = bits & (_ONE << uint64(count)) - _ONE | uint64(excess > 0) << uint64(count)
-        value += (int64(bits >> is_signed) ^ -int64(bits & is_signed)) * divisor
+        value += int(int64(bits >> is_signed) ^ -int64(bits & is_signed)) * divisor
         values[uint64(index)] = value
     return middle + (binary_offset + 7 >> 3)
 

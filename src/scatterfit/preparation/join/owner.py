@@ -92,7 +92,7 @@ class Owner:
             msgspec.msgpack.encode(
                 Reply(
                     entries,
-                    list(map(memoryview, self._row_times[index])),
+                    [memoryview(times) for times in self._row_times[index]],
                     memoryview(summary if index == owner_index else b""),
                 )
             )

@@ -13,7 +13,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.row_keys import MIN_NAMED_KEY_SHARE, KeyNames
 from scatterfit.data.order.times import MAX_TIME
 from scatterfit.preparation.join.entries import FLAG_BIT_COUNT, TRAINING_FLAG, get_label_flag
-from scatterfit.preparation.join.frequent_keys import RetainedEvents, RetainedRows
+from scatterfit.preparation.join.frequent_keys import RetainedEvents, RetainedRows, Retention
 from scatterfit.preparation.join.key_classes import KeyClasses, count_key_classes
 from scatterfit.preparation.join.messages import (
     KeyPart,
@@ -80,10 +80,8 @@ class Source:
         self._duplicates = RetainedRows(count_sent_flags(join), get_late_flag(join))
         windows = (config.events[name].window_microseconds for name in join.events)
         self._events = [RetainedEvents(upper - lower) for lower, upper in windows]
-        self._writers = [
-            RecordWriter(self._buffers, retention)
-            for retention in (self._duplicates, *self._events)
-        ]
+        retentions: list[Retention] = [self._duplicates, *self._events]
+        self._writers = [RecordWriter(self._buffers, retention) for retention in retentions]
         self._details = [StreamDetails(0, [], [0] * len(KeyClasses._fields)) for _ in self._writers]
         self._skipped_counts = [0] * len(self._writers)
         self._key_names: list[KeyNames] = []

@@ -56,7 +56,7 @@ def count_bins(times: Integers, bin_size: int, first_bin: int, counts: Integers)
         time = times[index]
         # Most times are in the bin of the previous one, and then need no division.
         is_in_run = uint64(time - start_time) < uint64(bin_size)
-        run_length += is_in_run
+        run_length += int(is_in_run)
         if is_in_run | (time == MISSING_TIME):
             continue
         if not 0 <= time // bin_size - first_bin < len(counts):
