@@ -20,6 +20,7 @@ from scatterfit.core.billing import compute_cost
 from scatterfit.emulator.client import get_run_usage
 from scatterfit.emulator.launcher import open_local_emulator
 from scatterfit.emulator.store import link_file
+from scatterfit.preparation.join import spec as join_spec
 from scatterfit.protocol.reports import read_reports
 from scatterfit.service.operations import operate_on_run
 from scatterfit.storage.interface import Location
@@ -90,7 +91,10 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--worker-count", type=int, nargs="+", default=[4])
     parser.add_argument("--memory-mb", type=int, default=1769)
+    parser.add_argument("--task-mb", type=int, help="for tasks as large as those of the full size")
     options = parser.parse_args()
+    if options.task_mb:
+        join_spec.SMALL_TASK_SIZE = options.task_mb << 20
     for count in options.worker_count:
         with (
             tempfile.TemporaryDirectory(dir=options.directory) as name,

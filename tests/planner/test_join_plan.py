@@ -17,7 +17,7 @@ def test_workers_get_equally_many_tasks_that_fit_their_memory(row_count, memory_
     workers = ResolvedWorkers(count=64, memory_mb=memory_mb, lifetime_seconds=900)
     stage = plan_join_stage(describe_fortnight_join(row_count), workers)
     assert stage.shard_count % workers.count == 0
-    assert stage.output_sizes[Step.KEYS] < 2**20 * memory_mb / 6
+    assert stage.output_sizes[Step.KEYS] < 2**20 * (memory_mb - 400) / 1.5
 
 
 def test_many_small_files_get_shards_that_end_within_a_lifetime():
@@ -31,7 +31,7 @@ def test_rows_that_the_sample_excludes_get_shards_but_no_padding():
     rows = replace(describe_fortnight_join().rows, exchange_size=0, excluded_row_count=10**9)
     workers = ResolvedWorkers(count=1, memory_mb=1769, lifetime_seconds=900)
     stage = plan_join_stage(LabelJoin(rows), workers)
-    assert stage.shard_count > 50
+    assert stage.shard_count > 30
     assert stage.output_sizes[Step.KEYS] == 0
 
 

@@ -13,26 +13,29 @@ from scatterfit.planner.inputs import EXPRESSION_SECONDS_PER_ROW, count_file_get
 from scatterfit.planner.rows import count_heartbeats
 from scatterfit.planner.sizes import PARQUET_RUNTIME_BYTES
 from scatterfit.planner.steps import REQUEST_SECONDS, FleetModel, Step
-from scatterfit.preparation.join.spec import MAX_TASK_SIZE, LabelJoin
+from scatterfit.preparation.join.spec import LabelJoin
+from scatterfit.preparation.keyed_exchange import MAX_TASK_INPUT_SIZE
 from scatterfit.protocol.control import Fleet
 from scatterfit.protocol.stages import StageKind, StageSpec
 from scatterfit.protocol.topology import MAX_DIRECT_KEY_SHARD_COUNT
 from scatterfit.protocol.topology import Step as TaskStep
+from scatterfit.worker.rounds.large_tasks import TASK_MEMORY_FACTOR, get_max_task_size
 
-RESERVED_MEMORY_MB = 440
-MIN_TASK_MEMORY_MB = 150
-TASK_BYTES_PER_MEMORY_MB = 193_000
-"""A worker of 1,769 MB gets tasks of up to 245 MiB, which leaves `JOIN_MEMORY_MARGIN`."""
+MIN_TASK_SIZE_LIMIT = 32 << 20
+"""What a worker without any free memory gets, so that the planner can report its shortage."""
 MIN_TASK_SIZE = 4 << 20
 """Further workers get no shard, because their requests would cost more than they save."""
 MAX_TASK_FILE_COUNT = 5000
 """Opening a file takes `FILE_SECONDS`, however small it is."""
 SLOT_MARGIN = 1.05
 """A slot that is too small doubles the requests, which costs as much as 30% more bytes."""
-REPLY_SIZE_PER_EVENT = 8
-REPLY_SIZE_PER_ROW = 0.2
+RELAY_SIZE_FACTOR = 1.15
+"""A relay holds 1.4 times a task's records, but no table."""
+REPLY_SIZE_PER_PAIR = 64
+REPLY_SIZE_PER_EVENT = 3
+REPLY_SIZE_PER_ROW = 0.075
 """Assumes 2.5% duplicates."""
-ANSWER_FRACTION = 0.2
+ANSWER_FRACTION = 0.5
 SUMMARY_SIZE = 20_000
 STEP_NAME = "join"
 
@@ -43,21 +46,23 @@ PARQUET_SECONDS_PER_BYTE = 2e-9
 TEXT_SECONDS_PER_BYTE = 7e-9
 FILE_SECONDS = 9e-3
 SCAN_THREAD_COUNT = 2
-TASK_COPY_COUNT = 5
-"""Two tasks with their records and their sections, and one more on a worker that takes over."""
+MAX_HELD_TASK_COUNT = 3
+"""A worker that takes over holds two owners and a source, if they fit. See `LargeTasks`."""
 JOIN_MEMORY_MARGIN = 1.03
 SCAN_BYTES = 150 << 20
 
 
 def plan_join_stage(join: LabelJoin, workers: ResolvedWorkers) -> StageSpec:
     """Give each worker equally many shards. No result depends on their number."""
-    memory_mb = max(MIN_TASK_MEMORY_MB, workers.memory_mb - RESERVED_MEMORY_MB)
-    max_task_size = min(MAX_TASK_SIZE, TASK_BYTES_PER_MEMORY_MB * memory_mb)
+    max_task_size = get_max_task_size(workers.memory_mb) / SLOT_MARGIN
+    max_task_size = min(max(max_task_size, MIN_TASK_SIZE_LIMIT), MAX_TASK_INPUT_SIZE / 2)
+    if join.choose_shard_count(max_task_size) > MAX_DIRECT_KEY_SHARD_COUNT:
+        max_task_size /= RELAY_SIZE_FACTOR
     count = workers.count * math.ceil(join.choose_shard_count(max_task_size) / workers.count)
     count = min(count, 1 + int(join.max_exchange_size // MIN_TASK_SIZE))
     file_count = sum(len(stream.files) for stream in join.list_inputs())
     count = max(count, math.ceil(file_count / MAX_TASK_FILE_COUNT))
-    reply_size = REPLY_SIZE_PER_ROW * join.rows.row_count
+    reply_size = REPLY_SIZE_PER_PAIR * count**2 + REPLY_SIZE_PER_ROW * join.rows.row_count
     reply_size += REPLY_SIZE_PER_EVENT * sum(stream.row_count for stream in join.events.values())
     sizes = {TaskStep.KEYS: SLOT_MARGIN * join.exchange_size, TaskStep.REPLIES: reply_size}
     output_sizes = {step: math.ceil(size / count) for step, size in sizes.items()}
@@ -101,11 +106,13 @@ def predict_join(
         fleet.estimate_write(STEP_NAME, 1, 0),
         fleet.estimate_read(STEP_NAME, limits.worker_count, 1, 0),
     )
+    capacity = get_max_task_size(workers.memory_mb) // max(1, key_size)
+    held_count = min(max(1, capacity), MAX_HELD_TASK_COUNT)
     return JoinPrediction(
         steps,
         limits.worker_count * scan.cpu_seconds + count * owner_seconds,
         PARQUET_RUNTIME_BYTES
-        + TASK_COPY_COUNT * key_size
+        + TASK_MEMORY_FACTOR * held_count * key_size
         + min(SCAN_BYTES, 2 * scan.downloaded_bytes),
         task_seconds + fleet.estimate_transfer_time(key_size),
     )

@@ -12,7 +12,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.order.revision import InputRevision
 from scatterfit.errors import InvalidInputError
 
-MAX_TASK_INPUT_SIZE = 768 << 20
+MAX_TASK_INPUT_SIZE = 1536 << 20
 """No task reads more bytes. Half of it is reserved for errors of the estimate."""
 
 _FIRST_PART_CAPACITY = 1 << 16

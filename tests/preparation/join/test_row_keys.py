@@ -11,7 +11,12 @@ from hypothesis import strategies as st
 
 from scatterfit.data.arrow.columns import ColumnTypeError
 from scatterfit.data.arrow.row_keys import hash_keys
-from scatterfit.preparation.join.record_kernels import decode_records, encode_records
+from scatterfit.preparation.join.record_kernels import (
+    Records,
+    allocate_records,
+    decode_frames,
+    encode_frames,
+)
 
 INTEGERS = st.integers(-(2**63), 2**63 - 1)
 
@@ -155,9 +160,10 @@ def test_the_last_bytes_of_a_uuid_are_no_padding():
 @given(st.lists(st.tuples(INTEGERS | st.just(1), st.sampled_from([0, 65535]), INTEGERS, INTEGERS)))
 def test_records_are_decoded_as_they_were_encoded(values):
     records = np.array(values, np.int64).reshape(-1, 4)
-    columns = (records[:, :2].copy(), records[:, 2].copy(), records[:, 3].copy())
-    data, _, ends = encode_records(*columns, np.zeros((1, 4), np.int64), np.zeros(1, np.int64))
+    owners = (np.arange(len(records)) % 3).astype(np.uint32)
+    data, offsets = encode_frames(Records(*records.T.copy()), owners, np.zeros(3, np.int64))
     data.flags.writeable = False
-    decoded = np.empty_like(records)
-    assert decode_records(data, 0, np.zeros(4, np.int64), decoded) == ends[0]
-    assert np.array_equal(decoded, records)
+    decoded = allocate_records(len(records))
+    end = offsets[-1]
+    assert decode_frames(data, 0, end, len(records), decoded, True) == (end, len(records))
+    assert np.array_equal(np.transpose(decoded), records[owners.argsort(kind="stable")])

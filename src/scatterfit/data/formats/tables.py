@@ -43,7 +43,7 @@ from scatterfit.data.arrow.row_hashing import (
 from scatterfit.data.arrow.row_times import convert_times, drop_excluded_rows, rank_times
 from scatterfit.data.arrow.segment_names import spell_segments
 from scatterfit.data.arrow.value_samples import sample_values
-from scatterfit.data.batches import concatenate_batches, select_rows
+from scatterfit.data.batches import concatenate_batches, count_dropped_rows, select_rows
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.features.spelling_codes import Codes
 from scatterfit.data.features.spellings import SpellingObserver
@@ -337,7 +337,8 @@ class TableConverter:
         is_valid = np.ones(row_count, np.bool_)
         for failure in hasher.failures:
             is_valid[failure.rows] = False
-        return select_rows(batch, slice(None) if is_valid.all() else is_valid, 0), hasher.failures
+        valid_rows = select_rows(batch, slice(None) if is_valid.all() else is_valid, 0)
+        return count_dropped_rows(valid_rows, batch), hasher.failures
 
     def _add_row_keys(self, batch: RowBatch, arrays: Arrays, name: str) -> RowBatch:
         from scatterfit.data.arrow.row_keys import hash_keys, observe_key_names

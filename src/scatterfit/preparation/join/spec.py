@@ -16,8 +16,8 @@ from scatterfit.preparation.join.entries import FLAG_BIT_COUNT
 TYPICAL_RECORD_SIZE = 14
 SMALL_TASK_SIZE = 64 << 20
 MAX_SMALL_TASK_COUNT = 32
-MAX_TASK_SIZE = 384 << 20
-"""The bytes of the records that one task writes or reads."""
+LOCAL_TASK_SIZE = 384 << 20
+"""The bytes of the records that one task writes or reads in a join without workers."""
 
 
 class KeyInput(msgspec.Struct, frozen=True, kw_only=True, dict=True):
@@ -83,7 +83,7 @@ class LabelJoin(msgspec.Struct, frozen=True):
         excluded_count = sum(stream.excluded_row_count for stream in self.list_inputs())
         return self.exchange_size + TYPICAL_RECORD_SIZE * excluded_count
 
-    def choose_shard_count(self, max_task_size: float = MAX_TASK_SIZE) -> int:
+    def choose_shard_count(self, max_task_size: float = LOCAL_TASK_SIZE) -> int:
         """Requests grow with the square of the shards, so a larger input also has larger tasks."""
         size = self.max_exchange_size
         small_count = min(MAX_SMALL_TASK_COUNT, math.ceil(size / SMALL_TASK_SIZE))
