@@ -25,8 +25,9 @@ from scatterfit.models.factory import create_model
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.stages import Stage
+from scatterfit.service.submission.client_storage import ClientStorage
 from scatterfit.service.submission.defaults import resolve_computation
-from scatterfit.service.submission.inputs import ClientStorage, inspect_inputs
+from scatterfit.service.submission.inputs import inspect_inputs
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 from scatterfit.storage.memory import MemoryStore

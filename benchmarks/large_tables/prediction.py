@@ -28,11 +28,11 @@ def run_benchmark() -> None:
     block_count = parser.parse_args().parameter_count // FM_WIDTH // BLOCK_ROW_COUNT
     random = np.random.default_rng(0)
     with tempfile.TemporaryDirectory() as directory, open_export_writer(directory) as writer:
-        table_writer = TableWriter(writer)
-        for _ in range(block_count):
-            levels = random.integers(-100, 100, (BLOCK_ROW_COUNT, FM_WIDTH), np.int8)
-            table_writer.append_rows(levels / np.float32(1024))
-        shards = table_writer.finish_table()
+        with TableWriter(writer) as table_writer:
+            for _ in range(block_count):
+                levels = random.integers(-100, 100, (BLOCK_ROW_COUNT, FM_WIDTH), np.int8)
+                table_writer.append_rows(levels / np.float32(1024))
+            shards = table_writer.finish_table()
         start_time = time.perf_counter()
         table = map_table(Path(directory), shards)
         print(f"map and verify: {time.perf_counter() - start_time:.2f} s")

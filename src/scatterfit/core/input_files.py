@@ -1,7 +1,7 @@
 """Input files, and access to their bytes."""
 
-from collections.abc import Iterable, Sequence
-from typing import Literal, NamedTuple, Protocol
+from collections.abc import Callable, Iterable, Sequence
+from typing import Literal, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
@@ -10,6 +10,8 @@ from scatterfit.core.buffers import Buffer
 TimeKind = Literal["instant", "number"]
 """An instant is in microseconds since 1970 UTC. A plain number only orders."""
 TimeInterval = tuple[float, float]
+
+Result = TypeVar("Result")
 
 
 class InputFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -83,6 +85,16 @@ class TailSource(FileSource, Protocol):
 
     def read_tails(self, files: Sequence[InputFile], size: int) -> list[Buffer]:
         """Return the last `size` bytes, or all, of each of the non-empty `files`."""
+
+    def map_file_groups(
+        self,
+        function: "Callable[[Sequence[InputFile], TailSource], list[Result]]",
+        files: Sequence[InputFile],
+    ) -> list[Result]:
+        """Return `function(files, self)`, which must be picklable and have a result for each file.
+
+        Other processes may call it with consecutive groups of the files.
+        """
 
 
 def clip_bounds(bounds: TimeInterval, excluded: Iterable[TimeInterval]) -> TimeInterval | None:

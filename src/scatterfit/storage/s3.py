@@ -221,6 +221,7 @@ class S3Store:
     def __init__(
         self, config: StoreConfig, credentials: Credentials | None, run_id: str | None = None
     ) -> None:
+        self._arguments = config, credentials, run_id
         self._config = config
         self._credentials = credentials or read_environment_credentials()
         self._user_agent = format_user_agent(run_id)
@@ -234,6 +235,10 @@ class S3Store:
                 f"store endpoint {config.endpoint or config.bucket_endpoints} needs credentials: "
                 "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or the [credentials] table"
             )
+
+    def __reduce__(self) -> tuple[type["S3Store"], tuple[object, ...]]:
+        """A copy in another process opens its own connections."""
+        return S3Store, self._arguments
 
     def needs_confirmation(self, bucket: str) -> bool:
         return self._config.is_plain_http(bucket) and bucket not in self._intact_buckets

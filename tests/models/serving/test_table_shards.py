@@ -76,8 +76,7 @@ def test_any_blocks_are_stored_exactly(tmp_path, small_shards, seed):
     random = np.random.default_rng(seed)
     rows = random.normal(size=(random.integers(500, 900), random.integers(1, 20))).astype("f4")
     rows.view(np.uint32)[:300] &= 0xFFFF0000
-    with export.open_export_writer(tmp_path) as writer:
-        table = table_shards.TableWriter(writer)
+    with export.open_export_writer(tmp_path) as writer, table_shards.TableWriter(writer) as table:
         for block in np.split(rows, np.sort(random.integers(len(rows), size=6))):
             table.append_rows(block)
         shards = table.finish_table()

@@ -230,6 +230,9 @@ def test_footers_of_any_size_are_read_in_batches(monkeypatch):
             tail_sizes.append(size)
             return [Path(file.path).read_bytes()[-size:] for file in files]
 
+        def map_file_groups(self, function, files):
+            return function(files, self)
+
     storage = TailStorage()
     config = scatterfit.load_job({"data": {"train": ".", "time": "time"}}).data
     ranges = [item.file.time_range for item in measure_times(files, config, {}, storage)]

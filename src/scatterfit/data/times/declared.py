@@ -73,7 +73,8 @@ def measure_times(
         unbounded = [
             file for file in files if not (bounds[file] or file.name.endswith(_TEXT_SUFFIXES))
         ]
-        for file, groups in zip(unbounded, _read_footers(unbounded, config, source), strict=True):
+        footers = source.map_file_groups(partial(_read_footers, config), unbounded)
+        for file, groups in zip(unbounded, footers, strict=True):
             if groups:
                 bounds[file] = _unite_bounds(groups)
             else:
@@ -135,7 +136,7 @@ def _unite_bounds(groups: Sequence[TimeBounds | None]) -> TimeBounds | None:
 
 
 def _read_footers(
-    files: Sequence[InputFile], config: DataConfig, source: TailSource
+    config: DataConfig, files: Sequence[InputFile], source: TailSource
 ) -> list[list[TimeBounds | None]]:
     """Return the bounds of each file's non-empty row groups. Other formats have one without any."""
 

@@ -325,8 +325,7 @@ def export_model(
         extra_tensor_names=tuple(extras),
     )
     tensors = replica.export_tensors() | extras
-    with open_export_writer(directory) as writer:
-        table = TableWriter(writer)
+    with open_export_writer(directory) as writer, TableWriter(writer) as table:
         if isinstance(replica, SlicedVersion):
             for rows in replica.export_rows():
                 table.append_rows(rows)

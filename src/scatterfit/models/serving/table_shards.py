@@ -6,7 +6,7 @@ their upper 16 bits. Otherwise it has type float32.
 
 import mmap
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
@@ -19,6 +19,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import get_core_count
 from scatterfit.core.rows import RowBatch
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import kernel
@@ -29,6 +30,8 @@ from scatterfit.models.serving.export_files import format_shard_name
 from scatterfit.models.serving.replacement import ExportWriter
 
 SHARD_PARAMETER_COUNT = 1 << 24
+MAX_WRITING_THREAD_COUNT = 4
+"""Each holds a shard twice, which is up to 128 MiB."""
 GATHERED_BLOCK_SIZE = 128
 """The rows that are prefetched together."""
 
@@ -47,43 +50,59 @@ class TablePredictor(Predictor, Protocol):
 
 
 class TableWriter:
-    """Holds one shard at a time. The files do not depend on how the rows are split into blocks."""
+    """Writes a few shards at a time. The files do not depend on how the rows are split into blocks.
+
+    Leaving its context waits for the threads, so that no file appears after a failure's cleanup.
+    """
 
     def __init__(self, writer: ExportWriter) -> None:
         self._writer = writer
-        self._buffer: Floats = np.empty((0, 0), np.float32)
+        self._thread_count = min(MAX_WRITING_THREAD_COUNT, max(1, get_core_count() - 1))
+        self._executor = ThreadPoolExecutor(self._thread_count)
+        self._buffer: Floats | None = None
         self._buffered_count = 0
-        self._shards: list[TableShard] = []
+        self._shards: list[Future[TableShard]] = []
+
+    def __enter__(self) -> "TableWriter":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._executor.shutdown()
 
     def append_rows(self, rows: Floats) -> None:
-        if not self._buffer.size:
-            width = rows.shape[1]
-            self._buffer = np.empty((SHARD_PARAMETER_COUNT // width, width), np.float32)
         while len(rows):
+            if self._buffer is None:
+                width = rows.shape[1]
+                self._buffer = np.empty((SHARD_PARAMETER_COUNT // width, width), np.float32)
             target = self._buffer[self._buffered_count :][: len(rows)]
             target[:] = rows[: len(target)]
             rows = rows[len(target) :]
             self._buffered_count += len(target)
             if self._buffered_count == len(self._buffer):
-                self._write_shard()
+                self._submit_buffer()
 
     def finish_table(self) -> tuple[TableShard, ...]:
-        if self._buffered_count:
-            self._write_shard()
-        return tuple(self._shards)
+        self._submit_buffer()
+        return tuple(shard.result() for shard in self._shards)
 
-    def _write_shard(self) -> None:
+    def _submit_buffer(self) -> None:
+        if self._buffer is None:
+            return
+        if len(self._shards) >= self._thread_count:
+            self._shards[-self._thread_count].result()  # This bounds the memory.
         rows = self._buffer[: self._buffered_count]
+        self._shards.append(self._executor.submit(self._write_shard, rows))
+        self._buffer = None
+        self._buffered_count = 0
+
+    def _write_shard(self, rows: Floats) -> TableShard:
         halves = rows.view(np.uint16)
-        is_bfloat16 = not halves[:, ::2].any()
+        is_bfloat16 = not np.bitwise_or.reduce(rows.view(np.uint32), axis=None) & 0xFFFF
         stored = np.ascontiguousarray(halves[:, 1::2]) if is_bfloat16 else rows
         content = safetensors.numpy.save({TABLE_NAME: stored})
         name = format_shard_name(xxhash.xxh3_128_hexdigest(content))
         self._writer.add_shard(name, content)
-        self._shards.append(
-            TableShard(name, len(rows), rows.shape[1], "uint16" if is_bfloat16 else "float32")
-        )
-        self._buffered_count = 0
+        return TableShard(name, len(rows), rows.shape[1], "uint16" if is_bfloat16 else "float32")
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,8 @@ from scatterfit.errors import InvalidInputError
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.service.connection import open_connection
 from scatterfit.service.first_job import format_first_job
-from scatterfit.service.submission.inputs import ClientStorage, has_store_input
+from scatterfit.service.submission.client_storage import ClientStorage
+from scatterfit.service.submission.inputs import has_store_input
 from scatterfit.service.submission.listing import list_input_files
 from scatterfit.storage.client import StoreClient
 

@@ -47,6 +47,7 @@ from scatterfit.service.status import (
     add_total_seconds,
     summarize_history,
 )
+from scatterfit.service.submission.client_storage import ClientStorage
 from scatterfit.service.submission.compilation import (
     start_compilation,
     start_imports,
@@ -58,7 +59,7 @@ from scatterfit.service.submission.defaults import (
 )
 from scatterfit.service.submission.frames import open_job
 from scatterfit.service.submission.freezing import freeze_inputs
-from scatterfit.service.submission.inputs import ClientStorage, has_store_input
+from scatterfit.service.submission.inputs import has_store_input
 from scatterfit.service.submission.preparation import submit_job
 from scatterfit.service.submission.uploads import restore_inputs
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import Job
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.concurrency import TaskScope, map_concurrently
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Replica
 from scatterfit.core.profile import InputProfile
@@ -88,15 +89,19 @@ async def _export_slices(
     model = get_model_factory(run)()
     assert isinstance(model, TableModel)
     summaries: list[Buffer] = []
-    with open_export_writer(directory) as writer:
-        table = TableWriter(writer)
+    with (
+        open_export_writer(directory) as writer,
+        TableWriter(writer) as table,
+        ThreadPoolExecutor(1) as executor,
+    ):
 
         def write_slice(slice_index: int, parameters: Buffer) -> None:
+            summary = executor.submit(model.summarize_slice, slice_index, parameters)
             for _, rows in model.export_rows(slice_index, parameters):
                 table.append_rows(rows)
-            summaries.append(model.summarize_slice(slice_index, parameters))
+            summaries.append(summary.result())
 
-        await visit_final_slices(run, write_slice)
+        await visit_final_slices(run, write_slice, reads_ahead=True)
         check_model_digest(
             model.compute_digest(summaries, result.intercept), result, run.spec.run_id
         )
@@ -135,20 +140,37 @@ async def _stream_final_slices(run: Run) -> Replica:
     return replica
 
 
-async def visit_final_slices(run: Run, visit_slice: Callable[[int, Buffer], None]) -> None:
-    """Pass the slices of the last version in order, and hold at most `MAX_TRANSFERRED_BYTES`."""
+async def visit_final_slices(
+    run: Run, visit_slice: Callable[[int, Buffer], None], reads_ahead: bool = False
+) -> None:
+    """Pass the slices of the last version in order, and hold at most `MAX_TRANSFERRED_BYTES`.
+
+    With `reads_ahead`, a thread visits them while as many bytes again are downloaded.
+    """
     _check_layout(run)
     version = await open_version(run, run.spec.round_count)
+    read_parameters = partial(version.read_section, section_index=PARAMETER_SECTION)
 
-    async def load_slices(indices: Sequence[int]) -> None:
-        read_parameters = partial(version.read_section, section_index=PARAMETER_SECTION)
-        slices = await map_concurrently(read_parameters, indices)
-        for index, parameters in zip(indices, slices, strict=True):
-            visit_slice(index, parameters)
+    async def read_slices(indices: Sequence[int]) -> dict[int, Buffer]:
+        return dict(zip(indices, await map_concurrently(read_parameters, indices), strict=True))
+
+    def visit_slices(slices: dict[int, Buffer]) -> None:
+        for index in list(slices):
+            visit_slice(index, slices.pop(index))
 
     count = max(1, MAX_TRANSFERRED_BYTES // max(1, version.manifest.payload_sizes.parameters))
-    for start in range(0, run.spec.shard_count, count):
-        await load_slices(run.topology.shards[start : start + count])
+    shards = run.topology.shards
+    groups = [shards[start : start + count] for start in range(0, len(shards), count)]
+    if not reads_ahead:
+        for indices in groups:
+            visit_slices(await read_slices(indices))
+        return
+    slices = await read_slices(groups[0])
+    for indices in [*groups[1:], ()]:
+        async with TaskScope() as scope:
+            download = scope.start(read_slices(indices))
+            await asyncio.to_thread(visit_slices, slices)
+            slices = await download
 
 
 def _check_layout(run: Run) -> None:

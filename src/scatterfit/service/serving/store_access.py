@@ -23,7 +23,7 @@ from scatterfit.models.serving.serving_input import ListedFiles, is_url
 from scatterfit.models.serving.stored_export import load_stored_export, read_description
 from scatterfit.platforms.selection import PlatformSource
 from scatterfit.service.connection import open_connection
-from scatterfit.service.submission.inputs import ClientStorage
+from scatterfit.service.submission.client_storage import ClientStorage
 from scatterfit.service.submission.listing import list_input_files, resolve_catalog_patterns
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location

@@ -34,10 +34,10 @@ from scatterfit.service.submission.base_choice import (
     repeats_run,
 )
 from scatterfit.service.submission.base_errors import UnusableBaseError
+from scatterfit.service.submission.client_storage import ClientStorage
 from scatterfit.service.submission.compilation import wait_for_imports
 from scatterfit.service.submission.continuation import Continuation
 from scatterfit.service.submission.inputs import (
-    ClientStorage,
     inspect_inputs,
     select_inputs,
 )

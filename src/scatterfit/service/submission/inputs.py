@@ -2,20 +2,16 @@
 
 import asyncio
 import os
-from collections.abc import Sequence
-from dataclasses import dataclass, field
 from functools import cache, partial
 from itertools import chain, islice
 from typing import TYPE_CHECKING
-from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.config.job import Job, list_input_patterns, list_patterns
-from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import ThreadBridge, map_concurrently
+from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile, TailSource
 from scatterfit.core.label_counts import check_label_counts
 from scatterfit.core.notes import log_note
@@ -23,16 +19,15 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.sources.listing import create_repetition_error
-from scatterfit.data.sources.local import LocalStorage
 from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.data.times.selection import select_by_time
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.interface.family import get_row_options
-from scatterfit.protocol.inputs import Inputs, StoreFileSource, read_input_range
+from scatterfit.protocol.inputs import Inputs
+from scatterfit.service.submission.client_storage import ClientStorage
 from scatterfit.service.submission.compilation import wait_for_imports
 from scatterfit.service.submission.inspection_cache import call_with_cache
 from scatterfit.service.submission.listing import (
-    LISTING_CONCURRENCY,
     URL_PREFIX,
     list_pattern_files,
 )
@@ -44,59 +39,9 @@ if TYPE_CHECKING:
 
 HOLDOUT_EFFORT = 0.25
 """Without segments, the samples of the holdout give only its size and notes."""
-SMALL_OBJECT_CACHE_SIZE = 256 << 20
 
 
 _SelectedFiles = tuple[list[InputFile], list[InputFile]]
-
-
-@dataclass
-class _SmallObjects:
-    contents: dict[tuple[str, str | None], bytes] = field(default_factory=dict)
-    """By name and ETag."""
-    size: int = 0
-
-
-_small_objects = WeakKeyDictionary[StoreClient, _SmallObjects]()
-"""What a client has downloaded until the end of its next inspection."""
-
-
-class ClientStorage(LocalStorage):
-    """Reads local files and objects from threads."""
-
-    def __init__(self, client: StoreClient | None, bridge: ThreadBridge) -> None:
-        self._store_source = StoreFileSource(client, bridge) if client else None
-        self._client = client
-        self._bridge = bridge
-
-    def read_file(self, file: InputFile, start: int, end: int) -> Buffer:
-        if self._store_source is None or not file.bucket:
-            return super().read_file(file, start, end)
-        return self._store_source.read_file(file, start, end)
-
-    def read_tails(self, files: Sequence[InputFile], size: int) -> list[Buffer]:
-        async def read_tail(file: InputFile) -> Buffer:
-            start = max(0, file.size - size)
-            if self._client is None or not file.bucket:
-                return await asyncio.to_thread(self.read_file, file, start, file.size)
-            return await read_input_range(self._client, file, start, file.size)
-
-        return self._bridge.run(map_concurrently(read_tail, files, LISTING_CONCURRENCY))
-
-    def read_small_files(self, files: Sequence[InputFile]) -> list[Buffer]:
-        """See `BatchSource`. The times, the join and the sample share one download of an object."""
-        cache = _SmallObjects()
-        if self._client is not None:
-            cache = _small_objects.setdefault(self._client, cache)
-        contents = {file: cache.contents.get((file.name, file.etag)) for file in files}
-        missing = [file for file, data in contents.items() if data is None]
-        size = max(file.size for file in files)
-        for file, data in zip(missing, self.read_tails(missing, size), strict=True):
-            contents[file] = content = bytes(data)
-            if file.bucket and file.etag and cache.size + file.size <= SMALL_OBJECT_CACHE_SIZE:
-                cache.contents[file.name, file.etag] = content
-                cache.size += file.size
-        return [contents[file] or b"" for file in files]
 
 
 def has_store_input(job: Job) -> bool:
@@ -159,8 +104,7 @@ async def inspect_inputs(
         try:
             return await asyncio.to_thread(call_with_cache, inspect, Inputs, files, arguments)
         finally:
-            if client is not None:
-                _small_objects.pop(client, None)
+            source.clear_cache()
 
 
 def _inspect_selection(
