@@ -107,9 +107,12 @@ class TableModel(CompositeModel):
             yield rows[block.start], table[:, : self.exported_column_count].copy()
 
     def summarize_slice(self, slice_index: int, parameters: Buffer) -> Buffer:
+        return self.summarize_rows(self.export_rows(slice_index, parameters), parameters)
+
+    def summarize_rows(self, blocks: Iterable[tuple[int, Floats]], parameters: Buffer) -> Buffer:
+        """Like `summarize_slice`, given the result of `export_rows`."""
         if not self.has_row_checksum:
             return bytes(parameters)
-        blocks = self.export_rows(slice_index, parameters)
         checksum = sum(sum_row_hashes(rows, first_row) for first_row, rows in blocks) % 2**64
         return join_payloads(
             [checksum.to_bytes(8, "little"), *self._split_payloads(parameters)[1:]]

@@ -1,8 +1,9 @@
 """Turns a committed version into a model on disk."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -10,12 +11,13 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import Job
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import TaskScope, map_concurrently
+from scatterfit.core.concurrency import TaskScope, get_core_count, map_concurrently
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Replica
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
+from scatterfit.kernels.arrays import Floats
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.interface.composite import apply_intercept
 from scatterfit.models.serving.export import (
@@ -39,6 +41,8 @@ from scatterfit.service.runs.replicas import create_replica, get_input_summary, 
 from scatterfit.storage.client import StoreClient
 
 CHECK_INTERVAL_SECONDS = 0.02
+MAX_DECODED_BYTES = 1 << 30
+"""Of the slices that threads decode at once for an export. A larger slice is decoded alone."""
 
 
 async def preload_final_version(run: Run, client: StoreClient) -> Replica | None:
@@ -88,18 +92,29 @@ async def _export_slices(
     """Write the table's shards without a replica."""
     model = get_model_factory(run)()
     assert isinstance(model, TableModel)
+    slice_size = 4 * (run.spec.job.model.parameter_count or 1) // run.spec.shard_count
+    thread_count = max(1, min(get_core_count(), MAX_DECODED_BYTES // slice_size))
+    pending: deque[Future[tuple[list[tuple[int, Floats]], Buffer]]] = deque()
     summaries: list[Buffer] = []
+
+    def decode_slice(index: int, parameters: Buffer) -> tuple[list[tuple[int, Floats]], Buffer]:
+        blocks = list(model.export_rows(index, parameters))
+        return blocks, model.summarize_rows(blocks, parameters)
+
     with (
         open_export_writer(directory) as writer,
         TableWriter(writer) as table,
-        ThreadPoolExecutor(1) as executor,
+        ThreadPoolExecutor(thread_count) as executor,
     ):
 
         def write_slice(slice_index: int, parameters: Buffer) -> None:
-            summary = executor.submit(model.summarize_slice, slice_index, parameters)
-            for _, rows in model.export_rows(slice_index, parameters):
-                table.append_rows(rows)
-            summaries.append(summary.result())
+            pending.append(executor.submit(decode_slice, slice_index, parameters))
+            is_last = slice_index == run.spec.shard_count - 1
+            while len(pending) >= (1 if is_last else thread_count):
+                blocks, summary = pending.popleft().result()
+                for _, rows in blocks:
+                    table.append_rows(rows)
+                summaries.append(summary)
 
         await visit_final_slices(run, write_slice, reads_ahead=True)
         check_model_digest(
@@ -166,7 +181,7 @@ async def visit_final_slices(
             visit_slices(await read_slices(indices))
         return
     slices = await read_slices(groups[0])
-    for indices in [*groups[1:], ()]:
+    for indices in [*groups[1:], range(0)]:
         async with TaskScope() as scope:
             download = scope.start(read_slices(indices))
             await asyncio.to_thread(visit_slices, slices)
