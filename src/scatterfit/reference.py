@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
-from functools import partial
 from itertools import chain, islice
 from pathlib import Path
 from queue import SimpleQueue
@@ -38,6 +37,7 @@ from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.holdout.set_aside import RowSplitter, SetAsideRows, decode_set_aside
 from scatterfit.data.malformed_rows import check_skipped_row_count
+from scatterfit.data.negatives.training_reader import TrainingReader
 from scatterfit.data.order.revision import InputRevision, revise_dataset
 from scatterfit.data.reader import RowReader
 from scatterfit.models.embeddings.sliced_version import SlicedVersion
@@ -127,7 +127,7 @@ def run_reference(
     def run_pass(
         dataset: Dataset, summary: InputSummary, is_restarted: bool = False
     ) -> ReferenceResult | InputRevision:
-        read_train = partial(RowReader(dataset, grid.shard_count, source).read_round, training)
+        read_train = TrainingReader(dataset, training, plan, source).read_round
         instance = apply_warm_start(create_model(model, training, summary, grid), base)
         arguments = (read_train, read_holdout, thread_count, dataset.config, plan, dataset)
         has_working_sets = _prefers_working_sets(model, training, summary)

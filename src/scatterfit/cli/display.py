@@ -153,6 +153,7 @@ def format_result(result: RunResult) -> str:
         ("output", result.output) if result.output else ("version", version),
         ("model digest", result.model_digest),
         ("rows", _describe_rows(result)),
+        ("trained rows", _describe_trained_rows(result)),
         ("skipped rows", _describe_skipped_rows(result)),
         ("immature rows", f"{immature_count:,}" if immature_count else None),
         ("duplicate rows", f"{duplicate_count:,}" if duplicate_count else None),
@@ -212,6 +213,14 @@ def _describe_rows(result: RunResult) -> str:
     if result.output or (metrics and (metrics.rmse is not None or metrics.accuracy is not None)):
         return f"{result.row_count:,}"  # Only binary labels have positives.
     return f"{result.row_count:,} ({result.positive_count:,} positive)"
+
+
+def _describe_trained_rows(result: RunResult) -> str | None:
+    training = (result.settings or {}).get("training", {})
+    rate = training.get("negative_sampling_rate", 1)
+    if rate == 1 or result.trained_row_count is None:
+        return None
+    return f"{result.trained_row_count:,} (negative_sampling_rate = {rate:g})"
 
 
 def _describe_skipped_rows(result: RunResult) -> str | None:

@@ -97,8 +97,11 @@ def _list_storage_rows(plan: "scatterfit.Plan") -> list[tuple[str, str]]:
 def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
     steps = sorted(plan.step_seconds.items(), key=lambda item: -item[1])[:SHOWN_STEP_COUNT]
     cluster = plan.cluster
+    rate = plan.negative_sampling_rate
+    trained_rows = f"{plan.trained_row_count:,} (negative_sampling_rate = {rate:g})"
     return [
         ("rows", f"{plan.row_count:,}"),
+        ("trained rows", f"about {trained_rows}" if rate < 1 else None),
         ("order", plan.row_order),
         ("tuned", plan.tuned.describe() if plan.tuned else None),
         ("parameters", f"{plan.parameter_count:,}" if plan.parameter_count else None),

@@ -41,6 +41,13 @@ def check_label_counts(
         )
 
 
+def create_sampling_error(rate: float, negative_count: int, subject: str = "") -> InvalidInputError:
+    return InvalidInputError(
+        f"training.negative_sampling_rate is {rate:g}, which keeps none of the {negative_count} "
+        f"negative rows{subject}, but a model needs both classes; raise it, or set it to 1"
+    )
+
+
 def compute_unweighted_rate(summary: InputSummary) -> float:
     """Return the fraction of the rows that are positive, for task `binary`."""
     rate = summary.positive_rate
@@ -62,6 +69,9 @@ def check_trained_labels(
     positive_rate = totals.positive_weight_sum / (totals.weight_sum or 1)
     mean_weight = totals.weight_sum / totals.row_count if totals.row_count else 1
     check_label_counts(model, totals.row_count, positive_rate, mean_weight)
+    negative_count = totals.row_count - totals.positive_count
+    if 0 < negative_count == totals.untrained_row_count and not totals.heads:
+        raise create_sampling_error(training.negative_sampling_rate, negative_count)
     # Rounds of other tasks, and those that release 0.1.0 committed, have no `label_bits`.
     has_all_bits = all(part.label_bits for part in history[:epoch_round_count] if part.row_count)
     label = totals.label_bits & LABEL_MASK

@@ -17,6 +17,8 @@ OPEN = 4
 """The label's window ends after the cutoff."""
 TRAINED = 8
 """An earlier run of the chain has trained the label's head on this row."""
+UNSAMPLED = 16
+"""Negative sampling has dropped this row for the label's head, and kept it for another one."""
 
 _BINARY_METRIC_NAMES = ("log_loss", "normalized_entropy", "auc", "calibration")
 

@@ -247,7 +247,13 @@ class RowBatch:
     label_index: int = 0
     """The label that `labels` has, in a result of `select_head`."""
     positions: "NDArray[np.int64] | None" = None
-    """Shape (row_count,), if requested: the stored index in a file, or the offset in its text."""
+    """Shape (row_count,), if requested: the stored index in a file, or the offset in its text.
+    For negative sampling, the reader adds an offset that distinguishes the files."""
+    negative_rates: "NDArray[np.float32] | None" = None
+    """Shape (row_count, label_count), C order, after negative sampling: the probability with which
+    each head keeps the row if it is negative. A positive row has one too, for its log odds."""
+    row_indices: "NDArray[np.uint32] | None" = None
+    """The same shape: the row's index among each head's rows in its task, before sampling."""
     row_keys: "NDArray[np.uint64] | None" = None
     """Shape (row_count, 2), if requested: the hash of `data.row_id`, or 0 if that is missing."""
     time_ranks: "NDArray[np.int64] | None" = None

@@ -67,6 +67,11 @@ def get_holdout_interval(shard_count: int, shard_index: int) -> Interval:
     return _get_part(shard_count, shard_index)
 
 
+def get_epoch_index(training: ResolvedTraining, round_index: int) -> int:
+    """Return the epoch of a round, counted from 0."""
+    return (round_index - 1) * training.epoch_count // training.round_count
+
+
 def sum_first_epoch(history: Sequence[Statistics], training: ResolvedTraining) -> Statistics:
     """Return totals that count each input row at most once."""
     return sum_statistics(history[: count_rounds(training, 1)])
@@ -87,7 +92,7 @@ def _locate_round(training: ResolvedTraining, round_index: int) -> tuple[Interva
             return (Fraction(0), pilot_end), _get_part(1, 0)
         segment, part = _locate_in_epoch(training, training.round_count - 1, round_index - 2)
         return _select_part((pilot_end, Fraction(1)), segment), part
-    epoch_index = (round_index - 1) * training.epoch_count // training.round_count
+    epoch_index = get_epoch_index(training, round_index)
     first, end = (count_rounds(training, count) for count in (epoch_index, epoch_index + 1))
     return _locate_in_epoch(training, end - first, round_index - 1 - first)
 

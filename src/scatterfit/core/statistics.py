@@ -26,7 +26,7 @@ class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
     """Integer totals over the training rows of some shards in one round.
 
     The loss and the prediction of a row are multiplied by its relative weight
-    (`models/row_weights.py`), so their means are these sums over `weight_sum`.
+    (`data/row_weights.py`), so their means are these sums over `weight_sum`.
     """
 
     row_count: int = 0
@@ -53,6 +53,9 @@ class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
     """The tasks that have found a run of one label. The caller of `train_shard` fills this in."""
     heads: tuple[HeadSums, ...] = msgspec.field(default=(), name="h")
     """For several labels. The losses are then only in here."""
+    untrained_row_count: int = msgspec.field(default=0, name="u")
+    """The part of `row_count` that the first head has not trained on, as after negative sampling.
+    A header may store the fields by position, so a new one comes last."""
 
     @property
     def loss_sum(self) -> float:
@@ -88,15 +91,19 @@ class Statistics(msgspec.Struct, frozen=True, omit_defaults=True):
         )
 
 
+_SUMMED_NAMES = sorted(set(Statistics.__struct_fields__) - {"label_bits", "heads"})
+_get_summed_values = operator.attrgetter(*_SUMMED_NAMES)
+
+
 def sum_statistics(parts: Iterable[Statistics]) -> Statistics:
     """Return the statistics of all rows of `parts`."""
     parts = list(parts)
-    numbers = (msgspec.structs.astuple(part)[:-1] for part in parts)
-    sums: Iterable[Any] = map(sum, zip(*numbers, strict=True))
+    columns = zip(*map(_get_summed_values, parts), strict=True)
+    sums: dict[str, Any] = dict(zip(_SUMMED_NAMES, map(sum, columns), strict=False))
     head_parts = zip(*(part.heads for part in parts if part.heads), strict=True)
     heads = tuple(HeadSums(*map(sum, zip(*head, strict=True))) for head in head_parts)
     label_bits = functools.reduce(operator.or_, (part.label_bits for part in parts), 0)
-    return msgspec.structs.replace(Statistics(*sums), label_bits=label_bits, heads=heads)
+    return Statistics(**sums, label_bits=label_bits, heads=heads)
 
 
 def select_head_history(history: Iterable[Statistics], label_index: int) -> list[Statistics]:

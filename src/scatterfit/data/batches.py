@@ -27,6 +27,8 @@ _ROW_ARRAY_NAMES = (
     "split_hashes",
     "value_hashes",
     "positions",
+    "negative_rates",
+    "row_indices",
     "row_keys",
     "time_ranks",
 )

@@ -18,6 +18,7 @@ from scatterfit.core.schedule import Interval
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
+from scatterfit.data.formats.positions import get_file_position, shift_positions
 from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_split_cursor
 from scatterfit.data.labels.cursors import OpenCursor, open_label_cursor
 from scatterfit.data.labels.labelling_source import find_labelling_source
@@ -97,7 +98,10 @@ class RangeReader:
             open_cursor = partial(
                 labelling_source.open_cursor, file, start, open_cursor=open_cursor
             )
-        return open_label_cursor(file, request, open_cursor)
+        cursor = open_label_cursor(file, request, open_cursor)
+        if not request.is_sampled:
+            return cursor
+        return MappedCursor(cursor, partial(shift_positions, offset=get_file_position(file_index)))
 
     def read_range(self, file_range: FileRange) -> list[RowBatch]:
         """Return the rows of one range that fits in memory."""
@@ -226,14 +230,22 @@ class RowReader:
         shard_count: int,
         source: FileSource,
         request: RowRequest | None = None,
+        is_sampled: bool = False,
     ) -> None:
-        """With a `request` for other features, the rows and their order stay the same."""
+        """With a `request` for other features, the rows and their order stay the same.
+
+        With `is_sampled`, batches have the `positions` from which negative sampling draws.
+        """
         request = request or dataset.request
         self._request = request
         self._is_counted = dataset.is_exact and request == dataset.request
         """Other features may find other rows malformed."""
         if dataset.order.sorts_by_time:
             request = request._replace(columns=request.columns._replace(has_times=True))
+        self._is_sampled = is_sampled
+        if is_sampled and not dataset.is_resident:
+            columns = request.columns._replace(has_positions=True)
+            request = request._replace(columns=columns, is_sampled=True)
         self._columns = request.columns
         self.dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)
@@ -318,6 +330,8 @@ class RowReader:
             yield from shuffle_window(batches, self._columns, seeds)
 
     def _load_resident_rows(self) -> "ResidentRows":
+        import numpy as np
+
         from scatterfit.data.batches import collect_batches
         from scatterfit.data.order.mixing import ResidentRows
 
@@ -337,6 +351,8 @@ class RowReader:
                 row_counts = [sum(batch.row_count for batch in batches) for batches in contents]
                 if dataset.is_exact:
                     rows = hash_as_one_sequence(rows, self._request, dataset.files, row_counts)
+                if self._is_sampled:  # These positions depend on neither the format nor the files.
+                    rows = replace(rows, positions=np.arange(rows.row_count))
                 has_times = self._request.columns.has_times
                 self._resident_rows = ResidentRows(rows, row_counts, dataset.order, has_times)
             return self._resident_rows

@@ -22,6 +22,8 @@ def compile_other_kernels() -> None:
 
     from scatterfit.config.data import DataConfig
     from scatterfit.config.features import FeatureSpec, HoldoutKey
+    from scatterfit.config.model import ResolvedTraining
+    from scatterfit.core.rows import InputSummary
     from scatterfit.data.arrow.columns import hash_categories
     from scatterfit.data.features import column_kernels, lists
     from scatterfit.data.features.fractions import observe_fractions
@@ -33,6 +35,7 @@ def compile_other_kernels() -> None:
     from scatterfit.data.formats.parquet import parquet_kernels
     from scatterfit.data.formats.tables import TableConverter
     from scatterfit.data.holdout.split import SplitHasher
+    from scatterfit.data.negatives.sampler import NegativeSampler
     from scatterfit.kernels.transposition import transpose_matrix
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
@@ -40,6 +43,8 @@ def compile_other_kernels() -> None:
     rows, _ = parser.parse_text(b"\n", 1, is_final=True)
     for key in (HoldoutKey((), False), HoldoutKey((), False, copy_count=2)):
         SplitHasher(replace(_COLUMNS.features, holdout_key=key)).add_hashes(rows)
+    training = ResolvedTraining(shard_count=1, round_count=1)
+    NegativeSampler(training, InputSummary(2, 1, 1, 0.5)).sample_batch(rows)
     json_parser = TextParser(replace(create_criteo_schema(2), fields=(0, 0)), _COLUMNS)
     decoder = JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser, lists_keys=True)
     decoder.decode_text(b'{"a": {"b": 1}}', 1, True, 0)

@@ -7,6 +7,7 @@ import msgspec
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import TunedSettings
 from scatterfit.core.billing import Cost, RequestCounts, compute_cost
+from scatterfit.core.negative_sampling import list_trained_fractions
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.cluster import ClusterQuote, quote_cluster
 from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
@@ -31,6 +32,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The value of `workers.update`."""
     row_count: int
     """Exact for a small input, otherwise estimated from a sample."""
+    negative_sampling_rate: float = 1.0
+    """The fraction of the negative rows that are trained on."""
+    trained_row_count: int = 0
+    """The expected rows of the first head that remain after negative sampling."""
     row_order: str
     """The order in which training reads the rows, and the reason."""
     tuned: TunedSettings | None
@@ -73,6 +78,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
     input_bytes = inputs.train.read_bytes + inputs.holdout.read_bytes
     cpu_seconds = prediction.cpu_seconds * LAMBDA_CPU_TIME_FACTOR
     join_usage = prediction.join_usage
+    trained_fraction = list_trained_fractions(training, inputs.summary)[0]
     return Plan(
         shard_count=training.shard_count,
         round_count=training.round_count,
@@ -82,6 +88,8 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         lifetime_seconds=workers.lifetime_seconds,
         update=workers.update or "broadcast",
         row_count=inputs.summary.row_count,
+        negative_sampling_rate=training.negative_sampling_rate,
+        trained_row_count=round(trained_fraction * inputs.summary.row_count),
         row_order=inputs.order.describe(),
         tuned=training.tuned,
         wall_seconds=round(prediction.wall_seconds, 2),

@@ -58,10 +58,12 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     model_digest: str | None = None
     """The hash of the final model. Equal digests mean identical models."""
     row_count: int
-    """The rows that the committed rounds trained on. Each counts once, whatever the epochs. A
+    """The rows that the committed rounds have read. Each counts once, whatever the epochs. A
     run that has succeeded also counts those that it has left out for their open windows."""
     positive_count: int
     """The rows among `row_count` that have a positive label."""
+    trained_row_count: int | None = None
+    """The rows among `row_count` that the first head has trained on, after negative sampling."""
     skipped_row_count: int = 0
     """The malformed training rows that the committed rounds left out."""
     holdout_skipped_row_count: int = 0
@@ -143,6 +145,7 @@ def summarize_history(
         round_count=discarded_count + training.round_count,
         row_count=totals.row_count,
         positive_count=totals.positive_count,
+        trained_row_count=totals.row_count - totals.untrained_row_count,
         skipped_row_count=totals.skipped_row_count,
         # The reader also counts the rows of a file that a range divides.
         filtered_row_count=totals.filtered_row_count if data.filter else 0,

@@ -11,7 +11,7 @@ from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import get_holdout_interval
-from scatterfit.data.dataset import Dataset
+from scatterfit.data.negatives.training_reader import TrainingReader
 from scatterfit.data.reader import RowReader
 from scatterfit.preparation.join.reading import iterate_source_keys
 from scatterfit.protocol.inputs import StoreFileSource
@@ -56,7 +56,8 @@ class StoreRowSource:
     ) -> None:
         """Rows are decoded only after `has_kernels` is set: two threads must not import NumPy."""
         self._run = run
-        self._readers: dict[StageKind, tuple[range, RowReader]] = {}
+        self._training_readers: dict[range, TrainingReader] = {}
+        self._holdout_readers: dict[range, RowReader] = {}
         self._executor = executor
         self._has_kernels = has_kernels
         self._files = _GatedFileSource(run, bridge, has_kernels)
@@ -101,31 +102,33 @@ class StoreRowSource:
         assert join is not None
         yield from iterate_source_keys(join, shard_index, len(stage.graph.shards), self._files)
 
-    def _get_reader(self, stage: Stage, dataset: Dataset) -> RowReader:
-        """A reader keeps its cursors between tasks, until another stage of its kind begins."""
-        rounds, reader = self._readers.get(stage.kind, (None, None))
-        if reader is None or rounds != stage.rounds:
-            assert self._joined_files is not None
-            reader = RowReader(dataset, stage.graph.grid.shard_count, self._joined_files)
-            self._readers[stage.kind] = stage.rounds, reader
-        return reader
-
     def _read_training_rows(
         self, stage: Stage, round_index: int, shard_index: int
     ) -> Iterator[RowBatch]:
         # A worker that alternates between shards would hold the downloads of each.
         reads_ahead = self._last_shard_index in (None, shard_index)
         self._last_shard_index = shard_index
-        reader = self._get_reader(stage, self._run.get_inputs(stage).train)
-        task = (stage.get_schedule_index(round_index), shard_index)
-        yield from reader.read_round(self._run.spec.job.training, *task, reads_ahead)
+        # A reader keeps its cursors between tasks, until another stage of its kind begins.
+        if (reader := self._training_readers.get(stage.rounds)) is None:
+            assert self._joined_files is not None
+            spec = self._run.spec
+            train = self._run.get_inputs(stage).train
+            reader = TrainingReader(train, spec.job.training, spec.set_aside, self._joined_files)
+            self._training_readers = {stage.rounds: reader}
+        schedule_index = stage.get_schedule_index(round_index)
+        yield from reader.read_round(schedule_index, shard_index, reads_ahead)
 
     def _read_holdout_rows(
         self, stage: Stage, round_index: int, shard_index: int
     ) -> Iterator[RowBatch]:
-        if holdout := self._run.get_inputs(stage).holdout:
-            interval = get_holdout_interval(stage.graph.grid.shard_count, shard_index)
-            yield from self._get_reader(stage, holdout).read_rows(interval)
+        if (holdout := self._run.get_inputs(stage).holdout) is None:
+            return
+        shard_count = stage.graph.grid.shard_count
+        if (reader := self._holdout_readers.get(stage.rounds)) is None:
+            assert self._joined_files is not None
+            reader = RowReader(holdout, shard_count, self._joined_files)
+            self._holdout_readers = {stage.rounds: reader}
+        yield from reader.read_rows(get_holdout_interval(shard_count, shard_index))
 
 
 def _join_next_batches(batches: Iterator[RowBatch]) -> RowBatch | None:

@@ -9,7 +9,7 @@ from scatterfit.data.schema import list_job_steps
 def needs_arrow(format_name: str, config: DataConfig, columns: Columns) -> bool:
     """Return whether any column of a file is decoded to Arrow before it is hashed."""
     is_plain = config.has_only_plain_columns and not (config.time or _list_zoned_names(columns))
-    is_plain &= not (config.row_id or config.events or columns.has_positions)
+    is_plain &= not (config.row_id or config.events)
     is_plain &= not columns.features.kept_names
     return format_name not in ("criteo", "csv", "tsv") or not is_plain or columns.list_count > 0
 

@@ -99,6 +99,8 @@ class RowRequest(NamedTuple):
     file_groups: dict[object, Any] | None = None
     """State in which a format may collect small files, to decode them together. All cursors that
     share it are opened before any is read, and each is read once, as a whole."""
+    is_sampled: bool = False
+    """Whether `Columns.has_positions` is for negative sampling, which follows the join."""
 
 
 class Cursor(Protocol):

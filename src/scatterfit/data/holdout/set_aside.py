@@ -5,7 +5,7 @@ They are a function of the task's rows in their order, however those are divided
 
 import dataclasses
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -27,6 +27,14 @@ from scatterfit.data.profile.members import TaskProfiler
 
 _EncodedBatch = dict[str, tuple[str, tuple[int, ...], memoryview]]
 """The data type, the shape and the bytes of each array."""
+_ROUND_ROW_STRIDE = 2**40 + 15
+"""A prime, so that each round starts at another offset within the strata of a sample."""
+
+
+class EncodedSetAside(NamedTuple):
+    """One of `RowBatch.observations`: the result of the `RowSplitter` in a task's reader."""
+
+    payload: bytes
 
 
 class _EncodedRows(msgspec.Struct, array_like=True):
@@ -60,19 +68,32 @@ class SetAsideRows:
 
 
 class RowSplitter:
-    """Divides the rows of one attempt at the task that follows the rounds of `history`."""
+    """Divides the rows of one attempt at the task that follows the rounds of `history`.
+
+    With negative sampling, the reader has divided them already, and this passes on its result.
+    """
 
     def __init__(
-        self, plan: SetAsidePlan, data: DataConfig, shard_index: int, history: Sequence[Statistics]
+        self,
+        plan: SetAsidePlan,
+        data: DataConfig,
+        shard_index: int,
+        history: Sequence[Statistics],
+        round_index: int | None = None,
     ) -> None:
+        """A reader runs ahead of the rounds, and so passes `round_index` instead of `history`."""
         self._plan = plan
         self._features = get_features(data)
         self._holdout_fraction = data.holdout_fraction or 0.0
         self._shard_index = shard_index
-        self._round_index = len(history) + 1
-        self._samplers = [
-            HeadSampler(plan, index, shard_index, history) for index in range(len(data.label_names))
-        ]
+        self._round_index = round_index or len(history) + 1
+        self._samplers = []
+        for label_index in range(len(data.label_names)):
+            # With one shard, `history` makes the sample independent of the number of rounds.
+            row_index = sum(totals.select_head(label_index).row_count for totals in history)
+            row_index += (round_index or 0) * _ROUND_ROW_STRIDE
+            self._samplers.append(HeadSampler(plan, label_index, shard_index, row_index))
+        self._encoded: EncodedSetAside | None = None
         self._holdout: list[RowBatch] = []
         max_count = get_max_fingerprint_count(plan.shard_count)
         self._overlap_sample = OverlapSample(plan.fingerprint_fraction, max_count)
@@ -86,6 +107,10 @@ class RowSplitter:
 
     def split_batch(self, batch: RowBatch) -> RowBatch:
         """Return the rows to train on among the task's next rows."""
+        if batch.negative_rates is not None:
+            encoded = (item for item in batch.observations if isinstance(item, EncodedSetAside))
+            self._encoded = next(encoded, self._encoded)
+            return batch
         if self._holdout_fraction:
             is_evaluated = select_held_out(batch, self._plan.evaluated_fraction)
             is_trained = ~select_held_out(batch, self._holdout_fraction)
@@ -102,6 +127,8 @@ class RowSplitter:
 
     def encode_rows(self) -> bytes:
         """Return what was set aside, for `decode_set_aside`."""
+        if self._encoded is not None:
+            return self._encoded.payload
         overlap_sample = self._overlap_sample.encode_sample()
         samples = [
             (_encode_batch(rows), weights.tobytes())
@@ -132,7 +159,7 @@ def decode_set_aside(data: Buffer) -> SetAsideRows:
 
 def pack_batch(batch: RowBatch) -> bytes:
     """Return the arrays that a model reads, for `unpack_batch`."""
-    batch = dataclasses.replace(batch, times=None, positions=None, row_keys=None)
+    batch = dataclasses.replace(batch, times=None, row_keys=None)
     return msgspec.msgpack.encode(_encode_batch(batch))
 
 
@@ -152,7 +179,7 @@ def _encode_batch(batch: RowBatch | None) -> _EncodedBatch:
     return {
         name: (array.dtype.str, array.shape, array.ravel().view(np.uint8).data)
         for name, array in arrays.items()
-        if isinstance(array, np.ndarray)
+        if isinstance(array, np.ndarray) and name != "positions"
     }
 
 

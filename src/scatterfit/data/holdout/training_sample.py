@@ -1,7 +1,6 @@
 """The sample of one head's training rows that a task sets aside for the intercept's fit."""
 
 import dataclasses
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +9,7 @@ from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.set_aside import SetAsidePlan
-from scatterfit.core.statistics import LOSS_SCALE, MAX_RELATIVE_WEIGHT, Statistics
+from scatterfit.core.statistics import LOSS_SCALE, MAX_RELATIVE_WEIGHT
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.labels.flags import select_head
 
@@ -24,17 +23,16 @@ class HeadSample(NamedTuple):
 
 
 class HeadSampler:
-    """Samples one attempt at the task that follows the rounds of `history`."""
+    """Samples one attempt at one task, whose rows are numbered from `first_row_index`."""
 
     def __init__(
-        self, plan: SetAsidePlan, label_index: int, shard_index: int, history: Sequence[Statistics]
+        self, plan: SetAsidePlan, label_index: int, shard_index: int, first_row_index: int
     ) -> None:
         self._plan = plan
         self._label_index = label_index
         self._shard_index = shard_index
         self._stride = plan.get_head_stride(label_index)
-        # With one shard, this makes the sample independent of the number of rounds.
-        self._row_index = sum(totals.select_head(label_index).row_count for totals in history)
+        self._row_index = first_row_index
         self._parts: list[RowBatch] = []
         self._running_weights: list[NDArray[np.int64]] = []
         self._total_weights = np.zeros((1, 2), np.int64)

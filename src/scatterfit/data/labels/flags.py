@@ -69,6 +69,10 @@ def select_head(batch: RowBatch, label_index: int) -> RowBatch:
         rows = np.flatnonzero(column <= POSITIVE)
         batch = select_rows(batch, rows)
         column = column.take(rows)
+    if batch.negative_rates is not None and batch.row_indices is not None:
+        rates = batch.negative_rates[:, label_index, None].copy()
+        indices = batch.row_indices[:, label_index, None].copy()
+        batch = replace(batch, negative_rates=rates, row_indices=indices)
     return replace(batch, labels=_convert_labels(column), label_flags=None, label_index=label_index)
 
 

@@ -1,10 +1,19 @@
 """The sequential learners of trials. Each round of `training` is one block of rows."""
 
+from collections.abc import Iterable
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
 from scatterfit.config.model import ModelConfig, ResolvedTraining
 from scatterfit.core.grid import create_grid
 from scatterfit.core.model import SliceState
+from scatterfit.core.negative_sampling import has_negative_sampling
 from scatterfit.core.rows import InputSummary, RowBatch
-from scatterfit.core.statistics import Statistics
+from scatterfit.core.statistics import Statistics, sum_statistics
+from scatterfit.data.negatives.sampler import NegativeSampler
+from scatterfit.data.row_weights import collect_unsampled_totals
 from scatterfit.kernels.arrays import Floats, allocate_rows
 from scatterfit.models.factory import create_model
 from scatterfit.models.families.fm.initialization import initialize_values
@@ -27,11 +36,17 @@ class TableLearner:
         initialize_values(self._table, range(hash_bucket_count), shape, training.seed)
         self._log = create_undo_log(self._table, shape)
         self._row_index = 0
+        self._sample_block = partial(_sample_block, training, summary)
 
     def train_block(self, rows: RowBatch) -> Statistics:
         row_index = self._row_index
         self._row_index += rows.row_count
-        return train_batch(self._table, self._shape, rows, self._settings, row_index, self._log)
+        unsampled: list[Statistics] = []
+        parts = [
+            train_batch(self._table, self._shape, batch, self._settings, row_index, self._log)
+            for batch in collect_unsampled_totals(self._sample_block(rows, row_index), unsampled)
+        ]
+        return sum_statistics(parts + unsampled)
 
     def compute_logits(self, rows: RowBatch) -> Floats:
         return compute_logits(self._table, self._shape, float(self._settings.bias), rows)
@@ -45,9 +60,11 @@ class RoundLearner:
         self._replica = self._model.create_replica()
         self._state: SliceState | None = None
         self._history: list[Statistics] = []
+        self._sample_block = partial(_sample_block, training, summary)
 
     def train_block(self, rows: RowBatch) -> Statistics:
-        contribution = self._replica.train_shard([rows], 0, self._history)
+        batches = self._sample_block(rows, sum_statistics(self._history).row_count)
+        contribution = self._replica.train_shard(batches, 0, self._history)
         self._history.append(contribution.statistics)
         sections = contribution.sections
         self._state, delta = self._model.merge_slice(0, self._state, sections, self._history)
@@ -58,6 +75,16 @@ class RoundLearner:
         learner = get_intercept_learner(self._replica)
         assert learner is not None
         return learner.compute_logits(rows)
+
+
+def _sample_block(
+    training: ResolvedTraining, summary: InputSummary, rows: RowBatch, first_row_index: int
+) -> Iterable[RowBatch]:
+    """Apply the job's negative sampling, as the reader of a run does."""
+    if not has_negative_sampling(training, summary):
+        return [rows]
+    rows = replace(rows, positions=first_row_index + np.arange(rows.row_count))
+    return NegativeSampler(training, summary).sample_batches([rows])
 
 
 LEARNER_TYPES: dict[str, type[TableLearner | RoundLearner]] = {

@@ -16,6 +16,7 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import sum_statistics
 from scatterfit.data.batches import select_rows
 from scatterfit.data.inspection.added_crosses import append_crosses
+from scatterfit.data.row_weights import compute_relative_weights
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_log, compute_loss, compute_probability
 from scatterfit.kernels.arrays import Floats, view_read_only
@@ -23,7 +24,6 @@ from scatterfit.kernels.decorators import kernel
 from scatterfit.models.evaluation.intercept import solve_offset
 from scatterfit.models.families.fm.initialization import compute_bias
 from scatterfit.models.interface.defaults import resolve_model
-from scatterfit.models.row_weights import compute_relative_weights
 from scatterfit.models.tuning.learners import LEARNER_TYPES, RoundLearner, TableLearner
 
 BLOCK_COUNT = 10

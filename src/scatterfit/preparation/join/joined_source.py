@@ -58,7 +58,8 @@ class JoinedSource(LabellingSource):
         self, file: InputFile, start: int, request: RowRequest, open_cursor: OpenCursor
     ) -> Cursor:
         file_index = self._file_indices.get(file.name)
-        if file_index is None or request.config.row_id is None or request.columns.has_positions:
+        needs_records = request.columns.has_positions and not request.is_sampled
+        if file_index is None or request.config.row_id is None or needs_records:
             return open_cursor(request)
         has_times = request.columns.has_times
         columns = request.columns._replace(
@@ -76,7 +77,8 @@ class JoinedSource(LabellingSource):
                 flags = self._look_up_flags(batch, file_index, read_entries)
                 batch = self._apply_flags(batch, flags, request.config, has_times)
             times = batch.times if has_times else None
-            return dataclasses.replace(batch, positions=None, times=times)
+            positions = batch.positions if request.is_sampled else None
+            return dataclasses.replace(batch, positions=positions, times=times)
 
         return MappedCursor(cursor, apply_answers)
 
@@ -133,9 +135,7 @@ class JoinedSource(LabellingSource):
                     is_closed = batch.times <= self.counts.labels[name].cutoff - window_end
                     values |= np.uint8(OPEN) * ~is_closed
                 batch = add_label_flags(batch, len(names), index, values)
-        batch = dataclasses.replace(
-            batch, positions=None, times=batch.times if keeps_times else None
-        )
+        batch = dataclasses.replace(batch, times=batch.times if keeps_times else None)
         kept_rows = np.flatnonzero(flags & DUPLICATE_FLAG == 0)
         if len(kept_rows) == batch.row_count:
             return batch

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from scatterfit.config.job import Job, PlannedJob, ResolvedJob
 from scatterfit.config.section import extend_section
 from scatterfit.core.input_files import InputFile
+from scatterfit.core.negative_sampling import check_negative_rates
 from scatterfit.data.dataset import Dataset
 from scatterfit.models.interface.defaults import add_count_epochs, resolve_model
 from scatterfit.planner.choice import choose_workers
@@ -33,10 +34,12 @@ def resolve_computation(job: Job, train: Dataset, join: LabelJoin | None = None)
         model, training = resolve_model(job.model, training, train.summary)
         return extend_section(job, ResolvedJob, model=model, training=training)
 
-    return resolve_tables(
+    resolved = resolve_tables(
         job.training.shard_count
         or choose_shard_count(resolve_tables, profile_inputs(Inputs(train, None, join=join)))
     )
+    check_negative_rates(resolved.training, train.summary)
+    return resolved
 
 
 def log_unused_workers(worker_count: int | None, shard_count: int) -> None:

@@ -8,6 +8,7 @@ from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import sum_statistics
 from scatterfit.data.batches import select_rows
+from scatterfit.data.row_weights import compute_relative_weights, count_rows
 from scatterfit.data.sampling.weights import profile_weights
 from scatterfit.errors import ModelError
 from scatterfit.models.evaluation.divergence import check_final_loss
@@ -17,7 +18,6 @@ from scatterfit.models.families.fm.logits import compute_logits
 from scatterfit.models.families.fm.shape import ROW_SHAPES
 from scatterfit.models.families.fm.training import MAX_LOGIT_CHANGE
 from scatterfit.models.interface.defaults import resolve_model
-from scatterfit.models.row_weights import compute_relative_weights, count_rows
 from tests.models.helpers import get_parameters, split_batch, train_rounds
 
 

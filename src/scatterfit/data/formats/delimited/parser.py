@@ -194,6 +194,7 @@ class TextParser(Parser):
             rows.hashes,
             output.values[:count] if self.columns.options.has_numeric_values else None,
             rows.skipped_count,
+            positions=rows.row_offsets if self.columns.has_positions else None,
             value_samples=samples,
             observations=(
                 *(observe_fractions(name, *strings[columns[name]]) for name in watched_names),

@@ -9,8 +9,10 @@ import numpy as np
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.label_counts import compute_unweighted_rate
+from scatterfit.core.negative_sampling import list_negative_rates
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import HEAD_SCALE, HeadSums, Statistics, sum_statistics
+from scatterfit.data.row_weights import get_row_indices
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.families.deepfm.dense_step import create_dense_state
@@ -22,10 +24,6 @@ from scatterfit.models.network.rounds import DECAY_FRACTION, RoundPlan
 
 MIN_EARLY_DECAY = 0.2
 """A head's last rows are only estimated, so any rows after them must still be learned."""
-NEGATIVES_PER_POSITIVE = 25
-"""Sampling a head's negative rows down to this ratio adds 4% to the variance of its estimates."""
-MIN_SAMPLED_FRACTION = 1 / 16
-"""Of all rows. Fewer would save little."""
 MIN_MISSING_POSITIVE_COUNT = 20
 """If this many positive rows are expected before the first one, the label starts late."""
 LATE_LABEL_RATE_RATIO = 0.25
@@ -86,7 +84,9 @@ class HeadTask:
         """
         summary = self._head.spec.summary
         totals = sum_statistics((self._earlier_totals, self.totals))
-        expected_count = (totals.row_count + batch.row_count) * compute_unweighted_rate(summary)
+        task_row_count = int(get_row_indices(batch, self.totals.row_count)[-1]) + 1
+        row_count = self._earlier_totals.row_count + task_row_count
+        expected_count = row_count * compute_unweighted_rate(summary)
         is_late = expected_count >= MIN_MISSING_POSITIVE_COUNT and not totals.positive_weight_sum
         # A run of kernel version 6 has no overlap, and must keep its bits.
         if not is_late or batch.labels.any() or summary.overlap is None:
@@ -117,14 +117,9 @@ class HeadTask:
 def derive_head_settings(
     training: ResolvedTraining, summary: InputSummary, label_index: int
 ) -> StepSettings:
-    """A further head samples its negative rows, so that a rare label adds little to the cost."""
-    rows = summary.select_head(label_index)
-    settings = derive_step_settings(training, rows, is_pilot=True)
-    min_rate = MIN_SAMPLED_FRACTION * summary.row_count / max(rows.row_count, 1)
-    rate = max(NEGATIVES_PER_POSITIVE * compute_unweighted_rate(rows), min_rate)
-    return settings._replace(
-        negative_rate=min(settings.negative_rate, rate if label_index else 1.0)
-    )
+    """Return the settings of one head's steps, with its own negative sampling rate."""
+    settings = derive_step_settings(training, summary.select_head(label_index), is_pilot=True)
+    return settings._replace(negative_rate=list_negative_rates(training, summary)[label_index])
 
 
 def plan_head_round(spec: HeadSpec, history: Sequence[Statistics]) -> RoundPlan | None:

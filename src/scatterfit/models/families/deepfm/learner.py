@@ -13,6 +13,11 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics, select_head_history, sum_statistics
 from scatterfit.data.labels.flags import split_heads
+from scatterfit.data.row_weights import (
+    collect_unsampled_totals,
+    compute_relative_weights,
+    count_rows,
+)
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.embeddings.head_rows import (
     get_tensor_prefix,
@@ -25,12 +30,10 @@ from scatterfit.models.families.deepfm.heads import Head, HeadSpec, HeadTask
 from scatterfit.models.families.deepfm.layers import Network, export_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
-from scatterfit.models.families.fm.step_sizes import derive_shard_settings
 from scatterfit.models.families.fm.undo_log import UndoLog
 from scatterfit.models.families.fm.working_table import TableSpec, WorkingTable
 from scatterfit.models.minibatches import iterate_minibatches
 from scatterfit.models.network.rounds import RoundPlan
-from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 ROWS_PER_KERNEL_CALL = 8192
 
@@ -48,8 +51,6 @@ class DeepFmSpec:
     heads: Sequence[HeadSpec]
     unit_weight: float
     """That of all rows, as opposed to those of one head."""
-    has_task_sampling_keys: bool
-    """False in a run of kernel version 6, whose tasks all keep the same positions of their rows."""
 
 
 class DeepFmLearner:
@@ -70,14 +71,15 @@ class DeepFmLearner:
     ) -> tuple[list[list[Buffer]], Statistics]:
         spec = self._spec
         plan = spec.plans[len(history)]
-        tasks = [self._start_task(index, shard_index, history) for index in range(len(self._heads))]
+        tasks = [self._start_task(index, history) for index in range(len(self._heads))]
         row_totals: list[Statistics] = []
+        unsampled: list[Statistics] = []
 
         def train_head(table: Floats, rows: RowBatch, _: int, log: UndoLog) -> Statistics:
             return tasks[rows.label_index].train_rows(table, rows, log)
 
         block_size = ROWS_PER_KERNEL_CALL // plan.batch_size * plan.batch_size
-        blocks = iterate_minibatches(batches, block_size)
+        blocks = iterate_minibatches(collect_unsampled_totals(batches, unsampled), block_size)
         if len(tasks) > 1:
             blocks = _count_blocks(blocks, spec.unit_weight, row_totals)
         table_sections, totals = self._table.train_shard(
@@ -88,7 +90,10 @@ class DeepFmLearner:
         )
         if len(tasks) > 1:
             heads = tuple(task.compute_sums(spec.unit_weight) for task in tasks)
-            totals = msgspec.structs.replace(sum_statistics(row_totals), heads=heads)
+            totals = sum_statistics(row_totals)
+            other_count = totals.row_count - tasks[0].totals.row_count
+            totals = msgspec.structs.replace(totals, heads=heads, untrained_row_count=other_count)
+        totals = sum_statistics([totals, *unsampled])
         dense_sections = (task.encode_sections(totals.row_count) for task in tasks)
         return [table_sections, *chain.from_iterable(dense_sections)], totals
 
@@ -115,16 +120,10 @@ class DeepFmLearner:
             },
         }
 
-    def _start_task(
-        self, label_index: int, shard_index: int, history: Sequence[Statistics]
-    ) -> HeadTask:
+    def _start_task(self, label_index: int, history: Sequence[Statistics]) -> HeadTask:
         """Raises `ModelError` if the head has diverged."""
         spec, head = self._spec, self._heads[label_index]
         steps = head.spec.step_settings
-        if spec.has_task_sampling_keys:
-            steps = derive_shard_settings(steps, shard_index)
-            key = steps.sampling_key + sum_statistics(history).row_count
-            steps = steps._replace(sampling_key=key)
         history = select_head_history(history, label_index)
         subject = f" of data.label[{label_index}]" if len(self._heads) > 1 else ""
         training = msgspec.structs.replace(

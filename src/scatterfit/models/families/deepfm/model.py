@@ -88,7 +88,6 @@ def create_deepfm_model(
         initial_network=network,
         heads=heads,
         unit_weight=summary.unit_weight,
-        has_task_sampling_keys=summary.overlap is not None,
     )
     return _HeadsModel(
         exchanges=[spec.table.exchange, *dense_exchanges * len(heads)],

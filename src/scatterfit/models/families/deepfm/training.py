@@ -8,10 +8,16 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import LOSS_SCALE, Statistics
-from scatterfit.data.batches import select_rows
+from scatterfit.data.row_weights import (
+    compute_relative_weights,
+    count_rows,
+    get_negative_rates,
+    get_row_indices,
+)
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_loss, compute_probability
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
@@ -42,11 +48,9 @@ from scatterfit.models.families.fm.step_sizes import StepSettings
 from scatterfit.models.families.fm.training import (
     FM_COLUMN_COUNT,
     compute_curvatures,
-    sample_row_indices,
 )
 from scatterfit.models.families.fm.undo_log import UndoLog, save_values
 from scatterfit.models.network.rounds import RoundPlan, compute_step_scale
-from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 MIN_MOMENT_STEP_COUNT = 1000.0
 MAX_MOMENT_STEP_COUNT = 50_000.0
@@ -66,10 +70,10 @@ class _Workspace(NamedTuple):
 class _Sample(NamedTuple):
     labels: Floats
     weights: Floats
+    negative_rates: Floats
     rows: FlatRows
-    row_indices: Indices
-    """The index in the batch of each sampled row."""
-    first_row_index: int
+    row_indices: NDArray[np.int64]
+    """The index of each row in the task, before sampling."""
 
 
 def train_batch(
@@ -89,12 +93,6 @@ def train_batch(
     labels = view_read_only(batch.labels)
     weights = compute_relative_weights(batch, settings.unit_weight)
     counts = count_rows(labels, None if batch.weights is None else weights)
-    row_indices = np.arange(len(labels), dtype=np.uint32)
-    if settings.negative_rate < 1:
-        row_indices = sample_row_indices(labels, weights, settings, first_row_index)
-        batch = select_rows(batch, row_indices)
-        labels = view_read_only(batch.labels)
-        weights = compute_relative_weights(batch, settings.unit_weight)
     rows, lists = flatten_rows(batch, len(table))
     minibatch = allocate_minibatch(dense.network, rows, plan.batch_size, width)
     workspace = _Workspace(
@@ -104,7 +102,8 @@ def train_batch(
         np.empty_like(minibatch.hash_buckets),
         allocate_step_scratch(rows.max_value_count, width),
     )
-    sample = _Sample(labels, weights, rows, row_indices, first_row_index)
+    row_indices = get_row_indices(batch, first_row_index)
+    sample = _Sample(labels, weights, get_negative_rates(batch), rows, row_indices)
     loss, prediction = _train_rows(
         table, get_kernel_width(width), dense, settings, plan, sample, lists, log, workspace
     )
@@ -119,6 +118,7 @@ def _fill_errors(
     negative_target: float,
     labels: Floats,
     weights: Floats,
+    negative_rates: Floats,
     workspace: _Workspace,
 ) -> tuple[int, int]:
     """Return the scaled sums of the losses and the predictions, or -1 at a non-finite logit."""
@@ -129,10 +129,11 @@ def _fill_errors(
             return -1, -1
         prediction = compute_probability(np.float64(settings.bias + logit))
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
-        probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
+        negative_rate = np.float64(negative_rates[row])
+        probability = prediction / (prediction + (1 - prediction) * negative_rate)
         workspace.errors[row] = weight * (probability - (label if label else negative_target))
         workspace.curvatures[row] = weight * compute_curvatures(probability, label, settings)[0]
-        total_weight = weight / (1.0 if label else settings.negative_rate)
+        total_weight = weight / (1.0 if label else negative_rate)
         loss_sum += int(total_weight * compute_loss(prediction, label) * LOSS_SCALE + 0.5)
         prediction_sum += int(total_weight * prediction * LOSS_SCALE + 0.5)
     return loss_sum, prediction_sum
@@ -188,7 +189,7 @@ def _train_rows(
     # After these checks, the compiler treats the strides as constants.
     assert width is not None or table.shape[1] == log.entry_numbers.shape[1] == FM_COLUMN_COUNT
     assert width is not None or workspace.scratch.slopes.shape[1] == FM_WIDTH
-    labels, weights, rows, row_indices, first_row_index = sample
+    labels, weights, negative_rates, rows, row_indices = sample
     minibatch = workspace.minibatch
     saved_width = FM_WIDTH if width is None else width
     loss_sum = prediction_sum = 0
@@ -200,13 +201,18 @@ def _train_rows(
         )
         end = start + count
         loss, prediction = _fill_errors(
-            settings, plan.negative_target, labels[start:end], weights[start:end], workspace
+            settings,
+            plan.negative_target,
+            labels[start:end],
+            weights[start:end],
+            negative_rates[start:end],
+            workspace,
         )
         if loss < 0:
             return -1, -1
         loss_sum += loss
         prediction_sum += prediction
-        step_index = (first_row_index + row_indices[start]) / plan.batch_size
+        step_index = row_indices[start] / plan.batch_size
         scale = np.float32(compute_step_scale(plan, step_index))
         fill_derivatives(dense, minibatch.activations[:count])
         save_values(table, saved_width, log, minibatch.hash_buckets[:hash_count], workspace.unsaved)

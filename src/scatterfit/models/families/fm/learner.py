@@ -11,13 +11,14 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import is_pilot_round
 from scatterfit.core.statistics import Statistics, sum_statistics
+from scatterfit.data.row_weights import collect_unsampled_totals
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.evaluation.divergence import check_progressive_loss
 from scatterfit.models.evaluation.metrics import evaluate_logits
 from scatterfit.models.families.fm.gauss_newton import compute_pilot_update
 from scatterfit.models.families.fm.logits import compute_logits
 from scatterfit.models.families.fm.merge_rule import MergeRule
-from scatterfit.models.families.fm.step_sizes import StepSettings, derive_shard_settings
+from scatterfit.models.families.fm.step_sizes import StepSettings
 from scatterfit.models.families.fm.training import train_batch
 from scatterfit.models.families.fm.undo_log import LocalChanges, UndoLog
 from scatterfit.models.families.fm.working_table import TableSpec, WorkingTable
@@ -58,14 +59,15 @@ class HashedLearner:
         check_progressive_loss(
             history, self._spec.training, float(settings.bias), float(settings.high_weight)
         )
-        settings = derive_shard_settings(settings, shard_index)
         first_row_index = sum_statistics(history).row_count
 
         def train_rows(table: Floats, batch: RowBatch, offset: int, log: UndoLog) -> Statistics:
-            return train_batch(table, self._shape, batch, settings, first_row_index + offset, log)
+            return train_batch(table, self._shape, batch, settings, first_row_index, log, offset)
 
+        unsampled: list[Statistics] = []
+        batches = collect_unsampled_totals(batches, unsampled)
         sections, totals = self._table.train_shard(batches, shard_index, train_rows, compute_update)
-        return [sections], totals
+        return [sections], sum_statistics([totals, *unsampled])
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
         return evaluate_logits((self.compute_logits(batch), batch) for batch in batches)

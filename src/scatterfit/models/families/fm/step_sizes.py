@@ -5,7 +5,6 @@ from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
-import xxhash
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.rows import InputSummary
@@ -52,7 +51,7 @@ class StepSettings(NamedTuple):
     factor: StepSize
     l2_regularization: np.float32
     negative_rate: float
-    sampling_key: int
+    """The mean of `RowBatch.negative_rates`."""
     decay_end_index: int
     decay_slope: float
     unit_weight: float
@@ -127,19 +126,12 @@ def derive_step_settings(
         ),
         l2_regularization=np.float32(training.l2_regularization),
         negative_rate=float(training.negative_sampling_rate),
-        sampling_key=training.seed,
         decay_end_index=row_count if is_sequential else 2**62,
         decay_slope=1 / math.ceil(decay_fraction * row_count),
         unit_weight=summary.unit_weight,
         high_weight=np.float32(high_weight),
         class_weight_ratio=summary.class_weight_ratio,
     )
-
-
-def derive_shard_settings(settings: StepSettings, shard_index: int) -> StepSettings:
-    """Return `settings` with a sampling key that no other shard and no other seed has."""
-    key = xxhash.xxh3_64_intdigest(shard_index.to_bytes(4, "little"), settings.sampling_key)
-    return settings._replace(sampling_key=key >> 2)
 
 
 def compute_factor_prior(summary: InputSummary) -> float:

@@ -16,16 +16,22 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import LOSS_SCALE, Statistics
 from scatterfit.data.batches import select_rows
+from scatterfit.data.row_weights import (
+    compute_relative_weights,
+    count_rows,
+    get_negative_rates,
+    get_row_indices,
+)
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import (
     ONE,
     compute_loss,
     compute_probability,
-    mix_bits,
     prefetch_row,
 )
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
@@ -47,7 +53,6 @@ from scatterfit.models.families.fm.row_step import (
 from scatterfit.models.families.fm.shape import FM_SHAPE, FM_WIDTH, LINEAR_WIDTH, RowShape
 from scatterfit.models.families.fm.step_sizes import StepSettings
 from scatterfit.models.families.fm.undo_log import UndoLog, prefetch_saved_parameters, save_values
-from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 FM_COLUMN_COUNT = FM_SHAPE.column_count
 HASHES_PER_CACHE_LINE = 16
@@ -63,11 +68,10 @@ class _Sample(NamedTuple):
 
     labels: Floats
     weights: Floats
-    """Both are of the whole batch."""
-    row_indices: Indices
+    negative_rates: Floats
+    row_indices: NDArray[np.int64]
+    """The index of each row in the run, before sampling."""
     rows: FlatRows
-    """One row for each of `row_indices`."""
-    first_row_index: int
 
 
 class _Workspace(NamedTuple):
@@ -87,17 +91,21 @@ def train_batch(
     settings: StepSettings,
     first_row_index: int,
     log: UndoLog,
+    earlier_row_count: int = 0,
 ) -> Statistics:
     """Take one step per row, in order, and record each hash bucket in `log` before changing it.
 
     The sequential learner adds each row's curvature to the accumulators, and other shards add it
-    to the round curvatures. `first_row_index` decides the sampling and the decay.
+    to the round curvatures. The decay follows `first_row_index`, which counts the rows of the
+    earlier rounds, and `earlier_row_count`, which counts those of the task's earlier batches.
     """
-    labels = view_read_only(batch.labels)
     weights = compute_relative_weights(batch, settings.unit_weight)
-    row_indices = sample_row_indices(labels, weights, settings, first_row_index)
-    if len(row_indices) < len(labels):
-        batch = select_rows(batch, row_indices)
+    counts = count_rows(batch.labels, None if batch.weights is None else weights)
+    row_indices = first_row_index + get_row_indices(batch, earlier_row_count)
+    if batch.weights is not None and not (has_weight := weights > 0).all():
+        batch = select_rows(batch, has_weight)
+        weights = weights[has_weight]
+        row_indices = row_indices[has_weight]
     rows, lists = flatten_rows(batch, len(table))
     if lists is None and batch.weights is not None:  # The fastest kernel ignores weights too.
         offsets = rows.field_count * np.arange(rows.row_count + 1)
@@ -113,27 +121,12 @@ def train_batch(
     )
     kernels = {FM_WIDTH: _train_fm_rows, LINEAR_WIDTH: _train_linear_rows}
     train_rows = kernels.get(width, _train_rows_of_any_rank)
-    sample = _Sample(labels, weights, row_indices, rows, first_row_index)
+    labels = view_read_only(batch.labels)
+    sample = _Sample(labels, weights, get_negative_rates(batch), row_indices, rows)
     loss, prediction = train_rows(table, sample, lists, settings, log, workspace)
     if loss < 0:
         raise ModelError("training diverged to a non-finite logit; lower the learning rates")
-    counts = count_rows(labels, None if batch.weights is None else weights)
     return msgspec.structs.replace(counts, scaled_loss_sum=loss, scaled_prediction_sum=prediction)
-
-
-@kernel
-def sample_row_indices(
-    labels: Floats, weights: Floats, settings: StepSettings, first_row_index: int
-) -> Indices:
-    """Return the positive rows and a sample of the others, except for rows without weight."""
-    rows = np.empty(len(labels), np.uint32)
-    count = 0
-    for row in range(len(labels)):
-        bits = mix_bits(np.uint64(settings.sampling_key + first_row_index + row)) >> np.uint64(32)
-        rows[count] = row
-        is_sampled = (labels[row] > 0) | (bits < settings.negative_rate * 2.0**32)
-        count += is_sampled & (weights[row] > 0)
-    return rows[:count]
 
 
 @inline_kernel_without_refcounts
@@ -187,7 +180,7 @@ def _train_rows(
     prediction_sum = 0
     l2 = settings.l2_regularization
     fields = workspace.fields
-    labels, weights, row_indices, rows, first_row_index = sample
+    labels, weights, negative_rates, row_indices, rows = sample
     block_start = 0
     for index, row_index in enumerate(row_indices):
         start = get_offset(rows, lists, index)
@@ -212,13 +205,14 @@ def _train_rows(
             return -1, -1
         prediction = compute_probability(np.float64(settings.bias + logit))
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
-        probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
-        label = labels[row_index]
+        negative_rate = np.float64(negative_rates[index])
+        probability = prediction / (prediction + (1 - prediction) * negative_rate)
+        label = labels[index]
         if lists is None:
             row_weight = high_weight = ONE
             curvature = step_curvature = np.float32(probability * (1 - probability))
         else:
-            row_weight = weights[row_index]
+            row_weight = weights[index]
             high_weight = settings.high_weight
             curvature, high_curvature = compute_curvatures(probability, label, settings)
             step_curvature = max(row_weight * curvature, high_curvature)
@@ -231,7 +225,7 @@ def _train_rows(
             else any_rank.sum_fields(table, settings, hash_buckets, fields)
         )
         loss = compute_loss(prediction, label) * LOSS_SCALE
-        rate = 1.0 if label else settings.negative_rate
+        rate = 1.0 if label else negative_rate
         scaled_loss_sum += int(row_weight * loss / rate + 0.5)
         prediction_sum += int(row_weight * prediction / rate * LOSS_SCALE + 0.5)
         error = np.float32(probability - label) + curvature * change
@@ -239,7 +233,7 @@ def _train_rows(
         if row_weight > high_weight and not settings.is_linearized:
             stiffness = max(stiffness, row_weight * abs(error) / MAX_LOGIT_CHANGE)
         # If the row count was underestimated, the steps grow again after the expected end.
-        decay = abs(settings.decay_end_index - first_row_index - row_index) * settings.decay_slope
+        decay = abs(settings.decay_end_index - row_index) * settings.decay_slope
         # An implicit step does not overshoot its row, however large the step sizes are.
         weight = np.float32(min(FINAL_DECAY + decay, 1.0))
         weight = row_weight * weight / (ONE + weight * stiffness * response)

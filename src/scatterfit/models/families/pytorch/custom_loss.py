@@ -8,6 +8,7 @@ import numpy as np
 import torch
 
 from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.data.row_weights import compute_relative_weights
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.evaluation.sample_loss import CustomLoss
@@ -15,7 +16,6 @@ from scatterfit.models.families.fm.initialization import compute_bias
 from scatterfit.models.families.pytorch.global_state import apply_settings
 from scatterfit.models.families.pytorch.network import Network
 from scatterfit.models.families.pytorch.user_code import translate_errors
-from scatterfit.models.row_weights import compute_relative_weights
 
 
 def compare_losses(

@@ -15,6 +15,7 @@ from scatterfit.core.buffers import Buffer
 from scatterfit.core.label_counts import compute_label_bits
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import LOSS_SCALE, Statistics, sum_statistics
+from scatterfit.data.row_weights import compute_relative_weights, count_rows
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats, allocate_rows
 from scatterfit.models.evaluation.sample_loss import CustomLoss
@@ -36,7 +37,6 @@ from scatterfit.models.families.pytorch.user_code import ModuleSource, translate
 from scatterfit.models.families.pytorch.working_copy import WorkingCopy
 from scatterfit.models.minibatches import iterate_minibatches
 from scatterfit.models.network.rounds import RoundPlan
-from scatterfit.models.row_weights import compute_relative_weights, count_rows
 
 MAX_SCALED_LOSS_SUM = 2**62
 
