@@ -9,6 +9,7 @@ from scatterfit.config.section import ConfigSection, PositiveInt, Seed, extend_s
 DEFAULT_RANK = 7
 MAX_SHARD_COUNT = 4096
 LearningRate = Annotated[float, msgspec.Meta(ge=1e-9, le=100)]
+SamplingRate = Annotated[float, msgspec.Meta(ge=0.001, le=1)]
 ImportPath = Annotated[str, msgspec.Meta(pattern=r"\A\w+(\.\w+)*:\w+(\.\w+)*\Z")]
 
 
@@ -132,9 +133,9 @@ class TrainingConfig(ConfigSection, frozen=True, kw_only=True):
     l2_regularization: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     """For types `fm`, `linear` and `deepfm`: each row's loss gains this times half the squared
     parameters of its hash buckets."""
-    negative_sampling_rate: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 1.0
+    negative_sampling_rate: SamplingRate | None = None
     """For types `fm`, `linear` and `deepfm`: the fraction of rows without a click that are trained
-    on."""
+    on. The default is chosen for the input, and 1 trains on every row."""
     schedule: Literal["equal", "strided", "ramped"] | None = None
     """How rounds divide the input: equal segments in order, growing samples of it, or samples that
     grow only in the first rounds."""
@@ -168,6 +169,7 @@ class ResolvedTraining(TrainingConfig, frozen=True, kw_only=True):
     shard_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_SHARD_COUNT)]
     round_count: Annotated[int, msgspec.Meta(ge=1, le=1000)]
     epoch_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
+    negative_sampling_rate: SamplingRate = 1.0
 
     @property
     def is_quantized(self) -> bool:
@@ -177,6 +179,6 @@ class ResolvedTraining(TrainingConfig, frozen=True, kw_only=True):
 
 def resolve_training(training: TrainingConfig, **values: Any) -> ResolvedTraining:
     """Return `training` with `values` for the keys that it leaves open."""
-    values = {"epoch_count": 1} | values
+    values = {"epoch_count": 1, "negative_sampling_rate": 1.0} | values
     defaults = {key: value for key, value in values.items() if getattr(training, key) is None}
     return extend_section(training, ResolvedTraining, **defaults)

@@ -73,7 +73,9 @@ def list_unused_keys(table: ModelConfig | TrainingConfig, type_name: str) -> lis
     return [
         key
         for key, value in asdict(table).items()
-        if not _accepts_key(type_name, key) and value != getattr(defaults, key)
+        if not _accepts_key(type_name, key)
+        and value != getattr(defaults, key)
+        and (key, value) != ("negative_sampling_rate", 1)  # Every type can train on all rows.
     ]
 
 

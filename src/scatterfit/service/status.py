@@ -231,7 +231,9 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
         return result
     if run.spec.scoring is not None:
         row_count = evaluation.profile[ROW_COUNT_KEY]
-        return msgspec.structs.replace(result, row_count=row_count, metrics=None)
+        return msgspec.structs.replace(
+            result, row_count=row_count, trained_row_count=None, metrics=None
+        )
     names = run.spec.job.data.label_names
     return add_labels(
         result, names, evaluation.further_heads, evaluation.profile, manifest.revision

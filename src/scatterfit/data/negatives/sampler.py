@@ -117,6 +117,7 @@ def _draw_rows(
     because a draw is unpredictable.
     """
     row_count, label_count = flags.shape
+    assert label_count == rates.shape[1] == len(head_row_counts)
     drawn_flags = np.empty_like(flags)
     row_indices = np.empty((row_count, label_count), np.uint32)
     kept_rows = np.empty(row_count, np.int64)

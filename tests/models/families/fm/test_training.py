@@ -4,8 +4,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from scatterfit.core.rows import RowBatch
+from scatterfit.config.model import ResolvedTraining
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import LOSS_SCALE
+from scatterfit.data.negatives.sampler import NegativeSampler
 from scatterfit.kernels.arrays import allocate_rows
 from scatterfit.models.families.fm.initialization import initialize_values
 from scatterfit.models.families.fm.shape import LINEAR_SHAPE, create_fm_shape
@@ -141,10 +143,18 @@ def test_kernel_matches_the_definition(
     )
 
 
-def test_sampled_rows_depend_on_the_shard_and_not_on_batch_boundaries():
+def test_sampled_rows_give_the_counts_of_all_rows_whatever_the_batch_boundaries():
     replica = build_model(negative_sampling_rate=0.3).create_replica()
     batch = generate_batch(200)
-    expected = replica.train_shard([batch], 0, [])
-    assert replica.train_shard(split_batch(batch, [7, 7, 150]), 0, []) == expected
-    assert replica.train_shard([batch], 1, []).sections != expected.sections
-    assert expected.statistics.row_count == 200
+    training = ResolvedTraining(shard_count=1, round_count=1, negative_sampling_rate=0.3)
+
+    def train_shard(batches):
+        sampler = NegativeSampler(training, InputSummary(1, 0, 200, 0.5))
+        return replica.train_shard(sampler.sample_batches(batches), 0, [])
+
+    expected = train_shard([batch])
+    assert train_shard(split_batch(batch, [7, 7, 150])) == expected
+    totals = expected.statistics
+    assert (totals.row_count, totals.positive_count) == (200, batch.labels.sum())
+    negative_count = totals.row_count - totals.positive_count
+    assert totals.untrained_row_count == pytest.approx(0.7 * negative_count, rel=0.2)

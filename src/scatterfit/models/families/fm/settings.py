@@ -9,6 +9,7 @@ from scatterfit.config.model_types import TypeSettings
 from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.models.interface.defaults import choose_check_fraction, resolve_parameter_count
+from scatterfit.models.interface.sampling_defaults import choose_negative_rate
 from scatterfit.models.interface.schedule_defaults import (
     MAX_ROUND_COUNT,
     MIN_DEFAULT_ROUND_COUNT,
@@ -88,6 +89,7 @@ def resolve_hashed_defaults(
         round_count=min(epoch_round_count * epoch_count, MAX_ROUND_COUNT),
         linear_learning_rate=round(0.33 / root, 4),
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
+        negative_sampling_rate=choose_negative_rate(model, training, summary),
         schedule="equal" if shard_count == 1 else "strided",
         divergence_check_fraction=choose_check_fraction(summary),
     )
