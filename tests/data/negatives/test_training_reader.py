@@ -142,6 +142,8 @@ def test_each_head_has_its_own_positives_and_negatives(tmp_path, file_format, is
         filter="site <> 3",
     )
     dataset = create_dataset(tmp_path, config)
+    summary = replace(dataset.summary, conditional_label_indices=(1,) * is_conditional)
+    dataset = replace(dataset, summary=summary)
     is_selected = columns["site"] != 3
     hashes = read_all_rows(dataset).hashes
     (rows,) = read_tasks(dataset)
