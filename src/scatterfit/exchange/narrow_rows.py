@@ -11,12 +11,19 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.exchange.columns import NARROW_ROW_SIZE, NARROW_VALUE_COUNT
-from scatterfit.exchange.stored_matrix import StoredMatrix, prefetch_later_row
+from scatterfit.exchange.stored_matrix import StoredMatrix, get_row_address, prefetch_later_row
 from scatterfit.kernels.arrays import Bytes, Floats, Indices, view_bytes, view_read_only
 from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.intrinsics import load_word, store_word
+from scatterfit.kernels.narrow_vectors import (
+    load_bfloat16_vector,
+    load_int8_vector,
+    load_max_bfloat16_magnitude,
+    store_int8_vector,
+)
+from scatterfit.kernels.vector import store_vector
 
 PARAMETER_COUNT = 8
-TILE_SIZE = 64
 MIN_STEP_EXPONENT = 127 - 13
 """As in a float32. Parameters are clipped to 127 times the largest step, which is 508."""
 MIN_ACCUMULATOR_CODE = (127 - 4) << 1
@@ -32,7 +39,16 @@ class NarrowRows:
         return view_bytes(self.data)
 
     def take_rows(self, indices: Indices) -> "NarrowRows":
-        return NarrowRows(self.data.take(indices, axis=0))
+        return NarrowRows(_copy_rows(view_read_only(self.data), view_read_only(indices)))
+
+    def find_nonzero_first_values(self) -> NDArray[np.bool_]:
+        return self.data[:, 0].astype(np.bool_)
+
+    def compare_rows(self, indices: Indices, rows: Floats) -> NDArray[np.bool_]:
+        values = StoredMatrix((len(indices), NARROW_VALUE_COUNT), False, None)
+        row_indices = np.arange(len(indices), dtype=np.uint32)
+        self.take_rows(indices).scatter_rows(values.bits.view(np.float32), row_indices)
+        return values.compare_rows(row_indices, rows)
 
     def scatter_rows(self, table: Floats, indices: Indices) -> None:
         _decode_rows(view_read_only(self.data), view_read_only(indices), table)
@@ -41,7 +57,7 @@ class NarrowRows:
 def encode_narrow_rows(values: StoredMatrix, indices: Indices) -> NarrowRows:
     """Round the rows `indices` of the bfloat16 `values` to the nearest narrow rows."""
     data = np.empty((len(indices), NARROW_ROW_SIZE), np.uint8)
-    _encode_rows(values.view_bits(), view_read_only(indices), data.view(np.uint16))
+    _encode_rows(values.view_bits(), view_read_only(indices), data)
     return NarrowRows(data)
 
 
@@ -58,65 +74,45 @@ def _create_float(bits: int) -> np.float32:
     return np.uint32(bits).view(np.float32)
 
 
-@inline_kernel
-def _encode_level(bfloat16_bits: int, inverse_step: np.float32) -> np.int32:
-    level = np.rint(_create_float(bfloat16_bits << 16) * inverse_step)
-    return np.int32(min(max(level, np.float32(-127)), np.float32(127)))
+@kernel
+def _encode_rows(bits: NDArray[np.uint16], indices: Indices, data: Bytes) -> None:
+    for entry, index in enumerate(indices):
+        prefetch_later_row(bits, indices, entry)
+        address = get_row_address(bits, index)
+        exponent = load_max_bfloat16_magnitude(address) >> 7
+        code = min(max(exponent - 6 - MIN_STEP_EXPONENT, 0), 15)
+        inverse_step = _create_float(254 - MIN_STEP_EXPONENT - code << 23)
+        levels = load_bfloat16_vector(address) * inverse_step
+        row = np.uint32(entry)
+        store_int8_vector(get_row_address(data, row), levels)
+        for group in range(2):
+            accumulator_code = (
+                bits[index, PARAMETER_COUNT + group] + 32 >> 6
+            ) - MIN_ACCUMULATOR_CODE
+            code |= min(max(accumulator_code, 0), 63) << 4 + 6 * group
+        data[row, PARAMETER_COUNT] = code
+        data[row, PARAMETER_COUNT + 1] = code >> 8
 
 
 @kernel
-def _encode_rows(bits: NDArray[np.uint16], indices: Indices, pairs: NDArray[np.uint16]) -> None:
-    """Transpose each tile of rows, so that `_encode_tile` vectorizes over the rows."""
-    columns = np.zeros((NARROW_VALUE_COUNT, TILE_SIZE), np.uint16)
-    encoded = np.empty((NARROW_ROW_SIZE // 2, TILE_SIZE), np.uint16)
-    inverse_steps = np.empty(TILE_SIZE, np.float32)
-    for start in range(0, len(indices), TILE_SIZE):
-        count = np.uint64(min(TILE_SIZE, len(indices) - start))
-        for entry in range(count):
-            prefetch_later_row(bits, indices, start + int(np.int64(entry)))
-            index = indices[np.uint64(start) + entry]
-            for column in range(NARROW_VALUE_COUNT):
-                columns[column, entry] = bits[index, column]
-        _encode_tile(columns, inverse_steps, encoded)
-        for entry in range(count):
-            for column in range(NARROW_ROW_SIZE // 2):
-                pairs[np.uint64(start) + entry, column] = encoded[column, entry]
-
-
-@kernel
-def _encode_tile(
-    columns: NDArray[np.uint16], inverse_steps: Floats, encoded: NDArray[np.uint16]
-) -> None:
-    for entry in range(TILE_SIZE):
-        maximum = np.int32(0)
-        for column in range(PARAMETER_COUNT):
-            maximum = max(maximum, np.int32(columns[column, entry] & 0x7FFF))
-        code = np.int32((maximum >> 7) - 6 - MIN_STEP_EXPONENT)
-        code = min(max(code, np.int32(0)), np.int32(15))
-        inverse_steps[entry] = _create_float(254 - MIN_STEP_EXPONENT - int(code) << 23)
-        encoded[PARAMETER_COUNT // 2, entry] = code
-    for group in range(2):
-        for entry in range(TILE_SIZE):
-            value = columns[PARAMETER_COUNT + group, entry]
-            code = np.int32((value + 32 >> 6) - MIN_ACCUMULATOR_CODE)
-            code = min(max(code, np.int32(0)), np.int32(63))
-            encoded[PARAMETER_COUNT // 2, entry] |= np.uint16(code << 4 + 6 * group)
-    for column in range(PARAMETER_COUNT // 2):
-        for entry in range(TILE_SIZE):
-            low = _encode_level(columns[2 * column, entry], inverse_steps[entry])
-            high = _encode_level(columns[2 * column + 1, entry], inverse_steps[entry])
-            encoded[column, entry] = low & 255 | high << 8
+def _copy_rows(data: Bytes, indices: Indices) -> Bytes:
+    rows = np.empty((len(indices), NARROW_ROW_SIZE), np.uint8)
+    for entry, index in enumerate(indices):
+        source = get_row_address(data, index)
+        target = get_row_address(rows, np.uint32(entry))
+        for offset in (0, NARROW_ROW_SIZE - 8):
+            store_word(target + offset, load_word(source + offset))
+    return rows
 
 
 @kernel
 def _decode_rows(data: Bytes, indices: Indices, table: Floats) -> None:
     for entry, index in enumerate(indices):
         prefetch_later_row(table, indices, entry)
-        row = np.uint64(entry)
+        row = np.uint32(entry)
         code = data[row, PARAMETER_COUNT] | data[row, PARAMETER_COUNT + 1] << 8
         step = _create_float((code & 15) + MIN_STEP_EXPONENT << 23)
-        for column in range(PARAMETER_COUNT):
-            table[index, column] = np.float32(np.int8(data[row, column])) * step
+        store_vector(table, index, 0, load_int8_vector(get_row_address(data, row)) * step)
         for group in range(2):
             accumulator_code = (code >> 4 + 6 * group & 63) + MIN_ACCUMULATOR_CODE
             table[index, PARAMETER_COUNT + group] = _create_float(accumulator_code << 22)

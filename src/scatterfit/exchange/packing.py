@@ -8,7 +8,8 @@ its version, and a replay must reproduce the digests of the slices.
 import numpy as np
 
 from scatterfit.kernels.arrays import Bytes, Indices
-from scatterfit.kernels.decorators import kernel
+from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.intrinsics import count_set_bits, count_trailing_zeros, match_bytes
 
 MAX_LOW_BIT_COUNT = 4
 UNPACKED = 8
@@ -40,67 +41,119 @@ def _unpack_bit(packed: Bytes, bit: int, values: Bytes) -> None:
             part[index] |= flag if packed[index] & mask else np.uint8(0)
 
 
-@kernel
-def _rank_symbols(histogram: Indices, low_bit_count: int, ranks: Bytes) -> tuple[int, int]:
-    """Fill `ranks` for the symbols that occur. Return their count and the bytes of all ranks."""
-    keys = np.arange(256 >> low_bit_count).astype(np.uint32)  # The symbol breaks ties.
+@inline_kernel
+def _list_symbols(counts: Indices, keys: Indices) -> int:
+    """Return how many symbols occur. Each gets a key: its count, and itself to break ties."""
+    symbol_count = np.uint64(0)
+    for symbol in range(len(counts)):
+        keys[symbol_count] = counts[symbol] << 8 | symbol
+        symbol_count += np.uint64(counts[symbol] > 0)
+    return int(np.int64(symbol_count))
+
+
+@inline_kernel
+def _count_symbols(plane: Bytes) -> Indices:
+    """Return the histogram for each low bit count, in the start of its row."""
+    counts = np.zeros((MAX_LOW_BIT_COUNT + 1, 256), np.uint32)
+    # Increments of one counter depend on each other, so four rows take turns at first.
+    for index in range(len(plane) >> 2):
+        for row in range(4):
+            counts[row, plane[np.uint64(4 * index + row)]] += 1
+    for index in range(len(plane) & -4, len(plane)):
+        counts[0, plane[index]] += 1
     for code in range(256):
-        keys[code >> low_bit_count] += histogram[code] << 8
-    symbol_count = 0
+        counts[0, code] += counts[1, code] + counts[2, code] + counts[3, code]
+    for row in range(1, MAX_LOW_BIT_COUNT + 1):
+        for symbol in range(256 >> row):
+            counts[row, symbol] = counts[row - 1, 2 * symbol] + counts[row - 1, 2 * symbol + 1]
+    return counts
+
+
+@kernel
+def _rank_symbols(keys: Indices, ranks: Bytes) -> int:
+    """Fill `ranks` for the symbols of `keys`, and return the bytes of all ranks in unary."""
     bit_count = 0
-    for symbol in range(len(keys)):
-        key = keys[symbol]
-        if key >> 8:
-            rank = np.uint32(0)
-            for other in range(len(keys)):
-                rank = np.uint32(rank + (keys[other] > key))
-            ranks[symbol] = rank
-            symbol_count += 1
-            bit_count += (int(rank) + 1) * (int(key) >> 8)
-    return symbol_count, (bit_count + 7 >> 3) * (symbol_count > 1)
+    for key in keys:
+        rank = np.uint32(0)
+        for other in range(len(keys)):
+            rank = np.uint32(rank + (keys[other] > key))
+        ranks[key & 255] = rank
+        bit_count += (int(rank) + 1) * (int(key) >> 8)
+    return (bit_count + 7 >> 3) * (len(keys) > 1)
+
+
+@inline_kernel
+def _bound_rank_size(keys: Indices, length: int) -> int:
+    """Return a lower bound of `_rank_symbols`, as if every symbol were the most frequent one."""
+    max_key = np.uint32(1 << 8)
+    for index in range(len(keys)):
+        max_key = max(max_key, keys[index])
+    return length * (length // (int(max_key) >> 8)) // 16 * (len(keys) > 1)
 
 
 @kernel
 def _pack_plane(plane: Bytes, output: Bytes) -> int:
-    histogram = np.zeros(256, np.uint32)
-    for index in range(len(plane)):
-        histogram[plane[index]] += 1
+    counts = _count_symbols(plane)
     ranks = np.zeros(256, np.uint8)
+    keys = np.empty(256, np.uint32)
     bit_plane_size = len(plane) + 7 >> 3
     low_bit_count = UNPACKED
     size = 1 + len(plane)
     for candidate in range(MAX_LOW_BIT_COUNT + 1):
-        symbol_count, rank_size = _rank_symbols(histogram, candidate, ranks)
-        candidate_size = PLANE_HEADER_SIZE + symbol_count + candidate * bit_plane_size + rank_size
-        if candidate_size < size and symbol_count < 256:
-            low_bit_count = candidate
-            size = candidate_size
+        symbol_count = _list_symbols(counts[candidate, : 256 >> candidate], keys)
+        candidate_size = PLANE_HEADER_SIZE + symbol_count + candidate * bit_plane_size
+        # Ranking takes quadratic time, and many symbols cannot give the smallest plane.
+        min_size = candidate_size + _bound_rank_size(keys[:symbol_count], len(plane))
+        if min_size < size and symbol_count < 256:
+            candidate_size += _rank_symbols(keys[:symbol_count], ranks)
+            if candidate_size < size:
+                low_bit_count = candidate
+                size = candidate_size
     output[0] = low_bit_count
     if low_bit_count == UNPACKED:
         codes = output[1:]
         for index in range(len(plane)):
             codes[index] = plane[index]
         return size
-    symbol_count, rank_size = _rank_symbols(histogram, low_bit_count, ranks)
+    symbol_count = _list_symbols(counts[low_bit_count, : 256 >> low_bit_count], keys)
+    rank_size = _rank_symbols(keys[:symbol_count], ranks)
     output[1] = symbol_count
     for index in range(3):
         output[2 + index] = rank_size >> 8 * index
-    lengths = np.zeros(256, np.uint32)
-    for code in range(256):
-        if histogram[code]:
-            lengths[code] = ranks[code >> low_bit_count] + 1
-            output[PLANE_HEADER_SIZE + ranks[code >> low_bit_count]] = code >> low_bit_count
+    for key in keys[:symbol_count]:
+        output[PLANE_HEADER_SIZE + ranks[key & 255]] = key & 255
     for bit in range(low_bit_count):
         start = PLANE_HEADER_SIZE + symbol_count + bit * bit_plane_size
         _pack_bit(plane, bit, output[start : start + bit_plane_size])
     if rank_size:
         flags = np.zeros(1 + 8 * rank_size, np.uint8)
         end = np.uint64(0)
+        shift = np.uint64(low_bit_count)
         for index in range(len(plane)):
-            end += lengths[plane[index]]
+            end += np.uint64(ranks[plane[index] >> shift]) + np.uint64(1)
             flags[end] = 1
         _pack_bit(flags[1:], 0, output[size - rank_size : size])
     return size
+
+
+@kernel
+def _decode_ranks(packed: Bytes, high_bits: Bytes, plane: Bytes) -> bool:
+    """Fill `plane` by the lengths of the unary ranks. Return whether each entry has exactly one."""
+    flags = np.zeros(8 * len(packed) + 63 & -64, np.uint8)
+    _unpack_bit(packed, 0, flags[: 8 * len(packed)])
+    count = np.uint64(0)
+    previous_end = -1
+    for start in range(0, len(flags), 64):
+        ends = match_bytes(np.int64(flags[start:].ctypes.data), 1)
+        if count + np.uint64(count_set_bits(ends)) > np.uint64(len(plane)):
+            return False
+        while ends:
+            end = start + count_trailing_zeros(ends)
+            plane[count] = high_bits[np.uint8(end - previous_end)]  # No valid length reaches 256.
+            previous_end = end
+            count += np.uint64(1)
+            ends &= ends - np.uint64(1)
+    return bool(count == np.uint64(len(plane)))
 
 
 @kernel
@@ -122,19 +175,10 @@ def _unpack_plane(data: Bytes, plane: Bytes) -> int:
     high_bits = np.zeros(256, np.uint8)  # By the length of the unary rank.
     for rank in range(symbol_count):
         high_bits[rank + 1] = data[PLANE_HEADER_SIZE + rank] << low_bit_count
-    plane[:] = high_bits[1]
-    if rank_size:
-        flags = np.zeros(8 * rank_size, np.uint8)
-        _unpack_bit(data[size - rank_size : size], 0, flags)
-        ends = np.zeros(len(flags) + 1, np.uint8)  # Modulo 256, which no length reaches.
-        count = np.uint64(1)
-        for index in range(len(flags)):
-            ends[count] = index + 1
-            count += flags[index]
-        if count != len(plane) + 1:
-            return -1
-        for index in range(len(plane)):
-            plane[index] = high_bits[np.uint8(ends[index + 1] - ends[index])]
+    if not rank_size:
+        plane[:] = high_bits[1]
+    elif not _decode_ranks(data[size - rank_size : size], high_bits, plane):
+        return -1
     for bit in range(low_bit_count):
         start = PLANE_HEADER_SIZE + symbol_count + bit * bit_plane_size
         _unpack_bit(data[start : start + bit_plane_size], bit, plane)

@@ -13,6 +13,8 @@ from scatterfit.exchange.columns import Kind
 from scatterfit.kernels.arithmetic import hash_counter, prefetch_row
 from scatterfit.kernels.arrays import Bytes, Floats, Indices
 from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.transposition import gather_four_columns
+from scatterfit.kernels.vector import LANE_COUNT, load_vector, store_vector
 
 Fields = NDArray[np.int64]
 
@@ -174,6 +176,43 @@ def _prefetch_share(table: Floats, indices: Indices, column: int, share: int) ->
         prefetch_row(table, indices[entry])
 
 
+@inline_kernel
+def _decode_tile(
+    fields: Fields, bit_count: int, maxima: Bytes, planes: Bytes, start: int, columns: Floats
+) -> None:
+    """Fill `columns` with the transposed entries from `start` on, as far as there are any."""
+    entry_count = min(TILE_SIZE, planes.shape[1] - start)
+    mask = (1 << bit_count) - 1
+    midpoint = np.float32(mask / 2)
+    plane = 0
+    for field in range(len(fields)):
+        kind = fields[field, 0]
+        first = fields[field, 1]
+        width = fields[field, 2]
+        mantissa_bit_count = fields[field, 3]
+        max_code = _get_max_code(kind, mantissa_bit_count)
+        maximum_bits = maxima[2 * field] + 256 * maxima[2 * field + 1]
+        unit = _compute_unit(maximum_bits, max_code, mantissa_bit_count)
+        codes = planes[plane, start:]
+        plane += 1
+        steps = columns[-1 if kind == VECTOR else first]
+        for entry in range(entry_count):
+            magnitude = _decode_magnitude(codes[entry] & max_code, mantissa_bit_count) * unit
+            steps[entry] = -magnitude if codes[entry] > max_code else magnitude
+        if kind != VECTOR:
+            continue
+        for entry in range(entry_count):
+            steps[entry] /= midpoint
+        for lane in range(width):
+            codes = planes[plane + (lane * bit_count >> 3), start:]
+            shift = lane * bit_count & 7
+            values = columns[first + lane]
+            for entry in range(entry_count):
+                level = np.float32(np.uint8(codes[entry] >> shift & mask)) - midpoint
+                values[entry] = level * steps[entry]
+        plane += width * bit_count + 7 >> 3
+
+
 @kernel
 def add_quantized_rows(
     table: Floats,
@@ -185,41 +224,28 @@ def add_quantized_rows(
     cleared_bit_count: int,
 ) -> None:
     """Add the decoded entries to `table[indices]`, and round off `cleared_bit_count` bits."""
-    steps = np.empty(TILE_SIZE, np.float32)
-    share = TILE_SIZE // (fields[-1, 1] + fields[-1, 2]) + 1
-    mask = (1 << bit_count) - 1
-    midpoint = np.float32(mask / 2)
+    column_count = fields[-1, 1] + fields[-1, 2]
+    columns = np.empty((column_count + 1, TILE_SIZE), np.float32)  # The last has a vector's steps.
+    share = TILE_SIZE // column_count + 1
     for start in range(0, len(indices), TILE_SIZE):
         tile = indices[start : start + TILE_SIZE]
-        plane = 0
         next_tile = indices[start + TILE_SIZE : start + 2 * TILE_SIZE]
-        for field in range(len(fields)):
-            kind = fields[field, 0]
-            first = fields[field, 1]
-            width = fields[field, 2]
-            mantissa_bit_count = fields[field, 3]
-            max_code = _get_max_code(kind, mantissa_bit_count)
-            maximum_bits = maxima[2 * field] + 256 * maxima[2 * field + 1]
-            unit = _compute_unit(maximum_bits, max_code, mantissa_bit_count)
-            codes = planes[plane, start:]
-            plane += 1
+        _decode_tile(fields, bit_count, maxima, planes, start, columns)
+        has_vectors = len(tile) == TILE_SIZE and not cleared_bit_count
+        vector_end = column_count & -LANE_COUNT if has_vectors else 0
+        for column in range(0, vector_end, LANE_COUNT):
+            for entry in range(0, TILE_SIZE, 4):
+                rows = gather_four_columns(columns, column, entry)
+                for offset in range(4):
+                    index = tile[entry + offset]
+                    store_vector(
+                        table, index, column, load_vector(table, index, column) + rows[offset]
+                    )
+                    if entry + offset < len(next_tile):
+                        prefetch_row(table, next_tile[entry + offset])
+        for column in range(np.uint32(vector_end), np.uint32(column_count)):
             for entry in range(len(tile)):
-                magnitude = _decode_magnitude(codes[entry] & max_code, mantissa_bit_count) * unit
-                steps[entry] = -magnitude if codes[entry] > max_code else magnitude
-            if kind != VECTOR:
-                for entry in range(len(tile)):
-                    total = table[tile[entry], first] + steps[entry]
-                    table[tile[entry], first] = _round_mantissa(total, cleared_bit_count)
-                _prefetch_share(table, next_tile, first, share)
-                continue
-            for entry in range(len(tile)):
-                steps[entry] /= midpoint
-            for lane in range(width):
-                codes = planes[plane + (lane * bit_count >> 3), start:]
-                shift = lane * bit_count & 7
-                for entry in range(len(tile)):
-                    level = np.float32(codes[entry] >> shift & mask) - midpoint
-                    total = table[tile[entry], first + lane] + level * steps[entry]
-                    table[tile[entry], first + lane] = _round_mantissa(total, cleared_bit_count)
-                _prefetch_share(table, next_tile, first + lane, share)
-            plane += width * bit_count + 7 >> 3
+                total = table[tile[entry], column] + columns[column, entry]
+                table[tile[entry], column] = _round_mantissa(total, cleared_bit_count)
+            if not vector_end:
+                _prefetch_share(table, next_tile, column, share)

@@ -92,10 +92,11 @@ class RowRequests:
         responses = []
         for reader in readers:
             offsets = read_keys(reader, len(rows))
-            is_stored = np.zeros(len(offsets), np.bool_)
-            if parameters is not None:
-                is_stored = self.layout.find_changed(rows, values, offsets)
-            stored_values = self.layout.encode_values(values, offsets.compress(is_stored))
+            if parameters is None:
+                is_stored = np.zeros(len(offsets), np.bool_)
+                stored_values = self.layout.encode_values(values, offsets[:0])
+            else:
+                is_stored, stored_values = self.layout.encode_changed(rows, values, offsets)
             responses.append(PulledRows(offsets, is_stored, stored_values).list_parts())
         check_consumed(readers)
         return responses

@@ -2,10 +2,12 @@
 
 import numpy as np
 
-from scatterfit.exchange.quantization import MAX_DITHER, TILE_SIZE, compute_dither
+from scatterfit.exchange.quantization import MAX_DITHER, compute_dither
 from scatterfit.kernels.arithmetic import ONE
 from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.kernels.decorators import kernel
+from scatterfit.kernels.transposition import gather_four_columns
+from scatterfit.kernels.vector import LANE_COUNT, load_vector, store_vector
 
 MIN_PROBABILITY = np.float32(1 / 16)
 
@@ -45,11 +47,18 @@ def sample_rows(
         weights[count] = weight
         count += weight > 0
     columns = np.empty((rows.shape[1], count), np.float32)
-    for start in range(0, count, TILE_SIZE):
-        entries = range(np.uint32(start), np.uint32(min(start + TILE_SIZE, count)))
-        for column in range(rows.shape[1]):
-            for entry in entries:
-                columns[column, entry] = rows[positions[entry], column] * weights[entry]
+    vector_end = count & -LANE_COUNT if rows.shape[1] >= 4 else 0
+    weight_row = weights.reshape(1, -1)
+    for start in range(0, vector_end, LANE_COUNT):
+        factors = load_vector(weight_row, 0, start)
+        for group_start in range(0, rows.shape[1], 4):
+            column = min(group_start, rows.shape[1] - 4)
+            vectors = gather_four_columns(rows, (positions, start), column)
+            for offset in range(4):
+                store_vector(columns, column + offset, start, vectors[offset] * factors)
+    for column in range(rows.shape[1]):
+        for entry in range(np.uint32(vector_end), np.uint32(count)):
+            columns[column, entry] = rows[positions[entry], column] * weights[entry]
     for entry in range(count):
         positions[entry] = indices[positions[entry]]
     return positions[:count], columns

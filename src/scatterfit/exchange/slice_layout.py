@@ -99,23 +99,21 @@ class SliceLayout:
         is_changed = np.zeros(len(rows), np.bool_)
         for part in self._split_rows(len(rows)):
             offsets = np.arange(part.start, part.stop, dtype=np.uint32)
-            is_changed[part] = self.find_changed(rows, values, offsets)
+            indices = offsets + np.uint32(rows.start)
+            is_changed[part] = self._find_changed(values.take_rows(offsets), indices)
         parameters = _pack_rows(values, is_changed, self.seed.to_bytes(SEED_SIZE, "little"))
         del is_changed  # A byte for each row is an eighth of a linear model's slice.
         return SliceState(parameters, _pack_rows(owner_state, owner_state.find_nonzero()))
 
-    def find_changed(
+    def encode_changed(
         self, rows: range, values: StoredMatrix, offsets: Indices
-    ) -> NDArray[np.bool_]:
-        """Return whether each of the slice's rows `offsets` differs from version 0."""
-        # An initial linear weight is 0, so few other rows need the comparison.
-        is_changed: NDArray[np.bool_] = values.bits[:, 0][offsets.astype(np.intp)] != 0
-        candidates = np.flatnonzero(~is_changed)
-        for part in self._split_rows(len(candidates)):
-            compared = offsets[candidates[part]]
-            initial_rows = self._create_initial_rows(compared + np.uint32(rows.start))
-            is_changed[candidates[part]] = values.compare_rows(compared, initial_rows)
-        return is_changed
+    ) -> tuple[NDArray[np.bool_], SentRows]:
+        """Return which of the slice's rows `offsets` differ from version 0, and their values."""
+        sent_rows = self.encode_values(values, offsets)
+        is_changed = self._find_changed(sent_rows, offsets + np.uint32(rows.start))
+        if not is_changed.all():
+            sent_rows = sent_rows.take_rows(list_flagged(is_changed))
+        return is_changed, sent_rows
 
     def encode_values(self, values: StoredMatrix, offsets: Indices) -> SentRows:
         """Return the version's values of the slice's rows `offsets`."""
@@ -139,6 +137,17 @@ class SliceLayout:
         else:
             part = slice(first_offset, first_offset + len(table))
             table[:, : self.value_count] = values.read_block(part)
+
+    def _find_changed(self, values: SentRows, indices: Indices) -> NDArray[np.bool_]:
+        """Return whether each row of `values` differs from version 0 of its table row."""
+        # An initial linear weight is 0, so few other rows need the comparison.
+        is_changed = values.find_nonzero_first_values()
+        candidates = list_flagged(~is_changed)
+        for part in self._split_rows(len(candidates)):
+            compared = candidates[part]
+            initial_rows = self._create_initial_rows(indices.take(compared))
+            is_changed[compared] = values.compare_rows(compared, initial_rows)
+        return is_changed
 
     def _create_initial_rows(self, indices: Indices | range) -> Floats:
         initial_rows = np.zeros((len(indices), self.value_count), np.float32)

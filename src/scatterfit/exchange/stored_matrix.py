@@ -10,11 +10,13 @@ from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import prefetch_row
 from scatterfit.kernels.arrays import Floats, Indices, view_bytes, view_read_only
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.narrow_vectors import load_bfloat16_vector, store_bfloat16_vector
+from scatterfit.kernels.vector import LANE_COUNT, load_vector, store_vector
 
 Bits = NDArray[Any]
 """A matrix of uint16 or uint32."""
 
-PREFETCH_DISTANCE = 24
+PREFETCH_DISTANCE = 48
 
 
 def round_to_bfloat16(matrix: Floats) -> None:
@@ -57,13 +59,13 @@ class StoredMatrix:
 
     def read_rows(self, indices: Indices, first_column: int, column_count: int) -> Floats:
         """Return a copy of some columns of the rows `indices`, which must exist."""
-        rows = np.empty((len(indices), column_count), np.uint32)
+        rows = np.empty((len(indices), column_count), np.float32)
         _read_rows(self.view_bits(), view_read_only(indices), first_column, rows)
-        return rows.view(np.float32)
+        return rows
 
     def write_rows(self, indices: Indices, first_column: int, rows: Floats) -> None:
         """Invert `read_rows` for finite `rows`, with rounding."""
-        _write_rows(self.bits, view_read_only(indices), first_column, rows.view(np.uint32))
+        _write_rows(self.bits, view_read_only(indices), first_column, rows)
 
     def take_rows(self, indices: Indices) -> "StoredMatrix":
         """Return a copy of the rows `indices`."""
@@ -78,6 +80,9 @@ class StoredMatrix:
     def compare_rows(self, indices: Indices, rows: Floats) -> NDArray[np.bool_]:
         """Return whether the bits of each of the rows `indices` differ from its row of `rows`."""
         return _compare_rows(self.view_bits(), view_read_only(indices), rows.view(np.uint32))
+
+    def find_nonzero_first_values(self) -> NDArray[np.bool_]:
+        return self.bits[:, 0].astype(np.bool_)
 
     def find_nonzero(self) -> NDArray[np.bool_]:
         """Return whether each row has a set bit."""
@@ -96,6 +101,11 @@ def _load_value(bits: Bits, row: np.uint32, column: int) -> np.uint32:
 
 
 @inline_kernel_without_refcounts
+def get_row_address(matrix: NDArray[Any], row: np.uint32) -> int:
+    return int(np.int64(matrix.ctypes.data) + np.int64(row) * matrix.strides[0])
+
+
+@inline_kernel_without_refcounts
 def prefetch_later_row(bits: Bits, indices: Indices, entry: int) -> None:
     index = indices[min(entry + PREFETCH_DISTANCE, len(indices) - 1)]
     prefetch_row(bits, index)
@@ -103,11 +113,21 @@ def prefetch_later_row(bits: Bits, indices: Indices, entry: int) -> None:
 
 
 @kernel
-def _read_rows(bits: Bits, indices: Indices, first_column: int, rows: Indices) -> None:
+def _read_rows(bits: Bits, indices: Indices, first_column: int, rows: Floats) -> None:
+    """The last vector of a row may overlap the one before it."""
+    last_column = rows.shape[1] - LANE_COUNT
+    row_bits = rows.view(np.uint32)
     for entry, index in enumerate(indices):
         prefetch_later_row(bits, indices, entry)
-        for column in range(rows.shape[1]):
-            rows[np.uint64(entry), column] = _load_value(bits, index, first_column + column)
+        row = np.uint32(entry)
+        if bits.itemsize != 2 or last_column < 0:
+            for column in range(rows.shape[1]):
+                row_bits[row, column] = _load_value(bits, index, first_column + column)
+            continue
+        address = get_row_address(bits, index) + 2 * first_column
+        for column in range(0, last_column, LANE_COUNT):
+            store_vector(rows, row, column, load_bfloat16_vector(address + 2 * column))
+        store_vector(rows, row, last_column, load_bfloat16_vector(address + 2 * last_column))
 
 
 @kernel
@@ -119,13 +139,22 @@ def _copy_rows(bits: Bits, indices: Indices, rows: Bits) -> None:
 
 
 @kernel
-def _write_rows(bits: Bits, indices: Indices, first_column: int, rows: Indices) -> None:
+def _write_rows(bits: Bits, indices: Indices, first_column: int, rows: Floats) -> None:
     shift = np.uint32(32 - 8 * bits.itemsize)
     half = np.uint32(1 << shift >> 1)
+    last_column = rows.shape[1] - LANE_COUNT
+    row_bits = rows.view(np.uint32)
     for entry, index in enumerate(indices):
-        for column in range(rows.shape[1]):
-            value = np.uint32(rows[np.uint64(entry), column] + half)
-            bits[index, np.uint32(first_column + column)] = value >> shift
+        row = np.uint32(entry)
+        if bits.itemsize != 2 or last_column < 0:
+            for column in range(rows.shape[1]):
+                value = np.uint32(row_bits[row, column] + half)
+                bits[index, np.uint32(first_column + column)] = value >> shift
+            continue
+        address = get_row_address(bits, index) + 2 * first_column
+        for column in range(0, last_column, LANE_COUNT):
+            store_bfloat16_vector(address + 2 * column, load_vector(rows, row, column))
+        store_bfloat16_vector(address + 2 * last_column, load_vector(rows, row, last_column))
 
 
 @kernel

@@ -4,7 +4,8 @@ Every step works on one block of rows at a time, so its temporary matrices fit i
 whatever the size of a slice is.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain, pairwise
 from typing import Protocol
 
 import numpy as np
@@ -38,6 +39,8 @@ from scatterfit.exchange.sparse_rows import (
 from scatterfit.kernels.arrays import Floats, Indices, check_finite, view_read_only
 
 MAX_BLOCK_VALUE_COUNT = 2**19
+MAX_SPAN_COUNT = 256
+"""A table with many more blocks has few entries in each, so their update is computed together."""
 MAX_SPARSE_ENTRY_FRACTION = 0.5
 """A block with fewer entries per row is summed in a matrix of only the rows that have one."""
 
@@ -115,37 +118,45 @@ class TableExchange:
     ) -> list[Buffer]:
         """Return one section per slice group for a local update of the ascending `indices`.
 
-        `compute_local_update` returns the rows of a part of `indices`. It is called once for
-        each block with entries.
+        `compute_local_update` returns the rows of a part of `indices`. It is called for
+        consecutive parts that are not empty.
         """
 
-        def build_block(block: range) -> tuple[Indices, Floats] | None:
-            entries = slice(*indices.searchsorted(np.array([block.start, block.stop], np.uint32)))
+        def build_rows(rows: range) -> tuple[Indices, Floats] | None:
+            entries = slice(*indices.searchsorted(np.array([rows.start, rows.stop], np.uint32)))
             is_empty = entries.start == entries.stop
             return None if is_empty else (indices[entries], compute_local_update(entries))
 
-        return self.stream_sections(build_block, shard_index)
+        return self.stream_sections(build_rows, shard_index)
 
     def stream_sections(
-        self, build_block: Callable[[range], tuple[Indices, Floats] | None], shard_index: int
+        self, build_rows: Callable[[range], tuple[Indices, Floats] | None], shard_index: int
     ) -> list[Buffer]:
-        """Like `build_sections`. `build_block` returns a block's indices and update, if any."""
+        """Like `build_sections`. `build_rows` returns the indices and update of a range, if any."""
         column = self._rule.squared_error_column
         settings = self._settings
         threshold = settings.sampling_threshold * (settings.is_quantized and column is not None)
         description = f"the contribution of shard {shard_index}"
 
-        def encode_block(block: range) -> bytes:
-            if (entries := build_block(block)) is None:
-                return EMPTY_BLOCK
+        def encode_span(blocks: Sequence[range]) -> Iterator[bytes]:
+            if (entries := build_rows(range(blocks[0].start, blocks[-1].stop))) is None:
+                yield from [EMPTY_BLOCK] * len(blocks)
+                return
             indices, local_update = entries
-            offsets = indices - np.uint32(block.start)
-            seed = derive_seed(local_update)
-            return self._encode_update(offsets, local_update, threshold, seed, description)
+            if threshold:  # Sampling must not hide a non-finite row.
+                check_finite(local_update, description)
+            ends = indices.searchsorted(np.array([block.stop for block in blocks], np.uint32))
+            for block, (start, end) in zip(blocks, pairwise([0, *ends.tolist()]), strict=True):
+                offsets = indices[start:end] - np.uint32(block.start)
+                rows = local_update[start:end]
+                yield self._encode_update(offsets, rows, threshold, derive_seed(rows), description)
 
         def encode_section(group: range) -> Buffer:
             blocks = [block for index in group for block in self._blocks[index]]
-            return self._update_codec.join_blocks(blocks, encode_block)
+            span_length = max(sum(map(len, self._blocks)) // MAX_SPAN_COUNT, 1)
+            spans = split_into_blocks(range(len(blocks)), span_length)
+            encoded = chain.from_iterable(encode_span(blocks[s.start : s.stop]) for s in spans)
+            return self._update_codec.join_blocks(blocks, lambda _: next(encoded))
 
         return list(map(encode_section, self._grid.slice_groups))
 
@@ -267,8 +278,8 @@ class TableExchange:
     def _encode_update(
         self, indices: Indices, local_update: Floats, threshold: float, seed: int, description: str
     ) -> bytes:
-        if threshold:  # Sampling must not hide a non-finite row.
-            check_finite(local_update, description)
+        if not len(indices):
+            return EMPTY_BLOCK
         column = self._rule.squared_error_column or 0
         indices, columns = sample_rows(indices, local_update, column, float(threshold), seed)
         rows = columns[: self._update_codec.column_count].T

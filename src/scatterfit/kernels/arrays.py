@@ -24,7 +24,8 @@ def view_read_only(array: NDArray[Scalar]) -> NDArray[Scalar]:
 
     Numba compiles a kernel separately for writable and read-only arguments.
     """
-    view = np.require(array, requirements=("C", "A")).view()
+    flags = array.flags
+    view = array.view() if flags.c_contiguous and flags.aligned else array.copy()
     view.flags.writeable = False
     return view
 

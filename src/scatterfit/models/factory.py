@@ -64,7 +64,8 @@ def _run_round(model: ModelConfig, batch: RowBatch, list_count: int) -> None:
     replica.apply_delta(0, delta)
     instance.compute_metrics([replica.evaluate_shard([batch])])
     if isinstance(instance, TableModel):
-        requests = instance.split_by_slice(instance.list_keys([batch]))
+        untrained = replace(batch, hashes=batch.hashes + np.uint32(2**30))
+        requests = instance.split_by_slice(instance.list_keys([batch, untrained]))
         slices = enumerate([instance.pack_state(0, state).parameters, None])
         responses = [instance.gather_rows(k, values, [requests[k]])[0] for k, values in slices]
         instance.create_working_set(responses).evaluate_shard([batch])

@@ -110,21 +110,30 @@ def _merge_rows(
     velocity: Floats,
     totals: Floats,
 ) -> None:
+    fractions = np.empty(len(values))
+    scales = np.empty(len(values))
     for index, group in enumerate(groups):
         accumulator_column = groups[-1].stop + index
+        # With contiguous copies of the columns, the loop over the fractions is vectorized.
+        accumulators = values[:, accumulator_column].copy()
+        curvatures = totals[:, accumulator_column].copy()
+        fraction_sums = totals[:, accumulator_column + len(groups)].copy()
         for row in range(len(values)):
-            curvature = totals[row, accumulator_column]
-            fraction_sum = totals[row, accumulator_column + len(groups)]
-            accumulator = values[row, accumulator_column]
-            fraction = _compute_fraction(group, step_scale, accumulator, curvature)
+            fraction_sum = fraction_sums[row]
+            fraction = _compute_fraction(group, step_scale, accumulators[row], curvatures[row])
             if group.min_fraction:
                 fraction = max(fraction, fraction_sum / (1 + fraction_sum - group.min_fraction))
-            if fraction == 0:
-                continue
+            fractions[row] = fraction
             # Only quantization makes the sum of the shards' fractions the smaller one.
-            scale = fraction / max(fraction_sum, fraction)
+            scales[row] = fraction / max(fraction_sum, fraction)
+        for row in range(len(values)):
+            if fractions[row] == 0:
+                continue
+            scale = scales[row]
+            decay = momentum * fractions[row]
             for column in range(np.uint32(group.start), np.uint32(group.stop)):
                 update = scale * totals[row, column]
-                velocity[row, column] = momentum * fraction * velocity[row, column] + update
-                values[row, column] += update + momentum * fraction * velocity[row, column]
-            values[row, accumulator_column] += curvature
+                speed = np.float32(decay * velocity[row, column] + update)
+                velocity[row, column] = speed
+                values[row, column] += update + decay * speed
+            values[row, accumulator_column] += curvatures[row]
