@@ -156,9 +156,10 @@ class CompositeModel:
         join = (
             join_table_payloads if isinstance(self.exchanges[0], TableExchange) else join_payloads
         )
-        joined_parameters = _replace_payloads(parent and parent.parameters, parameters, join)
+        old_buffers = (parent.parameters, parent.optimizer_state) if parent else (None, None)
+        joined_parameters = _replace_payloads(old_buffers[0], parameters, join)
         del parameters  # At most one of the two buffers exists twice at a time.
-        joined_state = _replace_payloads(parent and parent.optimizer_state, optimizer_states, join)
+        joined_state = _replace_payloads(old_buffers[1], optimizer_states, join)
         return SliceState(joined_parameters, joined_state), join_payloads(deltas)
 
     def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
