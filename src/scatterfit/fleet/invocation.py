@@ -15,6 +15,8 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
 
     run_id: str
     fleet: Fleet
+    fleet_index: int = 0
+    """`Control.fleet_index` of the launch."""
     launch_epoch: int
     replay: Replay | None = None
     """`Control.replay` of the launch."""
@@ -40,13 +42,16 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     """The execution environment in which the store blocked the predecessor."""
     is_quota_probe: bool = False
     """Such an invocation exits at once. Its caller learns whether the quota had room for it."""
+    is_warm_up: bool = False
+    """Such an invocation loads the kernels of a fleet that starts later, and exits. It is dropped
+    if the quota has no room for it."""
     durations: dict[str, float] = msgspec.field(default_factory=dict)
     """The invoker's typical durations, from which this invocation derives its first deadlines."""
 
     @property
     def is_first_launch(self) -> bool:
         """Whether the submission started it, so that it probably finds no trained version."""
-        return self.launch_epoch == 0 and self.elapsed_seconds == 0
+        return self.launch_epoch == 0 and self.elapsed_seconds == 0 and not self.is_warm_up
 
     @property
     def claims_at_once(self) -> bool:

@@ -99,7 +99,8 @@ class LambdaLauncher:
 
         threading.Thread(target=wait_for_response, daemon=True).start()
         response = await responses.get()
-        if response.is_rejected and time.monotonic() - start_time < MAX_REJECTION_SECONDS:
+        is_prompt = time.monotonic() - start_time < MAX_REJECTION_SECONDS
+        if response.is_rejected and is_prompt and not invocation.is_warm_up:
             with suppress(FunctionError) if response.may_have_started else nullcontext():
                 await self.invoke(invocation)  # Unlike a request, an event can wait for the quota.
         return response.failure

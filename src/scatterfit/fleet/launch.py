@@ -43,6 +43,7 @@ async def launch_fleet(
     template = Invocation(
         run_id=run.spec.run_id,
         fleet=replace(control.fleet, worker_count=control.launched_count),
+        fleet_index=control.fleet_index,
         launch_epoch=control.launch_epoch,
         replay=control.replay,
         worker_index=0,
@@ -61,10 +62,11 @@ async def relaunch_fleet(
 ) -> Control:
     """Replace all workers, unless a rival changes the run first. Return the next record.
 
-    `invoke` replaces `launcher.invoke`. Unless `changes` has a `restart_count`, the stall timeout
-    starts anew.
+    The new workers are the fleet of the open stage. `invoke` replaces `launcher.invoke`. Unless
+    `changes` has a `restart_count`, the stall timeout starts anew.
     """
     previous = replace(replace(previous, restart_count=0), **changes)
+    previous = previous.replace_fleets(previous.list_fleets(), run.get_open_stage().fleet_index)
     remaining_usd = await read_remaining_budget(run, previous)
     now = launcher.get_wall_time()
     control = await append_control(

@@ -45,6 +45,10 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     reason: str
     is_invalid_input: bool = False
     fleet: Fleet
+    """That of the current launch, which serves only the stages with its `fleet_index`."""
+    earlier_fleets: tuple[Fleet, ...] = ()
+    later_fleets: tuple[Fleet, ...] = ()
+    """Those of the other stages. The earlier ones stay, because a replay may need them."""
     limits: LimitsConfig
     generation: int = 0
     replay: Replay | None = None
@@ -68,6 +72,23 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     def follows_success(self) -> bool:
         """Whether this record belongs to the repair of a run that had succeeded."""
         return self.replay is not None and self.replay.follows_success
+
+    @property
+    def fleet_index(self) -> int:
+        return len(self.earlier_fleets)
+
+    def list_fleets(self) -> tuple[Fleet, ...]:
+        """Return the fleet of each `Stage.fleet_index`. The last one trains the model."""
+        return (*self.earlier_fleets, self.fleet, *self.later_fleets)
+
+    def replace_fleets(self, fleets: tuple[Fleet, ...], fleet_index: int) -> "Control":
+        """Return this record with `fleets`, of which that at `fleet_index` is the current one."""
+        return msgspec.structs.replace(
+            self,
+            earlier_fleets=fleets[:fleet_index],
+            fleet=fleets[fleet_index],
+            later_fleets=fleets[fleet_index + 1 :],
+        )
 
     def get_budget_usd(self) -> float:
         """Return the limit on the sum of the run's usage entries."""
@@ -117,8 +138,7 @@ async def _derive_lost_control(run: Run, epoch: int, reason: str) -> Control:
 
 
 def create_first_control(run: Run, author: str, time: float) -> Control:
-    workers = run.spec.job.workers
-    fleet = Fleet(workers.count, workers.memory_mb, workers.lifetime_seconds)
+    fleet, *later_fleets = _list_planned_fleets(run)
     limits = run.spec.job.limits
     return Control(
         epoch=0,
@@ -128,11 +148,25 @@ def create_first_control(run: Run, author: str, time: float) -> Control:
         decides_outcome=True,
         reason="submitted",
         fleet=fleet,
+        later_fleets=tuple(later_fleets),
         limits=limits,
         launch_epoch=0,
         launch_time=time,
         launched_count=get_launched_count(run, fleet, limits.max_cost_usd),
     )
+
+
+def _list_planned_fleets(run: Run) -> list[Fleet]:
+    workers = run.spec.job.workers
+    specs = {stage.fleet_index: stage.spec for stage in run.topology.stages}
+    return [
+        Fleet(
+            spec.worker_count or workers.count,
+            spec.memory_mb or workers.memory_mb,
+            workers.lifetime_seconds,
+        )
+        for spec in specs.values()
+    ]
 
 
 def get_launched_count(run: Run, fleet: Fleet, remaining_usd: float) -> int:

@@ -33,8 +33,12 @@ def is_intermediate(stage: Stage, task: Task) -> bool:
 async def collect_garbage(run: Run, commit: Commit) -> None:
     """Delete the intermediate outputs of the round that is two behind `commit`."""
     round_index = commit.round_index - RETAINED_ROUND_COUNT
-    if round_index < 0:
-        return
+    if round_index >= 0:
+        await delete_intermediate_outputs(run, round_index)
+
+
+async def delete_intermediate_outputs(run: Run, round_index: int) -> None:
+    """The round must be committed."""
     stage = run.topology.get_stage(round_index)
     tasks = [
         task

@@ -6,6 +6,7 @@ index. The last round commits the result.
 
 from collections.abc import Sequence
 from enum import StrEnum
+from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -59,6 +60,10 @@ class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     checkpoint_interval: int = 1
     """The rounds from one checkpoint to the next: see `Stage.get_checkpoint`."""
     has_working_sets: bool = False
+    worker_count: int | None = None
+    memory_mb: int | None = None
+    """None means the value in the job's `[workers]`, as it does for `worker_count`. Consecutive
+    stages share a fleet if they have the same two values."""
 
 
 def list_training_stages(
@@ -82,6 +87,8 @@ class Stage(NamedTuple):
     base_round_index: int
     """The round before the last training stage so far. Its commit stands for the untrained model,
     and has the revision of the input, if any. A stage that computes that commit has -1."""
+    fleet_index: int = 0
+    """Which of the run's fleets serves the stage. See `Control.list_fleets`."""
 
     @property
     def kind(self) -> StageKind:
@@ -125,8 +132,11 @@ class Topology:
         self.shards = range(shard_count)
         self.stages: list[Stage] = []
         start = 0
+        fleet_index = 0
         base_index = 0 if specs[0].kind is StageKind.INITIAL else -1
-        for spec in specs:
+        for previous, spec in pairwise([specs[0], *specs]):
+            if (spec.worker_count, spec.memory_mb) != (previous.worker_count, previous.memory_mb):
+                fleet_index += 1
             if spec.kind is StageKind.TRAINING:
                 base_index = start - 1
             rounds = range(start, start + spec.round_count)
@@ -134,9 +144,10 @@ class Topology:
             graph = classes[spec.kind](
                 create_grid(spec.shard_count or shard_count, max_one_level_shard_count)
             )
-            self.stages.append(Stage(spec, rounds, graph, base_index))
+            self.stages.append(Stage(spec, rounds, graph, base_index, fleet_index))
             start = rounds.stop
         self.result_round_index = start - 1
+        self.fleet_count = fleet_index + 1
 
     @property
     def has_first_round_tasks(self) -> bool:
@@ -146,6 +157,23 @@ class Topology:
     def get_stage(self, round_index: int) -> Stage:
         """Return the stage of a round. A finished run stays in its last stage."""
         return next(stage for stage in reversed(self.stages) if stage.rounds.start <= round_index)
+
+    def list_fleet_stages(self, fleet_index: int) -> list[Stage]:
+        return [stage for stage in self.stages if stage.fleet_index == fleet_index]
+
+    def is_model_fleet(self, fleet_index: int) -> bool:
+        """Return whether a fleet needs the model. The earlier ones only prepare its input."""
+        return fleet_index == self.fleet_count - 1
+
+    def is_fleet_end(self, round_index: int) -> bool:
+        """Return whether another fleet serves the round after `round_index`."""
+        return self.get_stage(round_index).fleet_index < self.get_stage(round_index + 1).fleet_index
+
+    def count_fleet_shards(self, fleet_index: int) -> int:
+        """Return the most workers that a fleet can use."""
+        if self.is_model_fleet(fleet_index):
+            return len(self.shards)
+        return max(len(stage.graph.shards) for stage in self.list_fleet_stages(fleet_index))
 
     def get_graph(self, round_index: int) -> TaskGraph:
         return self.get_stage(round_index).graph

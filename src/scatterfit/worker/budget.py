@@ -46,6 +46,10 @@ class MemoryBudget(NamedTuple):
     """The most slices that are in memory at a time, however many the worker has taken over."""
 
 
+PREPARATION_BUDGET = MemoryBudget(prefetch_bytes=MIN_BUFFER_BYTES, merge_count=1, cached_count=0)
+"""For a fleet without a model, whose memory is planned for the records of its keyed exchanges."""
+
+
 def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> MemoryBudget:
     """Return the budget of a worker that owns `owned_count` slices of a resolved `job`.
 

@@ -12,6 +12,13 @@ class RunComplete(WorkerExit):
         super().__init__("the run is complete")
 
 
+class StagesComplete(WorkerExit):
+    """The invocation has no task left in the stages of its fleet, and another fleet follows."""
+
+    def __init__(self) -> None:
+        super().__init__("the stages of its fleet are complete")
+
+
 class BudgetSpent(Exception):
     """The run's bill has reached `limits.max_cost_usd`."""
 

@@ -17,6 +17,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 import uvloop
 
+from scatterfit.config.model import ModelConfig
 from scatterfit.core.concurrency import ThreadBridge, run_in_new_loop
 from scatterfit.core.memory import retain_freed_memory, trim_heap
 from scatterfit.core.model import Model
@@ -84,6 +85,7 @@ class LambdaRuntime(LambdaLauncher):
         self.store: Store = S3Store(event.store, None, event.run_id)
         self.buckets: Sequence[str] = event.store.buckets
         self.random = Random()
+        self._is_warm_up = event.invocation is not None and event.invocation.is_warm_up
         self._context = context
         self._bridge = bridge
         trimmer = HeapTrimmer()
@@ -120,9 +122,15 @@ class LambdaRuntime(LambdaLauncher):
 
     async def load_model(self, run: Run, stage: Stage) -> Model:
         inputs = run.get_inputs(stage)
+        job = run.spec.job
+        # A scoring round loads its export, and never uses the result.
+        needs_model = run.spec.scoring is None and run.topology.is_model_fleet(stage.fleet_index)
+        if self._is_warm_up or not needs_model:
+            await self.run_serially(lambda: _load_kernels(job.model if needs_model else None))
+            self._has_kernels.set()
+            return cast(Model, None)
         model = await self.run_serially(lambda: _create_model(run, inputs.train.summary))
         self._has_kernels.set()
-        job = run.spec.job
         if (stored := open_base_version(run.client, self.buckets, job, self._bridge)) is None:
             return model
         from scatterfit.models.reslicing import reslice_base  # Loads Numba.
@@ -166,13 +174,20 @@ def count_runnable_threads() -> int:
     return states.count("R")
 
 
+def _load_kernels(model: ModelConfig | None) -> None:
+    """Load the parser, and all kernels of `model`."""
+    from scatterfit.data import warmup
+    from scatterfit.models import factory
+
+    warmup.compile_kernels()
+    if model is not None:
+        factory.compile_kernels(model)
+
+
 def _create_model(run: Run, summary: InputSummary) -> Model:
     """Load the parser. Each of the model's kernels is loaded by its first call."""
-    from scatterfit.data.warmup import compile_kernels
     from scatterfit.models.factory import create_model
 
-    spec = run.spec
-    compile_kernels()
-    if spec.scoring is not None:  # Its round loads the export, and never uses this.
-        return cast(Model, None)
-    return create_model(spec.job.model, spec.job.training, summary, run.topology.grid)
+    job = run.spec.job
+    _load_kernels(model=None)
+    return create_model(job.model, job.training, summary, run.topology.grid)

@@ -60,11 +60,14 @@ async def _store_lifetime_failure(worker: WorkerContext) -> None:
 async def _wait_for_handover_time(worker: WorkerContext) -> None:
     spec = worker.run.spec
     interval = max(stage.checkpoint_interval for stage in spec.list_stages())
+    load_seconds = 0.0
+    if worker.run.topology.is_model_fleet(worker.invocation.fleet_index):
+        load_seconds = estimate_load_seconds(spec.job, worker.invocation.fleet, interval)
     while True:
         lead_seconds = compute_handover_lead(
             startup_seconds=worker.durations.get_typical(STARTUP, default=0.0),
             round_seconds=worker.durations.get_typical(ROUND, default=1.0),
-            load_seconds=estimate_load_seconds(spec.job, worker.invocation.fleet, interval),
+            load_seconds=load_seconds,
             lifetime_seconds=worker.invocation.fleet.lifetime_seconds,
         )
         spare_seconds = worker.runtime.get_remaining_seconds() - lead_seconds

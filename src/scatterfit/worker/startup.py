@@ -2,10 +2,11 @@
 
 import asyncio
 from dataclasses import dataclass
+from typing import NoReturn
 
 from msgspec.structs import replace
 
-from scatterfit.core.concurrency import TaskScope, get_monotonic_time
+from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.core.model import Model
 from scatterfit.core.versions import KERNEL_VERSION, RESUMABLE_KERNEL_VERSIONS
 from scatterfit.errors import WorkerImageError
@@ -22,7 +23,7 @@ from scatterfit.protocol.replay import Replay, apply_replay
 from scatterfit.protocol.run import Run, commit_initial_version, read_run
 from scatterfit.protocol.stages import Stage
 from scatterfit.storage.client import StoreClient
-from scatterfit.worker.budget import MemoryBudget, plan_memory_budget
+from scatterfit.worker.budget import PREPARATION_BUDGET, MemoryBudget, plan_memory_budget
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RunComplete, WorkerExit
 from scatterfit.worker.liveness.claims import ClaimManager
@@ -41,6 +42,9 @@ from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.storage_ledger import StorageLedger
 from scatterfit.worker.timing import STARTUP, Durations, Progress, Timeline
+
+MIN_WARM_UP_SECONDS = 0.5
+"""A warm-up that ended sooner could leave its environment to another warm-up of its fleet."""
 
 
 @dataclass
@@ -79,12 +83,18 @@ class Startup:
         self.run = run
         await _check_kernel_version(run, self.invocation.replay)
         # The loop replaces this model if an earlier stage has revised the input of the open one.
-        stage = run.topology.stages[0]
+        stage = run.topology.list_fleet_stages(self.invocation.fleet_index)[0]
+        if self.invocation.is_warm_up:
+            await self._warm_environment(run, stage)
+        if stage.fleet_index:  # The store may show the launch before the commit that caused it.
+            await run.get_commit(stage.rounds.start - 1)
         model = self.scope.start(self._load_model(run, stage))
         spec = run.spec
         worker_index = self.invocation.worker_index
         shards = get_worker_shards(worker_index, spec.shard_count, fleet.worker_count)
-        budget = plan_memory_budget(spec.job, len(shards), fleet.memory_mb)
+        budget = PREPARATION_BUDGET
+        if run.topology.is_model_fleet(stage.fleet_index):
+            budget = plan_memory_budget(spec.job, len(shards), fleet.memory_mb)
         rows = self.scope.start(self._open_rows(run, shards, budget))
         durations = Durations(self.invocation.durations)
         supervisor, claim_manager = await self._join_run(run, durations)
@@ -123,6 +133,11 @@ class Startup:
             replica=replica,
             row_lock=self._row_lock,
         )
+
+    async def _warm_environment(self, run: Run, stage: Stage) -> NoReturn:
+        """Leave an environment with loaded kernels, which the platform keeps without a charge."""
+        await gather([self._load_model(run, stage), asyncio.sleep(MIN_WARM_UP_SECONDS)])
+        raise WorkerExit("loaded the kernels for the next fleet")
 
     async def _invoke_descendants(self) -> None:
         first_index = self.invocation.worker_index + 1

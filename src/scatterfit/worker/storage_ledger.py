@@ -33,7 +33,7 @@ class StorageLedger:
                 self._usage.short_lived_bytes += self._round_sizes.pop(index)
 
     def record_completion(self) -> None:
-        """Count all other objects, which `sweep_finished_run` deletes."""
+        """Count all other objects, which are deleted at the end of the run or of this fleet."""
         self._usage.short_lived_bytes += self._round_sizes.total() + self._swept_size
         self._round_sizes.clear()
         self._swept_size = 0

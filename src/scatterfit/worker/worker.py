@@ -26,7 +26,7 @@ from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run, open_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.accounting import InvocationAccount
-from scatterfit.worker.exceptions import BudgetSpent, RunComplete, WorkerExit
+from scatterfit.worker.exceptions import BudgetSpent, RunComplete, StagesComplete, WorkerExit
 from scatterfit.worker.lifetime import exit_before_lifetime, hand_over_in_time
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.rounds.loop import serve_rounds
@@ -94,7 +94,7 @@ class _Worker:
             is_error = not isinstance(exception, WorkerExit)
             exit_reason = "error" if is_error else str(exception)
             error = traceback.format_exc() if is_error else None
-        if cause is RunComplete:
+        if cause in (RunComplete, StagesComplete):
             self._startup.storage_ledger.record_completion()
         if (prefetcher := self._startup.prefetcher) is not None:
             prefetcher.set_plan([])
@@ -133,6 +133,8 @@ class _Worker:
             await self._stall_at_cost_limit()
         except (*REPAIRABLE_ERRORS, *FINAL_ERRORS) as error:
             if isinstance(error, StoreUnavailableError) or self._startup.run is None:
+                raise
+            if self._invocation.is_warm_up:  # The fleet that follows it handles the error.
                 raise
             await self._end_or_repair_run(self._startup.run, error)
 

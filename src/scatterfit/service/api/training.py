@@ -143,10 +143,10 @@ def resume(
             await check_store_output(connection, output_directory)
         launcher = connection.platform.create_launcher()
         control = await find_last_control_record(run)
-        requested, _ = changes.apply_to(control, run.spec.shard_count)
-        log_unused_workers(changes.worker_count, run.spec.shard_count)
         function = connection.platform.function
-        check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
+        for requested in changes.apply_to(control, run.topology).list_fleets():
+            check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
+        log_unused_workers(changes.worker_count, run.spec.shard_count)
         fleet = await connection.platform.fetch_fleet_report(run_id)
         is_alive = None
         if fleet is not None and fleet.is_conclusive(control.launch_epoch):

@@ -82,7 +82,7 @@ def _create_details(title: str, *content: Element) -> Element:
 
 def _create_summary(history: RunHistory, claim_intervals: list[ClaimInterval]) -> list[Element]:
     status = history.status
-    fleet = history.controls[-1].fleet
+    fleet = history.controls[-1].list_fleets()[-1]
     kinds = Counter(interval.claim.kind for interval in claim_intervals)
     metrics = msgspec.structs.asdict(status.metrics) if status.metrics else {}
     figures = {

@@ -60,7 +60,9 @@ def sort_rounds_by_duration(history: RunHistory) -> list[tuple[float, int]]:
 def draw_round_timeline(history: RunHistory, round_index: int) -> list[Element]:
     """Draw the round's steps for all workers, or for evenly spaced ones of a large fleet."""
     origin = next(m.commit_time for m in history.manifests if m.round_index == round_index - 1)
-    worker_count = max(control.launched_count for control in history.controls)
+    # The last fleet trains. Those of earlier stages may have far more workers.
+    launches = (control for control in history.controls if not control.later_fleets)
+    worker_count = max((control.launched_count for control in launches), default=1)
     stride = math.ceil(worker_count / MAX_ROUND_LANE_COUNT)
     bars = [
         (report.start_time - origin, report.worker_index, interval)

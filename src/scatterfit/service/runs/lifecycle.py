@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 from msgspec.structs import asdict, replace
 
@@ -29,6 +30,7 @@ from scatterfit.protocol.outcome import has_succeeded, record_success
 from scatterfit.protocol.progress import read_clock_offset, read_stall_time
 from scatterfit.protocol.replay import Replay, is_replay_open, read_replay_view
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.stages import Topology
 from scatterfit.service.maintenance.repair import prepare_repair
 from scatterfit.service.runs.usage_margins import reduce_usage_margins
 
@@ -44,19 +46,27 @@ class RunChanges(ConfigSection, frozen=True, kw_only=True):
     memory_mb: int | None = None
     lifetime_seconds: int | None = None
 
-    def apply_to(self, control: Control, shard_count: int) -> tuple[Fleet, LimitsConfig]:
-        """Return the new settings, or raise `InvalidJobError` as a job file with them would."""
+    def apply_to(self, control: Control, topology: Topology) -> Control:
+        """Return `control` with the new settings, which apply to the fleet of every stage.
+
+        Raises `InvalidJobError` as a job file with them would.
+        """
+        fleets = tuple(
+            self._change_fleet(fleet, topology.count_fleet_shards(index))
+            for index, fleet in enumerate(control.list_fleets())
+        )
+        limits = convert_table(self._change_fields(control.limits), LimitsConfig, "resume")
+        return replace(control.replace_fleets(fleets, control.fleet_index), limits=limits)
+
+    def _change_fleet(self, fleet: Fleet, shard_count: int) -> Fleet:
+        fields = self._change_fields(fleet)
+        worker_count = fields.pop("worker_count")
+        convert_table({"count": worker_count, **fields}, WorkersConfig, "resume")
+        return Fleet(min(worker_count, shard_count), **fields)
+
+    def _change_fields(self, table: Fleet | LimitsConfig) -> dict[str, Any]:
         changes = {name: value for name, value in asdict(self).items() if value is not None}
-        fleet, limits = (
-            {name: changes.get(name, value) for name, value in asdict(table).items()}
-            for table in (control.fleet, control.limits)
-        )
-        worker_count = fleet.pop("worker_count")
-        convert_table({"count": worker_count, **fleet}, WorkersConfig, "resume")
-        return (
-            Fleet(min(worker_count, shard_count), **fleet),
-            convert_table(limits, LimitsConfig, "resume"),
-        )
+        return {name: changes.get(name, value) for name, value in asdict(table).items()}
 
 
 NO_CHANGES = RunChanges()
@@ -117,10 +127,9 @@ async def resume_run(
     await _check_kernel_version(run, replay)
     if control.state != "running":
         await pin_resumed_run(run)
-    fleet, limits = changes.apply_to(control, run.spec.shard_count)
+    requested = changes.apply_to(control, run.topology)
     is_served = replay is None or await is_replay_open(run, control.replay)
-    is_unchanged = (fleet, limits) == (control.fleet, control.limits)
-    if control.state == "running" and is_served and is_unchanged:
+    if control.state == "running" and is_served and requested == control:
         if is_fleet_alive is None:
             is_fleet_alive = await _observe_fleet(launcher, view)
         if is_fleet_alive or view.is_finished():
@@ -129,7 +138,7 @@ async def resume_run(
         await restore_inputs(run, replay)
     if changes.memory_mb is not None:
         control = replace(control, is_memory_declared=True)
-    control = await _relaunch_run(launcher, view, control, fleet, limits, replay, invoke)
+    control = await _relaunch_run(launcher, view, control, requested, replay, invoke)
     if control.author == launcher.launcher_id or control.state == "cancelled":
         return control
     # A rival took the epoch. If its record says running, it has workers.
@@ -199,8 +208,7 @@ async def _relaunch_run(
     launcher: WorkerLauncher,
     run: Run,
     control: Control,
-    fleet: Fleet,
-    limits: LimitsConfig,
+    requested: Control,
     replay: Replay | None,
     invoke: Invoke | None,
 ) -> Control:
@@ -214,15 +222,18 @@ async def _relaunch_run(
             run, previous, launcher.launcher_id, now, state="stalled", reason=reason
         )
 
+    limits = requested.limits
+    fleets = requested.list_fleets()
     if limits.max_cost_usd < control.limits.max_cost_usd:
         await reduce_usage_margins(run)
-    requested = replace(control, limits=limits)
-    if await is_budget_spent(run, requested):
-        return await stall_run(requested, describe_cost_limit(run, requested))
+    limited = replace(control, limits=limits)
+    if await is_budget_spent(run, limited):
+        return await stall_run(limited, describe_cost_limit(run, limited))
     is_lowered = limits.max_cost_usd < control.limits.max_cost_usd and not run.spec.scoring
     checkpoint_bytes = estimate_checkpoint_bytes(run.spec.job) if is_lowered else 0
-    refusal = find_limit_refusal(limits.max_cost_usd, fleet.memory_mb, checkpoint_bytes)
-    if refusal and (fleet, limits) != (control.fleet, control.limits):
+    memory_mb = max(fleet.memory_mb for fleet in fleets)
+    refusal = find_limit_refusal(limits.max_cost_usd, memory_mb, checkpoint_bytes)
+    if refusal and (fleets, limits) != (control.list_fleets(), control.limits):
         raise InvalidJobError(refusal)
     # The marker comes first, so that the watchdog knows of every run whose record says running.
     await run.client.create(run.keys.get_active_marker(control.epoch + 1), b"")
@@ -230,10 +241,9 @@ async def _relaunch_run(
         return await relaunch_fleet(
             launcher,
             run,
-            control,
+            control.replace_fleets(fleets, control.fleet_index),
             "resumed",
             invoke if replay is None else None,
-            fleet=fleet,
             limits=limits,
             replay=replay,
             generation=control.generation + (replay is not None),

@@ -378,6 +378,7 @@ class ClaimManager:
         return Invocation(
             run_id=self._invocation.run_id,
             fleet=self._invocation.fleet,
+            fleet_index=self._invocation.fleet_index,
             launch_epoch=self._invocation.launch_epoch,
             replay=self._invocation.replay,
             worker_index=self.own_index,

@@ -99,9 +99,3 @@ class EvaluationRound(Round):
 
         spec = self._worker.run.spec
         return Evaluator(spec.job.data, spec.job.training, spec.set_aside, self._history)
-
-    def _can_exit_early(self) -> bool:
-        """The core workers, and under churn all, stay to take over what the evaluation lacks."""
-        worker = self._worker
-        is_needed = worker.supervisor.is_core_worker or worker.claim_manager.alarm.is_active()
-        return not (is_needed or worker.claim_manager.list_taken_over_indices())

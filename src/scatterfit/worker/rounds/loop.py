@@ -10,6 +10,7 @@ from scatterfit.protocol.stages import Stage, StageKind
 from scatterfit.protocol.versions import is_superseded
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundCorrupted, RoundInterrupted, RunComplete
+from scatterfit.worker.next_fleet import start_next_fleet
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.rounds.evaluation import EvaluationRound
 from scatterfit.worker.rounds.join import JoinRound
@@ -41,6 +42,8 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
         worker.claim_manager.release_superseded()
         worker.progress.reset_idle_time()
         stage = run.get_open_stage()
+        if stage.fleet_index != worker.invocation.fleet_index:
+            await start_next_fleet(worker)
         if stage.base_round_index != worker.replica.base_round_index:
             await _replace_model(worker, stage)
             continue

@@ -106,6 +106,12 @@ class Round(ABC):
         self._is_awaiting_commit = True
         await gather([commit_read, worker.claim_manager.refresh(), worker.supervisor.refresh()])
 
+    def _can_exit_early(self) -> bool:
+        """The core workers, and under churn all, stay to take over what a last round lacks."""
+        worker = self._worker
+        is_needed = worker.supervisor.is_core_worker or worker.claim_manager.alarm.is_active()
+        return not (is_needed or worker.claim_manager.list_taken_over_indices())
+
     async def _read_manifest(self) -> Commit:
         (commit,) = await self._waiter.read_all(
             f"read manifest after {self._stage.graph.row_steps[-1]}",

@@ -1,0 +1,126 @@
+"""How the fleet of one stage starts that of the next. See journal/stage-fleets.md.
+
+A change of fleets is an ordinary launch, so only one fleet is current at any time, and the watchdog
+or a `resume` makes the same launch if this one fails. It follows the commit, so no worker is billed
+for waiting. Its cold starts precede the commit: *warm-ups* load the kernels and exit, and the
+platform reuses their environments.
+"""
+
+import asyncio
+from contextlib import suppress
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from scatterfit.core.concurrency import gather
+from scatterfit.errors import FunctionError, StoreError
+from scatterfit.fleet.invocation import Invocation
+from scatterfit.fleet.launch import invoke_workers, launch_fleet, relaunch_fleet
+from scatterfit.fleet.meter import read_remaining_budget
+from scatterfit.protocol.control import Control, find_latest_control, get_launched_count
+from scatterfit.protocol.failures import Failure, write_failure
+from scatterfit.protocol.garbage import RETAINED_ROUND_COUNT, delete_intermediate_outputs
+from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.exceptions import StagesComplete
+
+LAUNCH_TIMEOUT_SECONDS = (1.0, 2.0)
+"""The bounds of a random timeout, so that few workers repeat a launch that is late."""
+POLL_SECONDS = 0.4
+CLAIM_TIMEOUT_SECONDS = 6.0
+"""For the cold start and the first claim of a fleet whose launcher may have died."""
+BACKUP_LAUNCHER_INDEX = 1
+DELETION_TIMEOUT_SECONDS = 5.0
+
+
+def start_warm_ups(worker: WorkerContext) -> None:
+    """Let the worker of index 0 prepare the environments of the next fleet, once."""
+    if worker.claim_manager.own_index == 0 and not worker.has_started_warm_ups:
+        worker.has_started_warm_ups = True
+        worker.scope.start(_invoke_warm_ups(worker))
+
+
+async def _invoke_warm_ups(worker: WorkerContext) -> None:
+    """A warm-up only saves time, so nothing reacts to its failure."""
+    control = worker.supervisor.control
+    fleet = control.later_fleets[0]
+    count = get_launched_count(worker.run, fleet, await read_remaining_budget(worker.run, control))
+    if fleet.memory_mb == control.fleet.memory_mb and count <= control.launched_count:
+        return  # Both fleets run the same function, so this one leaves enough environments.
+    template = Invocation(
+        run_id=worker.invocation.run_id,
+        fleet=replace(fleet, worker_count=count),
+        fleet_index=control.fleet_index + 1,
+        launch_epoch=control.launch_epoch,
+        worker_index=0,
+        budget_usd=control.get_budget_usd(),
+        is_warm_up=True,
+    )
+
+    async def invoke_warm_up(invocation: Invocation) -> None:
+        with suppress(FunctionError):
+            await worker.runtime.invoke_and_watch(invocation)
+
+    await invoke_workers(invoke_warm_up, template, range(count))
+
+
+async def start_next_fleet(worker: WorkerContext) -> NoReturn:
+    """Exit once the fleet of the open stage is launched.
+
+    The holder of index 0 launches it at once, and any other worker if that is late.
+    """
+    runtime = worker.runtime
+    control = worker.supervisor.control
+    if 0 not in worker.claim_manager.held:
+        control = await _wait_for_launch(worker, control)
+    try:
+        while _is_own_launch(worker, control):
+            reason = f"round {worker.run.get_open_round_index()} has a fleet of its own"
+            control = await relaunch_fleet(runtime, worker.run, control, reason)
+        if control.author == runtime.launcher_id:
+            await _delete_intermediate_outputs(worker)
+        elif worker.claim_manager.own_index == BACKUP_LAUNCHER_INDEX:
+            await _repeat_lost_launch(worker, control)
+    except FunctionError as error:  # The workers that have started take over, or the watchdog does.
+        await write_failure(worker.run.client, worker.run.keys, Failure("invocation", str(error)))
+    raise StagesComplete
+
+
+def _is_own_launch(worker: WorkerContext, control: Control) -> bool:
+    return control.state == "running" and control.launch_epoch == worker.invocation.launch_epoch
+
+
+async def _wait_for_launch(worker: WorkerContext, control: Control) -> Control:
+    """Return the record that ends this worker's launch, or the last one after a timeout."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(worker.runtime.random.uniform(*LAUNCH_TIMEOUT_SECONDS)):
+            while _is_own_launch(worker, control):
+                await asyncio.sleep(POLL_SECONDS)
+                control = await find_latest_control(worker.run, control)
+    return control
+
+
+async def _repeat_lost_launch(worker: WorkerContext, control: Control) -> None:
+    """Invoke the fleet of `control` if none of it starts. A duplicate finds a claim, and exits."""
+    run = worker.run
+    # Behind a full quota, this worker would only delay the fleet and lengthen its queue.
+    if control.state != "running" or await run.client.head(run.keys.get_failure("quota")):
+        return
+    indices = {0, control.launched_count - 1}
+    claims = [run.keys.get_claim(control.launch_epoch, index, attempt=0) for index in indices]
+    with suppress(TimeoutError):
+        async with asyncio.timeout(CLAIM_TIMEOUT_SECONDS):
+            while not any(await gather(map(run.client.head, claims))):
+                await asyncio.sleep(POLL_SECONDS)
+            return
+    if await find_latest_control(run, control) == control:
+        await launch_fleet(worker.runtime, run, control)
+
+
+async def _delete_intermediate_outputs(worker: WorkerContext) -> None:
+    """The workers of this fleet have metered those as short-lived. The final sweep repeats this."""
+    last_stage = worker.run.topology.list_fleet_stages(worker.invocation.fleet_index)[-1]
+    end_index = last_stage.rounds.stop
+    indices = range(max(0, end_index - RETAINED_ROUND_COUNT), end_index)
+    with suppress(TimeoutError, StoreError):
+        async with asyncio.timeout(DELETION_TIMEOUT_SECONDS):
+            await gather(delete_intermediate_outputs(worker.run, index) for index in indices)
