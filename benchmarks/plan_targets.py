@@ -30,6 +30,11 @@ def print_plan(name, plan, has_steps):
         f"{plan.memory_mb} MB (peak {plan.peak_memory_mb}), {plan.update}, "
         f"{plan.total_seconds:.0f} s (run {plan.wall_seconds:.0f}), {format_bill(plan.cost_usd)}"
     )
+    for fleet in plan.fleets if len(plan.fleets) > 1 else ():
+        print(
+            f"  {fleet.stage}: {fleet.worker_count} x {fleet.memory_mb} MB (peak "
+            f"{fleet.peak_memory_mb}), {fleet.seconds:.0f} s, ${fleet.cost_usd:.4f}"
+        )
     if has_steps:
         print(", ".join(f"{step} {seconds:.1f}" for step, seconds in plan.step_seconds.items()))
         print(format_requests(plan.requests))

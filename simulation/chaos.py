@@ -33,6 +33,7 @@ RECORD_PARTITION_PROBABILITY = 0.03
 RESTART_PROBABILITY = 0.15
 CHECKPOINT_PROBABILITY = 0.5
 EXCHANGE_PROBABILITY = 0.25
+EXCHANGE_FLEET_PROBABILITY = 0.6
 WORKING_SET_PROBABILITY = 0.4
 PACKING_PROBABILITY = 0.5
 WORKING_SET_KEYS = tuple(f"{step}-*" for step in (*PULL_PATH, *UPDATE_PATH[2:]))
@@ -109,6 +110,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
         may_stall=is_severe,
     )
     scenario = _add_stages(scenario, Random(f"{seed}/stages"))
+    scenario = _add_exchange_fleet(scenario, Random(f"{seed}/fleets"))
     scenario = _add_working_sets(scenario, Random(f"{seed}/working sets"))
     scenario = _add_orphaned_outputs(scenario, Random(f"{seed}/orphaned outputs"))
     scenario = _add_record_partition(scenario, Random(f"{seed}/record partition"))
@@ -132,6 +134,17 @@ def _add_stages(scenario: Scenario, random: Random) -> Scenario:
     shard_count = scenario.shard_count + random.choice([0, 1, 5])
     constants = {**scenario.constants, DIRECT_KEY_SHARD_COUNT: random.choice([1, shard_count])}
     return replace(scenario, exchange_shard_count=shard_count, constants=constants)
+
+
+def _add_exchange_fleet(scenario: Scenario, random: Random) -> Scenario:
+    """Only a fleet of more than 8 has workers that exit before the commit."""
+    if random.random() >= EXCHANGE_FLEET_PROBABILITY:
+        return scenario
+    count = random.choice([1, 2, 4, 11])
+    if scenario.exchange_shard_count:
+        shard_count = max(scenario.exchange_shard_count, count)
+        scenario = replace(scenario, exchange_shard_count=shard_count)
+    return replace(scenario, exchange_fleet=(count, random.choice([1024, scenario.memory_mb])))
 
 
 def _add_working_sets(scenario: Scenario, random: Random) -> Scenario:

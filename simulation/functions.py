@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import traceback
-from collections import deque
+from collections import Counter, deque
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -24,7 +24,7 @@ REJECTIONS = ("throttle", "internal_error", "reset")
 
 
 class FunctionPlatform:
-    """Every start is cold. An event above the quota waits in a queue."""
+    """Every start is cold, unless a warm-up has left an environment. An event above the quota waits in a queue."""
 
     def __init__(self, world: World) -> None:
         self.started: list[SimulatedRuntime] = []
@@ -35,6 +35,8 @@ class FunctionPlatform:
         self._random = world.create_random("functions")
         self._queue: deque[Invocation | None] = deque()
         """None is an event of the watchdog's schedule."""
+        self._warm_counts: Counter[int] = Counter()
+        """By memory size."""
         self._loop.schedule(self._random.uniform(0, WATCHDOG_INTERVAL_SECONDS), self._run_schedule)
 
     def list_running_workers(self) -> list[SimulatedRuntime]:
@@ -83,6 +85,9 @@ class FunctionPlatform:
         self._loop.schedule(WATCHDOG_INTERVAL_SECONDS, self._run_schedule)
 
     def _enqueue_event(self, invocation: Invocation | None) -> None:
+        is_full = len(self.running) >= self._world.scenario.concurrency_quota
+        if invocation and invocation.is_warm_up and is_full:
+            return  # It is a synchronous request, which the platform rejects.
         self._queue.append(invocation)
         self._start_queued_events()
 
@@ -94,9 +99,13 @@ class FunctionPlatform:
             name = f"{role}-{len(self.started)}"
             runtime = SimulatedRuntime(self._world, name, invocation, is_function=True)
             runtime.memory_mb = runtime.memory_mb if invocation else WATCHDOG_MEMORY_MB
-            runtime.handler_start_time += self._random.uniform(
-                *self._world.scenario.cold_start_seconds
-            )
+            if invocation and not invocation.is_warm_up and self._warm_counts[runtime.memory_mb]:
+                self._warm_counts[runtime.memory_mb] -= 1
+                runtime.has_kernels.set()
+            else:
+                runtime.handler_start_time += self._random.uniform(
+                    *self._world.scenario.cold_start_seconds
+                )
             self.started.append(runtime)
             self.running.append(runtime)
             self._loop.schedule(runtime.get_remaining_seconds(), runtime.kill)
@@ -125,5 +134,7 @@ class FunctionPlatform:
         runtime.kill()
         has_died = runtime.report is None or runtime.report.error is not None
         self._loop.schedule(INVOKE_LATENCY_SECONDS[1], runtime.has_died.set_result, has_died)
+        if runtime.invocation and runtime.invocation.is_warm_up and not has_died:
+            self._warm_counts[runtime.memory_mb] += 1
         self.running.remove(runtime)
         self._start_queued_events()

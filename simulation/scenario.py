@@ -74,6 +74,8 @@ class Scenario:
     checkpoint_interval: int = 1
     exchange_shard_count: int = 0
     """If set, a toy model's rows depend on a keyed exchange, which is the first stage."""
+    exchange_fleet: tuple[int, int] | None = None
+    """The worker count and the memory size, if the exchange or a real job's join has its own."""
     restarts_training: bool = False
     """Whether the first evaluation of a toy model revises the input. A real job counts labels."""
     has_working_sets: bool = False

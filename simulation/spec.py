@@ -39,6 +39,9 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
         job = extend_section(
             world.real_job.job, PlannedJob, workers=workers, limits=scenario.limits
         )
+        if scenario.exchange_fleet and world.real_job.inputs.join:
+            count, memory_mb = scenario.exchange_fleet
+            job = replace(job, join_workers=replace(workers, count=count, memory_mb=memory_mb))
         spec = submission.create_spec(
             world.history.run_id,
             job,
@@ -66,7 +69,11 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
         scenario.round_count, scenario.checkpoint_interval, scenario.has_working_sets
     )
     if shard_count := scenario.exchange_shard_count:
-        stages = (StageSpec(StageKind.KEYED_EXCHANGE, shard_count=shard_count), *stages[1:])
+        exchange = StageSpec(StageKind.KEYED_EXCHANGE, shard_count=shard_count)
+        if scenario.exchange_fleet:
+            count, memory_mb = scenario.exchange_fleet
+            exchange = replace(exchange, worker_count=count, memory_mb=memory_mb)
+        stages = (exchange, *stages[1:])
     return RunSpec(
         run_id=world.history.run_id,
         submit_time=submit_time,

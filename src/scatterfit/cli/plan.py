@@ -1,7 +1,7 @@
 """The commands that precede a run: they predict it, and check the platform."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -20,6 +20,9 @@ from scatterfit.cli.display import format_bill, format_requests, print_json, pri
 from scatterfit.cli.escaping import print_error
 from scatterfit.errors import InvalidJobError
 from scatterfit.service.doctor.results import Diagnosis
+
+if TYPE_CHECKING:
+    from scatterfit.planner.plans import FleetPlan
 
 SHOWN_STEP_COUNT = 4
 
@@ -94,6 +97,10 @@ def _list_storage_rows(plan: "scatterfit.Plan") -> list[tuple[str, str]]:
     ]
 
 
+def _describe_fleet(fleet: "FleetPlan") -> str:
+    return f"{fleet.worker_count} of {fleet.memory_mb} MB, for {fleet.seconds:.1f} s"
+
+
 def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
     steps = sorted(plan.step_seconds.items(), key=lambda item: -item[1])[:SHOWN_STEP_COUNT]
     cluster = plan.cluster
@@ -105,6 +112,7 @@ def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
         ("shards", str(plan.shard_count)),
         ("rounds", str(plan.round_count)),
         ("workers", f"{plan.worker_count} of {plan.memory_mb} MB"),
+        *((f"  for the {fleet.stage}", _describe_fleet(fleet)) for fleet in plan.fleets[:-1]),
         ("update", plan.update),
         ("peak memory", f"{plan.peak_memory_mb} MB"),
         ("time", f"{plan.total_seconds:.1f} s, of which workers run {plan.wall_seconds:.1f} s"),

@@ -141,6 +141,8 @@ class PlannedJob(ResolvedJob, frozen=True, kw_only=True):
     """A job without an open setting, as the spec of a run stores it."""
 
     workers: ResolvedWorkers
+    join_workers: ResolvedWorkers | msgspec.UnsetType = msgspec.UNSET
+    """The fleet of the label join, unless `workers` runs it. A spec has this in its stages."""
 
 
 def assign_workers(job: ResolvedJob, count: int, memory_mb: int) -> PlannedJob:

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from scatterfit.config.platform import (
+    MAX_LIFETIME_SECONDS,
     Credentials,
     FunctionConfig,
     StoreConfig,
@@ -28,7 +29,7 @@ CONCURRENCY = 32
 MAX_ATTEMPT_COUNT = 6
 RETRY_SECONDS = 0.05
 THROTTLED_RETRY_SECONDS = 1.0
-MAX_RESPONSE_SECONDS = 920
+MAX_RESPONSE_SECONDS = MAX_LIFETIME_SECONDS + 20
 KEEP_ALIVE_SECONDS = 60
 """A NAT gateway drops a silent connection long before a synchronous invocation responds."""
 MAX_REJECTION_SECONDS = 6.0

@@ -3,6 +3,7 @@
 import dataclasses
 import math
 from bisect import bisect_left
+from collections.abc import Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -16,9 +17,10 @@ from scatterfit.config.job import (
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import load_family
-from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, Environment
+from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, MACHINE_MEMORY_MARGIN, Environment
+from scatterfit.planner.fleets import list_join_fleets
 from scatterfit.planner.inputs import InputProfile
-from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
+from scatterfit.planner.prediction import Prediction, predict_last_fleet, predict_run
 
 SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 36, 40, 48, 64, 81)
 SHARD_COUNTS += (100, 121, 144, 196, 300, 484, 729)
@@ -28,6 +30,8 @@ MAX_COMMON_MEMORY_MB = 3008
 """New AWS accounts cannot start a larger function."""
 LARGE_MEMORY_PRICE_FACTOR = 1.2
 NEGLIGIBLE_USD = 0.005
+FLEET_CHANGE_USD = 0.001
+"""What a further fleet must save, so that an error of the prediction slows no small job."""
 MEMORY_SIZES_MB = range(128, 10_240 + 1, 64)
 MEMORY_STEPS_MB = (640, 768, 896, 1024, 1280, 1536, 1769, 2048, 2560, 3008, 4096, 6144, 8192, 10240)
 """The sizes that are tried above the smallest one that suffices."""
@@ -49,6 +53,7 @@ class Candidate(NamedTuple):
     def price(self) -> float:
         """The dollars that the choice minimizes: the bill and the wait."""
         usd = self.prediction.cost.total + WAITING_USD_PER_SECOND * self.prediction.wall_seconds
+        usd += FLEET_CHANGE_USD * len(self.prediction.earlier_fleets)
         is_large = self.job.workers.memory_mb > MAX_COMMON_MEMORY_MB
         return usd * (LARGE_MEMORY_PRICE_FACTOR if is_large else 1)
 
@@ -79,7 +84,7 @@ def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environm
     environment = dataclasses.replace(environment, core_count=None)
     shard_count = job.training.shard_count
     counts = {math.ceil(shard_count / share) for share in (*SHARD_COUNTS, shard_count)}
-    counts = {count for count in counts if count <= environment.config.concurrency_quota}
+    counts = {count for count in counts if count <= environment.max_worker_count}
     if job.workers.count:
         counts = {environment.limit_to_quota(min(job.workers.count, shard_count))}
     candidates: list[Candidate] = []
@@ -91,24 +96,36 @@ def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environm
     return min(candidates, key=lambda c: (-c.job.workers.count, c.price)).job
 
 
-def list_larger_memory_sizes(job: PlannedJob, environment: Environment) -> tuple[int, ...]:
-    """Return the sizes above `workers.memory_mb` with which the job's workers can start."""
-    max_size = environment.machine_memory_mb / job.workers.count
-    sizes = sorted(environment.memory_sizes_mb) or MEMORY_STEPS_MB
-    return tuple(size for size in sizes if job.workers.memory_mb < size <= max_size)
+def list_larger_memory_sizes(
+    job: PlannedJob, environment: Environment, declared_mb: int | None = None
+) -> tuple[int, ...]:
+    """Return the sizes to which a fleet of `job` may grow. `declared_mb` bounds them."""
+    max_size = declared_mb or environment.machine_memory_mb / job.workers.count
+    min_size = min(job.workers.memory_mb, (job.join_workers or job.workers).memory_mb)
+    sizes = {*(environment.memory_sizes_mb or MEMORY_STEPS_MB), job.workers.memory_mb}
+    return tuple(size for size in sorted(sizes) if min_size < size <= max_size)
 
 
 def predict_memory_sizes(
     job: ResolvedJob, worker_count: int, inputs: InputProfile, environment: Environment
 ) -> list[Candidate]:
-    """Return `job` with each kind of update and its memory sizes, the smallest size first."""
-    candidates = [
-        candidate
-        for workers in _list_updates(job)
-        for candidate in _predict_sizes(
-            replace(job, workers=workers), worker_count, inputs, environment
-        )
-    ]
+    """Return `job` with each kind of update and its memory sizes, the smallest size first.
+
+    A join runs on the same `worker_count` workers, or on each fleet of its own that may be best.
+    """
+    join_fleets = list_join_fleets(inputs, job.workers, environment)
+    candidates: list[Candidate] = []
+    for workers in _list_updates(job):
+        arguments = replace(job, workers=workers), worker_count, inputs, environment
+        candidates += _predict_sizes(predict_run, *arguments)
+        for training in _predict_sizes(predict_last_fleet, *arguments) if join_fleets else ():
+            candidates += (
+                Candidate(
+                    replace(training.job, join_workers=fleet.workers),
+                    training.prediction.prepend_fleet(fleet),
+                )
+                for fleet in join_fleets
+            )
     return sorted(
         candidates, key=lambda c: max(c.job.workers.memory_mb, c.prediction.required_memory_mb)
     )
@@ -130,7 +147,11 @@ def _list_updates(job: ResolvedJob) -> list[WorkersConfig]:
 
 
 def _predict_sizes(
-    job: ResolvedJob, worker_count: int, inputs: InputProfile, environment: Environment
+    predict: Callable[[PlannedJob, InputProfile, Environment], Prediction],
+    job: ResolvedJob,
+    worker_count: int,
+    inputs: InputProfile,
+    environment: Environment,
 ) -> list[Candidate]:
     """Return `job` with the smallest size that suffices and larger ones, or with the largest."""
     given_sizes = [job.workers.memory_mb] if job.workers.memory_mb else environment.memory_sizes_mb
@@ -138,7 +159,7 @@ def _predict_sizes(
     sizes = sorted(given_sizes) or MEMORY_SIZES_MB
     while sizes:
         planned_job = assign_workers(job, worker_count, sizes[0])
-        prediction = predict_run(planned_job, inputs, environment)
+        prediction = predict(planned_job, inputs, environment)
         if prediction.required_memory_mb > sizes[0] and len(sizes) > 1:
             # The buffers grow with the size, so this may take a few iterations.
             sizes = sizes[min(bisect_left(sizes, prediction.required_memory_mb), len(sizes) - 1) :]

@@ -14,6 +14,8 @@ LAMBDA_CPU_TIME_FACTOR = 1.5
 TLS_SECONDS_PER_BYTE = 0.56e-9
 """The additional CPU time of the store client, measured against MinIO."""
 HEDGE_PROBABILITY = 0.95
+MACHINE_MEMORY_MARGIN = 1.5
+"""For emulated workers, which share a machine with the store and with other programs."""
 
 
 @dataclass(frozen=True)
@@ -42,6 +44,11 @@ class Environment:
     @property
     def bytes_per_second(self) -> float:
         return self.config.worker_bytes_per_second or math.inf
+
+    @property
+    def max_worker_count(self) -> int:
+        """The largest fleet that the planner chooses. It leaves an invocation for the watchdog."""
+        return max(1, self.config.concurrency_quota - 1)
 
     def limit_to_quota(self, worker_count: int) -> int:
         """Return how many of the workers can run at once. An assumed quota limits nothing."""

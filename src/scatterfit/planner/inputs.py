@@ -1,9 +1,10 @@
 """The bytes and CPU time that it takes to read an input."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
+from typing import Any
 
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary
@@ -102,6 +103,8 @@ class InputProfile:
     join: LabelJoin | None = field(default=None, compare=False)
     holdout_skew: Skew | None = None
     """That of a separate holdout with lists, which may be longer than those of training rows."""
+    join_fleets: dict[Hashable, list[Any]] = field(default_factory=dict, init=False, compare=False)
+    """The cache of `fleets.list_join_fleets`."""
 
 
 def profile_inputs(

@@ -4,6 +4,7 @@ import dataclasses
 import math
 from bisect import bisect_right
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from scatterfit.config.job import PlannedJob
@@ -13,10 +14,10 @@ from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.checkpoints import estimate_checkpoint_bytes
 from scatterfit.planner.choice import SHARD_COUNTS, predict_memory_sizes
-from scatterfit.planner.environment import Environment
+from scatterfit.planner.environment import MACHINE_MEMORY_MARGIN, Environment
 from scatterfit.planner.gate import predict_gate_seconds
 from scatterfit.planner.inputs import InputProfile
-from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
+from scatterfit.planner.prediction import Prediction, predict_run
 
 CERTAINTY_FACTOR = 0.8
 """A job is refused only if this fraction of the prediction exceeds its limit."""
@@ -104,7 +105,7 @@ def list_limit_violations(
 
 def _advise_memory(job: PlannedJob, inputs: InputProfile, environment: Environment) -> str:
     deployed_sizes = environment.memory_sizes_mb
-    open_job = replace(job, workers=replace(job.workers, memory_mb=None))
+    open_job = replace(job, workers=replace(job.workers, memory_mb=None), join_workers=UNSET)
     environment = dataclasses.replace(environment, memory_sizes_mb=())
     candidates = predict_memory_sizes(open_job, job.workers.count, inputs, environment)
     larger_job, prediction = candidates[0]

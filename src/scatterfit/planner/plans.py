@@ -18,6 +18,17 @@ from scatterfit.planner.storage import StorageQuote, quote_storage
 MIN_NOTED_SLOWDOWN = 1.1
 
 
+class FleetPlan(msgspec.Struct, frozen=True, kw_only=True):
+    """The workers of one stage, and the stage's part of the time and of the bill."""
+
+    stage: str
+    worker_count: int
+    memory_mb: int
+    peak_memory_mb: int
+    seconds: float
+    cost_usd: float
+
+
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The settings that `train` would use, and the prediction for a run without faults."""
 
@@ -26,6 +37,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     parameter_count: int | None
     worker_count: int
     memory_mb: int
+    """Like `worker_count` and `peak_memory_mb`, that of the fleet that trains."""
+    fleets: tuple[FleetPlan, ...] = ()
+    """Each fleet in the order of the run. The last one trains, and runs any join that has none."""
     lifetime_seconds: int
     update: str = "broadcast"
     """The value of `workers.update`."""
@@ -79,6 +93,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         parameter_count=job.model.parameter_count,
         worker_count=workers.count,
         memory_mb=workers.memory_mb,
+        fleets=_list_fleets(job, prediction),
         lifetime_seconds=workers.lifetime_seconds,
         update=workers.update or "broadcast",
         row_count=inputs.summary.row_count,
@@ -99,6 +114,29 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
     )
 
 
+def _list_fleets(job: PlannedJob, prediction: Prediction) -> tuple[FleetPlan, ...]:
+    fleets = [
+        FleetPlan(
+            stage=fleet.stage,
+            worker_count=fleet.workers.count,
+            memory_mb=fleet.workers.memory_mb,
+            peak_memory_mb=round(fleet.peak_memory_mb),
+            seconds=round(fleet.seconds, 2),
+            cost_usd=compute_cost(fleet.usage, prediction.prices).total,
+        )
+        for fleet in prediction.earlier_fleets
+    ]
+    training = FleetPlan(
+        stage="training",
+        worker_count=job.workers.count,
+        memory_mb=job.workers.memory_mb,
+        peak_memory_mb=round(prediction.peak_memory_mb),
+        seconds=round(prediction.wall_seconds - sum(fleet.seconds for fleet in fleets), 2),
+        cost_usd=prediction.cost.total - sum(fleet.cost_usd for fleet in fleets),
+    )
+    return (*fleets, training)
+
+
 def _list_notes(
     job: PlannedJob, inputs: InputProfile, environment: Environment, prediction: Prediction
 ) -> list[str]:
@@ -106,8 +144,9 @@ def _list_notes(
     deadline_seconds = job.limits.deadline_seconds
     unshared = predict_run(job, inputs, dataclasses.replace(environment, core_count=None))
     if prediction.wall_seconds > MIN_NOTED_SLOWDOWN * unshared.wall_seconds:
+        count = max(job.workers.count, (job.join_workers or job.workers).count)
         notes.append(
-            f"{job.workers.count} emulated workers share this machine's {environment.core_count} "
+            f"{count} emulated workers share this machine's {environment.core_count} "
             f"cores: with enough cores, the run would take {unshared.wall_seconds:.1f} s and cost "
             f"${unshared.cost.total:.4f}"
         )

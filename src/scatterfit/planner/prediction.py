@@ -35,6 +35,7 @@ from scatterfit.models.interface.sizes import MB
 from scatterfit.planner.checkpoints import CheckpointPlan, plan_checkpoints
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import estimate_slice_pass_seconds, list_exchange_steps
+from scatterfit.planner.fleets import FleetPrediction, predict_join_fleet
 from scatterfit.planner.gate import predict_gate_seconds, predict_gate_usage
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.inspection import estimate_inspection_seconds
@@ -60,8 +61,6 @@ from scatterfit.worker.budget import plan_memory_budget
 
 MEMORY_MARGIN = 1.15
 """For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
-MACHINE_MEMORY_MARGIN = 1.5
-"""For emulated workers, which share a machine with the store and with other programs."""
 UNKNOWN_MODEL_MEMORY_MB = 3008
 MAX_MODELED_ROUND_COUNT = 12
 PILOT_TIME_FACTOR = 3
@@ -74,9 +73,8 @@ EVALUATION_BYTES = 50_000
 FINAL_FIT_SECONDS = 1.0
 """To score a full sample of the training rows, fit the intercept and compare the holdout."""
 SET_ASIDE_COPY_COUNT = 3
-CLIENT_GETS_PER_SECOND = 7.5
-WORKER_GETS_PER_SECOND = 2.0
-"""The reads of claims, control records and manifests that do not depend on the rounds."""
+WARM_UP_KERNEL_SECONDS = 0.5
+"""A warm-up also loads the model's kernels."""
 JOIN_SECONDS = 1.2
 """The sequential requests of a successor: spec, control log, claim, manifests, rows and output."""
 
@@ -109,6 +107,25 @@ class Prediction:
     """What a finished run leaves in the store: its versions, and the registry's copies."""
     join_usage: Usage | None
     """The part of `usage` up to the commit of the label join, if the job has one."""
+    earlier_fleets: tuple[FleetPrediction, ...] = ()
+    """Those before the training's. `peak_memory_mb` and `required_memory_mb` exclude them."""
+
+    def prepend_fleet(self, fleet: FleetPrediction) -> "Prediction":
+        """Return the prediction for a run in which `fleet` precedes the fleets of this one."""
+        step_seconds = dict(fleet.step_seconds)
+        for name, seconds in self.step_seconds.items():
+            step_seconds[name] = step_seconds.get(name, 0.0) + seconds
+        return replace(
+            self,
+            wall_seconds=fleet.seconds + self.wall_seconds,
+            usage=sum_usage([fleet.usage, self.usage]),
+            fleet_memory_mb=max(fleet.fleet_memory_mb, self.fleet_memory_mb),
+            task_seconds=max(fleet.task_seconds, self.task_seconds),
+            step_seconds=step_seconds,
+            cpu_seconds=fleet.cpu_seconds + self.cpu_seconds,
+            join_usage=fleet.usage,
+            earlier_fleets=(fleet, *self.earlier_fleets),
+        )
 
     @property
     def total_seconds(self) -> float:
@@ -128,7 +145,17 @@ class Prediction:
 
 def predict_run(job: PlannedJob, inputs: InputProfile, environment: Environment) -> Prediction:
     """Predict the run of a job that has no open setting."""
-    return _RunModel(job, inputs, environment).create_prediction()
+    if not job.join_workers:
+        return _RunModel(job, inputs, environment, is_first_fleet=True).create_prediction()
+    join_fleet = predict_join_fleet(inputs, job.join_workers, environment)
+    return predict_last_fleet(job, inputs, environment).prepend_fleet(join_fleet)
+
+
+def predict_last_fleet(
+    job: PlannedJob, inputs: InputProfile, environment: Environment
+) -> Prediction:
+    """Predict a run without the stages before its training, which have other fleets."""
+    return _RunModel(job, inputs, environment, is_first_fleet=False).create_prediction()
 
 
 class _RoundGroup(NamedTuple):
@@ -171,7 +198,10 @@ def _count_jumps(training: ResolvedTraining) -> float:
 
 
 class _RunModel:
-    def __init__(self, job: PlannedJob, inputs: InputProfile, environment: Environment) -> None:
+    def __init__(
+        self, job: PlannedJob, inputs: InputProfile, environment: Environment, is_first_fleet: bool
+    ) -> None:
+        self._is_first_fleet = is_first_fleet
         shard_count = job.training.shard_count
         workers = job.workers
         worker_count = min(workers.count, environment.config.concurrency_quota)
@@ -211,13 +241,14 @@ class _RunModel:
             PILOT_TIME_FACTOR * model.train_seconds_per_row,
         )
         self._join = JoinPrediction()
-        if inputs.join is not None:
+        if inputs.join is not None and is_first_fleet:
             self._join = predict_join(inputs.join, workers, self._limits, environment)
         self._steps: list[tuple[int, Step]] = []
         """Each step of the critical path, and how often it occurs."""
 
     def create_prediction(self) -> Prediction:
-        self._add_steps([self._launch, *self._join.steps])
+        launch = self._launch if self._is_first_fleet else self._fleet.estimate_warm_launch()
+        self._add_steps([launch, *self._join.steps])
         join_usage = self._sum_usage(0, 0.0) if self._join.steps else None
         self._add_start()
         for _ in range(1 + self._inputs.is_restart_certain):
@@ -457,8 +488,11 @@ class _RunModel:
         bucket_count = self._fleet.environment.config.bucket_count
         worker_seconds = self._sum_seconds() + handover_count * overlap_seconds
         round_count = self._job.training.round_count
-        get_count = CLIENT_GETS_PER_SECOND + WORKER_GETS_PER_SECOND * limits.worker_count
-        get_count *= worker_seconds
+        get_count = self._fleet.count_polls(worker_seconds)
+        invocation_count = 1 + handover_count
+        if not self._is_first_fleet:  # Each worker has a warm-up.
+            invocation_count += 1
+            worker_seconds += self._launch.seconds + WARM_UP_KERNEL_SECONDS
         requests = RequestCounts(
             put=round(sum(count * step.put_count for count, step in self._steps)),
             get=round(get_count + sum(count * step.get_count for count, step in self._steps)),
@@ -470,6 +504,6 @@ class _RunModel:
             requests,
             stored_bytes=stored_bytes,
             short_lived_bytes=stored_bytes - round(self._sum_version_bytes()),
-            invocation_count=limits.worker_count * (1 + handover_count),
+            invocation_count=limits.worker_count * invocation_count,
             gb_seconds=worker_seconds * limits.worker_count * limits.memory_mb / 1024,
         )

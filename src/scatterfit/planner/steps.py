@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
+from scatterfit.core.function_hosts import NEW_ENVIRONMENT_BURST_COUNT, NEW_ENVIRONMENTS_PER_SECOND
 from scatterfit.core.grid import Grid
 from scatterfit.fleet.launch import MAX_DIRECT_INVOCATION_COUNT
 from scatterfit.planner.environment import Environment
@@ -36,6 +37,11 @@ SECOND_WAVE_FRACTION = 0.3
 HEDGED_FRACTION = 0.04
 CONTROL_READ_COUNT = 3
 """A worker's reads of its claim, the control log and the manifest in one round."""
+CLIENT_GETS_PER_SECOND = 7.5
+WORKER_GETS_PER_SECOND = 2.0
+"""The reads of claims, control records and manifests that do not depend on the rounds."""
+WARM_START_SECONDS = 0.15
+"""To invoke a worker, and to decode the spec."""
 
 
 class Step(NamedTuple):
@@ -101,8 +107,26 @@ class FleetModel:
         seconds = SUBMISSION_SECONDS + 4 * environment.estimate_write_seconds(config.bucket_count)
         seconds += level_count * (cold_start + self.estimate_cpu_time(PROCESS_START_SECONDS))
         seconds += environment.estimate_read_seconds(count) + self.estimate_cpu_time(import_seconds)
+        seconds += max(0, count - NEW_ENVIRONMENT_BURST_COUNT) / NEW_ENVIRONMENTS_PER_SECOND
         put_count = 2 * config.bucket_count + 5 + 2 * count  # Probes, records, claims and reports.
         return Step("launch", seconds, get_count=8 * count, put_count=put_count)
+
+    def estimate_warm_launch(self) -> Step:
+        """From a commit until the next fleet has claimed its indices. See worker/next_fleet.py."""
+        environment = self.environment
+        count = self.fleet.worker_count
+        level_count = 1 + (count > MAX_DIRECT_INVOCATION_COUNT)
+        seconds = level_count * self.estimate_cpu_time(WARM_START_SECONDS)
+        # The usage, the control record, the spec, the commits, the control log and the claim.
+        seconds += (
+            3 * environment.estimate_write_seconds() + 8 * environment.estimate_read_seconds()
+        )
+        # A claim and a report of each worker, and a report and the usage of each warm-up.
+        return Step("launch", seconds, get_count=12 * count, put_count=2 + 4 * count)
+
+    def count_polls(self, seconds: float) -> float:
+        """Return the GETs of the workers and of an attached client that belong to no step."""
+        return seconds * (CLIENT_GETS_PER_SECOND + WORKER_GETS_PER_SECOND * self.fleet.worker_count)
 
     def estimate_computation(self, name: str, cpu_seconds: float, thread_count: int = 1) -> Step:
         return Step(name, self.estimate_cpu_time(cpu_seconds, thread_count), cpu_seconds)

@@ -7,6 +7,9 @@ from scatterfit.exchange.columns import NARROW_ROW_SIZE, NARROW_VALUE_COUNT, Enc
 MB = 2**20
 PACKED_FRACTION = 0.7
 """What entropy coding leaves of quantized values, with the padding of their slots."""
+IMPORT_SECONDS = 0.45
+RUNTIME_BYTES = 190 * MB
+"""Both for a worker without PyTorch."""
 KEY_SIZE = 1.5
 """The bytes of a key in a request or a response, if at least 1 of 500 hash buckets has one."""
 KEY_INDEX_SIZE = 0.25
@@ -66,8 +69,8 @@ class ModelProfile(ModelSizes):
     encoding: EncodingSettings
     train_seconds_per_row: float
     evaluation_seconds_per_row: float
-    import_seconds: float = 0.45
-    runtime_bytes: int = 190 * MB
+    import_seconds: float = IMPORT_SECONDS
+    runtime_bytes: int = RUNTIME_BYTES
     dense_bytes: int = 0
     task_overhead_seconds: float = 0.0
     """To copy the version into a module, before every task."""

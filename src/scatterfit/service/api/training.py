@@ -146,7 +146,8 @@ def resume(
         function = connection.platform.function
         for requested in changes.apply_to(control, run.topology).list_fleets():
             check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
-        log_unused_workers(changes.worker_count, run.spec.shard_count)
+        if run.topology.fleet_count == 1:
+            log_unused_workers(changes.worker_count, run.spec.shard_count)
         fleet = await connection.platform.fetch_fleet_report(run_id)
         is_alive = None
         if fleet is not None and fleet.is_conclusive(control.launch_epoch):

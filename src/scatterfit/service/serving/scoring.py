@@ -132,7 +132,7 @@ async def _prepare_spec(
         part_row_count=sample.part_row_count,
     )
     await acquire_output(connection, scoring, run_id)
-    larger_sizes = () if job.workers.memory_mb else list_larger_memory_sizes(planned, environment)
+    larger_sizes = list_larger_memory_sizes(planned, environment, job.workers.memory_mb)
     return RunSpec(
         run_id=run_id,
         submit_time=time.time(),

@@ -53,7 +53,6 @@ def resolve_job(
 ) -> tuple[PlannedJob, InputProfile]:
     """Return `job` with no open setting, and the description of its input."""
     job = resolve_computation(job, inputs.train, inputs.join)
-    log_unused_workers(job.workers.count, job.training.shard_count)
 
     def needs_confirmation(file: InputFile) -> bool:
         if client is None or not file.bucket:
@@ -62,6 +61,8 @@ def resolve_job(
 
     profile = profile_inputs(inputs, needs_confirmation)
     planned = choose_workers(job, profile, environment)
+    if not planned.join_workers:
+        log_unused_workers(job.workers.count, job.training.shard_count)
     if planned.workers.count < min(job.workers.count or 0, job.training.shard_count):
         _logger.warning(
             f"note: workers.count is {job.workers.count}, but the concurrency quota admits only "

@@ -53,11 +53,11 @@ async def prepare_spec(connection: Connection, job: Job) -> RunSpec:
     environment = await apply_stored_measurements(
         connection.client, connection.buckets[0], environment
     )
-    is_memory_planned = job.workers.memory_mb is None
+    declared_memory_mb = job.workers.memory_mb
     job, profile = resolve_job(job, inputs, connection.client, environment)
     if refusals := list_refusals(job, profile, environment):
         raise InvalidJobError("; ".join(refusals))
-    larger_sizes = list_larger_memory_sizes(job, environment) if is_memory_planned else ()
+    larger_sizes = list_larger_memory_sizes(job, environment, declared_memory_mb)
     checkpoint_interval = predict_run(job, profile, environment).checkpoint_interval
     function = connection.platform.function
     check_function_exists(function, job.workers.memory_mb, job.workers.lifetime_seconds)

@@ -4,6 +4,7 @@ import secrets
 import time
 
 import msgspec
+from msgspec.structs import replace
 
 from scatterfit.config.job import PlannedJob
 from scatterfit.core.billing import compute_cost, sum_usage
@@ -47,20 +48,22 @@ def create_spec(
         job.training.round_count, checkpoint_interval, job.workers.has_working_sets
     )
     if inputs.join is not None:
-        stages = (plan_join_stage(inputs.join, job.workers), *stages[1:])
+        stage = plan_join_stage(inputs.join, job.join_workers or job.workers)
+        if workers := job.join_workers:
+            count = min(workers.count, stage.shard_count or 1)
+            stage = replace(stage, worker_count=count, memory_mb=workers.memory_mb)
+        stages = (stage, *stages[1:])
     return RunSpec(
         run_id=run_id,
         submit_time=time.time(),
         kernel_version=KERNEL_VERSION,
         layout_version=LAYOUT_VERSION,
         buckets=buckets,
-        job=job,
+        job=replace(job, join_workers=msgspec.UNSET),
         shard_count=job.training.shard_count,
         round_count=job.training.round_count,
         max_one_level_shard_count=get_max_one_level_shard_count(job.model.type),
-        inputs=msgspec.Raw(
-            msgspec.json.encode(msgspec.structs.replace(inputs, level_histories=()))
-        ),
+        inputs=msgspec.Raw(msgspec.json.encode(replace(inputs, level_histories=()))),
         stages=stages,
         set_aside=plan_set_aside(
             job.data,
@@ -96,7 +99,7 @@ async def activate_run(launcher: WorkerLauncher, run: Run) -> None:
     control = create_first_control(run, launcher.launcher_id, now)
     # The gate cannot stop at the cost limit, so the workers leave its cost unspent.
     usage = sum_usage([client.usage, predict_gate_usage(run.spec.job, len(run.spec.buckets))])
-    control = msgspec.structs.replace(control, spent_usd=compute_cost(usage).total)
+    control = replace(control, spent_usd=compute_cost(usage).total)
     # The marker comes first, so that the watchdog knows of every run that any reader finds.
     await client.create(keys.get_active_marker(0), b"")
 

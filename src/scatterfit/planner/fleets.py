@@ -1,0 +1,137 @@
+"""The fleets of the stages before the training. journal/stage-fleets.md has the measurements.
+
+The time and the bill of such a fleet add to those of the training. Its options are therefore
+predicted once, and the search combines each with every candidate for the training.
+"""
+
+import math
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from scatterfit.config.job import ResolvedWorkers, WorkersConfig
+from scatterfit.core.billing import RequestCounts, Usage, compute_cost
+from scatterfit.core.grid import create_grid
+from scatterfit.models.interface.sizes import IMPORT_SECONDS, MB, RUNTIME_BYTES
+from scatterfit.planner.environment import MACHINE_MEMORY_MARGIN, Environment
+from scatterfit.planner.inputs import InputProfile
+from scatterfit.planner.join import JOIN_MEMORY_MARGIN, STEP_NAME, plan_join_stage, predict_join
+from scatterfit.planner.steps import FleetModel, sum_seconds
+from scatterfit.protocol.control import Fleet
+
+WORKER_COUNTS = (2, 4, 8, 12, 16, 24, 32, 48, 64, 80, 100, 128, 160, 200, 250, 300)
+MEMORY_SIZES_MB = (768, 1024, 1280, 1769, 3008)
+"""What is tried if the platform has a function of any size."""
+MIN_TIME_GAIN = 0.03
+"""A dearer option must save this fraction of the stage's time."""
+MAX_LIFETIME_FRACTION = 0.4
+"""For one task, so that a successor can repeat it."""
+
+
+class FleetPrediction(NamedTuple):
+    """A stage on a fleet of its own, from the launch to the commit."""
+
+    stage: str
+    workers: ResolvedWorkers
+    step_seconds: dict[str, float]
+    usage: Usage
+    peak_memory_mb: float
+    fleet_memory_mb: float
+    """That of all workers on one machine, which share the pages of their libraries."""
+    task_seconds: float
+    cpu_seconds: float
+
+    @property
+    def seconds(self) -> float:
+        return sum(self.step_seconds.values())
+
+
+def predict_join_fleet(
+    inputs: InputProfile, workers: ResolvedWorkers, environment: Environment
+) -> FleetPrediction:
+    """The result has fewer workers than `workers` if the join has too few shards for them."""
+    assert inputs.join is not None
+    shard_count = plan_join_stage(inputs.join, workers).shard_count or 1
+    workers = replace(workers, count=min(workers.count, shard_count))
+    count = min(workers.count, environment.config.concurrency_quota)
+    limits = Fleet(count, workers.memory_mb, workers.lifetime_seconds)
+    fleet = FleetModel(environment, limits, create_grid(shard_count))
+    launch = fleet.estimate_launch(IMPORT_SECONDS + inputs.train.start_seconds)
+    join = predict_join(inputs.join, workers, limits, environment)
+    steps = [launch, *join.steps]
+    seconds = sum_seconds(steps)
+    stored_bytes = round(sum(step.stored_bytes for step in steps))
+    usage = Usage(
+        RequestCounts(
+            # Each worker also stores its final usage.
+            put=round(count + sum(step.put_count for step in steps)),
+            get=round(fleet.count_polls(seconds) + sum(step.get_count for step in steps)),
+        ),
+        stored_bytes=stored_bytes,
+        short_lived_bytes=stored_bytes,
+        invocation_count=count * math.ceil(seconds / workers.lifetime_seconds),
+        gb_seconds=seconds * count * workers.memory_mb / 1024,
+    )
+    peak_bytes = RUNTIME_BYTES + join.peak_bytes
+    return FleetPrediction(
+        stage=STEP_NAME,
+        workers=workers,
+        step_seconds={launch.name: launch.seconds, STEP_NAME: seconds - launch.seconds},
+        usage=usage,
+        peak_memory_mb=peak_bytes / MB,
+        fleet_memory_mb=count * (peak_bytes - RUNTIME_BYTES / 2) / MB,
+        task_seconds=join.task_seconds,
+        cpu_seconds=join.cpu_seconds,
+    )
+
+
+def list_join_fleets(
+    inputs: InputProfile, bounds: WorkersConfig, environment: Environment
+) -> list[FleetPrediction]:
+    """Return the cheapest fleet that can run the join, and then ever faster ones.
+
+    `bounds` is the job's `[workers]`. The list is empty for a job without a join.
+    """
+    if inputs.join is None:
+        return []
+    bounds = replace(bounds, update=None)
+    key = bounds, environment
+    if key not in inputs.join_fleets:
+        fleets = (
+            predict_join_fleet(inputs, workers, environment)
+            for workers in _list_workers(bounds, environment)
+        )
+        feasible = [fleet for fleet in fleets if _is_feasible(fleet, environment)]
+        inputs.join_fleets[key] = _remove_dominated(feasible, environment)
+    return inputs.join_fleets[key]
+
+
+def _list_workers(bounds: WorkersConfig, environment: Environment) -> list[ResolvedWorkers]:
+    max_count = min(bounds.count or WORKER_COUNTS[-1], environment.max_worker_count)
+    counts = {min(count, max_count) for count in (*WORKER_COUNTS, max_count)}
+    sizes = environment.memory_sizes_mb or MEMORY_SIZES_MB
+    max_size = bounds.memory_mb or MEMORY_SIZES_MB[-1]
+    return [
+        ResolvedWorkers(count=count, memory_mb=size, lifetime_seconds=bounds.lifetime_seconds)
+        for count in sorted(counts)
+        for size in sorted({*sizes, bounds.memory_mb or sizes[0]})
+        if size <= max_size
+    ]
+
+
+def _is_feasible(fleet: FleetPrediction, environment: Environment) -> bool:
+    return (
+        JOIN_MEMORY_MARGIN * fleet.peak_memory_mb <= fleet.workers.memory_mb
+        and MACHINE_MEMORY_MARGIN * fleet.fleet_memory_mb <= environment.machine_memory_mb
+        and fleet.task_seconds <= MAX_LIFETIME_FRACTION * fleet.workers.lifetime_seconds
+    )
+
+
+def _remove_dominated(
+    fleets: list[FleetPrediction], environment: Environment
+) -> list[FleetPrediction]:
+    kept: list[FleetPrediction] = []
+    for fleet in sorted(fleets, key=lambda f: compute_cost(f.usage, environment.prices).total):
+        if not kept or fleet.seconds < (1 - MIN_TIME_GAIN) * kept[-1].seconds:
+            kept.append(fleet)
+    return kept
