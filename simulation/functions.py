@@ -24,7 +24,7 @@ REJECTIONS = ("throttle", "internal_error", "reset")
 
 
 class FunctionPlatform:
-    """Every start is cold, unless a warm-up has left an environment. An event above the quota waits in a queue."""
+    """A start is cold unless a warm-up precedes it. An event above the quota waits in a queue."""
 
     def __init__(self, world: World) -> None:
         self.started: list[SimulatedRuntime] = []

@@ -3,8 +3,9 @@
 import math
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from typing import NamedTuple
+from unittest.mock import patch
 
 import msgspec
 import xxhash
@@ -19,6 +20,7 @@ from scatterfit.emulator.store.history import read_writes
 from scatterfit.errors import DamagedVersionError, RunEndedError
 from scatterfit.nightly.warm_start import may_warm_start
 from scatterfit.service.status import RunResult
+from scatterfit.service.submission import defaults
 from simulation.checker import check_history
 from simulation.history import Damage, History, Request, StatusRead, VersionRead
 from simulation.readers import record_merged_parameters
@@ -111,6 +113,22 @@ def repair_damage(directory, run_id, platform):
     while (damage_count := len(list_damage(directory, None))) > repaired_count:
         scatterfit.resume(run_id, platform=platform)
         repaired_count = damage_count
+
+
+@contextmanager
+def assign_join_workers(workers):
+    """Give the join of a small job its own fleet, which the planner does only for a large one."""
+    choose_workers = defaults.choose_workers
+
+    def choose_with_join_fleet(job, inputs, environment):
+        planned = choose_workers(job, inputs, environment)
+        return msgspec.structs.replace(planned, join_workers=workers) if inputs.join else planned
+
+    with (
+        patch.object(defaults, "choose_workers", choose_with_join_fleet),
+        patch("scatterfit.planner.join.MIN_TASK_SIZE", 1000),
+    ):
+        yield
 
 
 def run_checked_job(job_path):

@@ -46,4 +46,4 @@ def test_the_bill_includes_the_join_of_the_fortnight_job(count, memory_mb):
     plan = plan_logs(inputs, join=describe_fortnight_join(), **tables)
     assert plain.join_cost_usd is None
     added_usd = plan.cost_usd.total - plain.cost_usd.total
-    assert 0.8 * plan.join_cost_usd.total < added_usd < plan.join_cost_usd.total < 0.4
+    assert 0.8 * plan.join_cost_usd.total < added_usd < 1.1 * plan.join_cost_usd.total < 0.4

@@ -71,7 +71,6 @@ class WorkerContext:
     """Ends once the store holds the manifest that this worker derived last."""
     is_confirmation_awaited: asyncio.Event = field(default_factory=asyncio.Event)
     set_aside_cache: SetAsideCache = field(default_factory=SetAsideCache)
-    has_started_warm_ups: bool = False
 
     def __post_init__(self) -> None:
         self.slice_slots = asyncio.Semaphore(self.budget.merge_count)

@@ -23,6 +23,10 @@ from scatterfit.protocol.garbage import RETAINED_ROUND_COUNT, delete_intermediat
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import StagesComplete
 
+WARM_UP_DELAY_SECONDS = 2.0
+"""The current fleet starts first, because both count toward the quota."""
+WARM_UP_INTERVAL_SECONDS = 100.0
+"""A platform ends an environment that has been idle for a few minutes."""
 LAUNCH_TIMEOUT_SECONDS = (1.0, 2.0)
 """The bounds of a random timeout, so that few workers repeat a launch that is late."""
 POLL_SECONDS = 0.4
@@ -32,11 +36,15 @@ BACKUP_LAUNCHER_INDEX = 1
 DELETION_TIMEOUT_SECONDS = 5.0
 
 
-def start_warm_ups(worker: WorkerContext) -> None:
-    """Let the worker of index 0 prepare the environments of the next fleet, once."""
-    if worker.claim_manager.own_index == 0 and not worker.has_started_warm_ups:
-        worker.has_started_warm_ups = True
+async def keep_next_fleet_warm(worker: WorkerContext) -> None:
+    """Let the worker of index 0 invoke warm-ups for as long as its fleet runs."""
+    if worker.invocation.worker_index != 0 or not worker.supervisor.control.later_fleets:
+        return
+    is_successor = worker.invocation.elapsed_seconds > 0
+    await asyncio.sleep(WARM_UP_INTERVAL_SECONDS / 2 if is_successor else WARM_UP_DELAY_SECONDS)
+    while True:
         worker.scope.start(_invoke_warm_ups(worker))
+        await asyncio.sleep(WARM_UP_INTERVAL_SECONDS)
 
 
 async def _invoke_warm_ups(worker: WorkerContext) -> None:

@@ -29,6 +29,7 @@ from scatterfit.worker.accounting import InvocationAccount
 from scatterfit.worker.exceptions import BudgetSpent, RunComplete, StagesComplete, WorkerExit
 from scatterfit.worker.lifetime import exit_before_lifetime, hand_over_in_time
 from scatterfit.worker.liveness.supervisor import Supervisor
+from scatterfit.worker.next_fleet import keep_next_fleet_warm
 from scatterfit.worker.rounds.loop import serve_rounds
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.startup import Startup
@@ -143,6 +144,7 @@ class _Worker:
         self._scope.start(hand_over_in_time(worker, self._account.meter))
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
         self._scope.start(worker.claim_manager.take_over_failed_children(max_attempt_count))
+        self._scope.start(keep_next_fleet_warm(worker))
         await serve_rounds(worker)
 
     async def _stall_at_cost_limit(self) -> NoReturn:

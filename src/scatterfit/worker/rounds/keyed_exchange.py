@@ -16,7 +16,6 @@ from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSize
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import StagesComplete
-from scatterfit.worker.next_fleet import start_warm_ups
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
 from scatterfit.worker.rounds.step_order import StepOrder
@@ -40,7 +39,6 @@ class KeyedExchangeRound(Round):
         self._order = StepOrder()
         self._stealer = WorkStealer(worker, self.outputs, self._waiter)
         self._stolen_steps: set[Step] = set()
-        self._is_fleet_end = worker.run.topology.is_fleet_end(self._index)
 
     @abstractmethod
     def create_exchange(self) -> KeyedExchange: ...
@@ -66,7 +64,7 @@ class KeyedExchangeRound(Round):
                 await run_task(step, partial(self._run_in_order, function))
 
         await self._scheduler.serve_shards(serve_shard)
-        if self._is_fleet_end and self._can_exit_early():
+        if self._worker.run.topology.is_fleet_end(self._index) and self._can_exit_early():
             raise StagesComplete
         with self._worker.timeline.record_span(self._index, "read manifest"):
             await self._wait_for_commit(self._read_manifest())
@@ -77,8 +75,6 @@ class KeyedExchangeRound(Round):
             await function(task)
         if not self._order.is_running(task.step):
             self._start_stealing(task.step, function)
-            if self._is_fleet_end:
-                start_warm_ups(self._worker)
 
     def _start_stealing(self, step: Step, function: TaskFunction) -> None:
         """Help other workers with a long step, once this worker has finished its own tasks."""
