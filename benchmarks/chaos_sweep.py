@@ -21,8 +21,8 @@ from pathlib import Path
 from scatterfit.config.job import load_job
 from scatterfit.core.grid import create_grid
 from scatterfit.protocol.topology import Step, Task, TrainingGraph
-from tests.faults.checked_run import run_checked_job
-from tests.faults.random_job import write_random_job
+from tests.faults.checked_run import assign_join_workers, run_checked_job
+from tests.faults.random_job import draw_join_workers, write_random_job
 from tests.jobs import write_job
 
 KILLS_PER_JOB = 20
@@ -77,7 +77,8 @@ def run_case(write_case):
     job = load_job(job_path)
     start_time = time.monotonic()
     try:
-        result, usage, history, problems = run_checked_job(job_path)
+        with assign_join_workers(draw_join_workers(job)):
+            result, usage, history, problems = run_checked_job(job_path)
     except Exception:
         print(f"the job in {directory} raised {traceback.format_exc()}", flush=True)
         return {"problems": ["exception"], "fault_counts": {}}

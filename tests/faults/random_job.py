@@ -3,8 +3,10 @@
 from random import Random
 
 import tomli_w
+from msgspec import UNSET
 
 import scatterfit
+from scatterfit.config.job import ResolvedWorkers
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from simulation.jobs import TORCH_TYPES, draw_job, draw_optional_keys
 from simulation.logs import create_log_files
@@ -52,6 +54,17 @@ def draw_chaos_job(seed, max_shard_count=64):
     if "registry" in job.tables:
         job.tables["registry"] |= draw_optional_keys(later_random, late_rows=["train", "skip"])
     return job
+
+
+def draw_join_workers(job):
+    """Return the join's own fleet for most jobs with `data.row_id`. No job key selects one."""
+    random = Random(f"{job.emulator.seed}/fleets")
+    count = random.choice([0, 1, 3, 10])
+    if not count:
+        return UNSET
+    return ResolvedWorkers(
+        count=count, memory_mb=1280, lifetime_seconds=job.workers.lifetime_seconds
+    )
 
 
 def write_random_job(directory, seed, max_shard_count=64):

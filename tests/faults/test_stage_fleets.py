@@ -1,5 +1,7 @@
 """The label join and the training on different fleets of real workers."""
 
+from pathlib import Path
+
 import pytest
 import tomli_w
 
@@ -13,7 +15,7 @@ JOIN_WORKERS = ResolvedWorkers(count=4, memory_mb=1280)
 
 
 @pytest.mark.parametrize("faults", ["none", "chaos"])
-def test_two_fleets_give_the_reference_digest(tmp_path, faults):
+def test_two_fleets_give_the_reference_digest(faults):
     write_streams(StreamSettings(5, 20_000, "uuid"))
     job = {
         "data": create_data_table("", LABEL_NAMES),
@@ -22,7 +24,7 @@ def test_two_fleets_give_the_reference_digest(tmp_path, faults):
         "workers": {"memory_mb": 1769},
         "emulator": {"faults": faults},
     }
-    path = tmp_path / "job.toml"
+    path = Path("job.toml").absolute()
     path.write_text(tomli_w.dumps(job))
     with assign_join_workers(JOIN_WORKERS):
         plan = scatterfit.plan(path)
