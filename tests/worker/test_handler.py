@@ -32,9 +32,8 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     version = SlowVersion()
     threads = []
     job = Mock(warm_start_run="base", training=Mock(shard_count=300))
-    run = SimpleNamespace(
-        client=None, get_inputs=MagicMock(), spec=SimpleNamespace(job=job, round_count=1)
-    )
+    spec = SimpleNamespace(job=job, round_count=1, scoring=None)
+    run = SimpleNamespace(client=None, get_inputs=MagicMock(), spec=spec, topology=Mock())
     run.get_inputs().train.summary.base_shard_count = 300
 
     async def exit_during_load(runtime, *_):
