@@ -15,6 +15,7 @@ from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
 from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.exceptions import StagesComplete
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
 from scatterfit.worker.rounds.step_order import StepOrder
@@ -63,6 +64,8 @@ class KeyedExchangeRound(Round):
                 await run_task(step, partial(self._run_in_order, function))
 
         await self._scheduler.serve_shards(serve_shard)
+        if self._worker.run.topology.is_fleet_end(self._index) and self._can_exit_early():
+            raise StagesComplete
         with self._worker.timeline.record_span(self._index, "read manifest"):
             await self._wait_for_commit(self._read_manifest())
 
