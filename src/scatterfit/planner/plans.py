@@ -7,6 +7,7 @@ import msgspec
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import TunedSettings
 from scatterfit.core.billing import Cost, RequestCounts, compute_cost
+from scatterfit.core.negative_sampling import list_trained_fractions
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.cluster import ClusterQuote, quote_cluster
 from scatterfit.planner.environment import LAMBDA_CPU_TIME_FACTOR, Environment
@@ -18,6 +19,17 @@ from scatterfit.planner.storage import StorageQuote, quote_storage
 MIN_NOTED_SLOWDOWN = 1.1
 
 
+class FleetPlan(msgspec.Struct, frozen=True, kw_only=True):
+    """The workers of one stage, and the stage's part of the time and of the bill."""
+
+    stage: str
+    worker_count: int
+    memory_mb: int
+    peak_memory_mb: int
+    seconds: float
+    cost_usd: float
+
+
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The settings that `train` would use, and the prediction for a run without faults."""
 
@@ -26,11 +38,18 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     parameter_count: int | None
     worker_count: int
     memory_mb: int
+    """Like `worker_count` and `peak_memory_mb`, that of the fleet that trains."""
+    fleets: tuple[FleetPlan, ...] = ()
+    """Each fleet in the order of the run. The last one trains, and runs any join that has none."""
     lifetime_seconds: int
     update: str = "broadcast"
     """The value of `workers.update`."""
     row_count: int
     """Exact for a small input, otherwise estimated from a sample."""
+    negative_sampling_rate: float = 1.0
+    """The fraction of the negative rows that are trained on."""
+    trained_row_count: int = 0
+    """The expected rows of the first head that remain after negative sampling."""
     row_order: str
     """The order in which training reads the rows, and the reason."""
     tuned: TunedSettings | None
@@ -73,15 +92,19 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
     input_bytes = inputs.train.read_bytes + inputs.holdout.read_bytes
     cpu_seconds = prediction.cpu_seconds * LAMBDA_CPU_TIME_FACTOR
     join_usage = prediction.join_usage
+    trained_fraction = list_trained_fractions(training, inputs.summary)[0]
     return Plan(
         shard_count=training.shard_count,
         round_count=training.round_count,
         parameter_count=job.model.parameter_count,
         worker_count=workers.count,
         memory_mb=workers.memory_mb,
+        fleets=_list_fleets(job, prediction),
         lifetime_seconds=workers.lifetime_seconds,
         update=workers.update or "broadcast",
         row_count=inputs.summary.row_count,
+        negative_sampling_rate=training.negative_sampling_rate,
+        trained_row_count=round(trained_fraction * inputs.summary.row_count),
         row_order=inputs.order.describe(),
         tuned=training.tuned,
         wall_seconds=round(prediction.wall_seconds, 2),
@@ -99,6 +122,29 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
     )
 
 
+def _list_fleets(job: PlannedJob, prediction: Prediction) -> tuple[FleetPlan, ...]:
+    fleets = [
+        FleetPlan(
+            stage=fleet.stage,
+            worker_count=fleet.workers.count,
+            memory_mb=fleet.workers.memory_mb,
+            peak_memory_mb=round(fleet.peak_memory_mb),
+            seconds=round(fleet.seconds, 2),
+            cost_usd=compute_cost(fleet.usage, prediction.prices).total,
+        )
+        for fleet in prediction.earlier_fleets
+    ]
+    training = FleetPlan(
+        stage="training",
+        worker_count=job.workers.count,
+        memory_mb=job.workers.memory_mb,
+        peak_memory_mb=round(prediction.peak_memory_mb),
+        seconds=round(prediction.wall_seconds - sum(fleet.seconds for fleet in fleets), 2),
+        cost_usd=prediction.cost.total - sum(fleet.cost_usd for fleet in fleets),
+    )
+    return (*fleets, training)
+
+
 def _list_notes(
     job: PlannedJob, inputs: InputProfile, environment: Environment, prediction: Prediction
 ) -> list[str]:
@@ -106,8 +152,9 @@ def _list_notes(
     deadline_seconds = job.limits.deadline_seconds
     unshared = predict_run(job, inputs, dataclasses.replace(environment, core_count=None))
     if prediction.wall_seconds > MIN_NOTED_SLOWDOWN * unshared.wall_seconds:
+        count = max(job.workers.count, (job.join_workers or job.workers).count)
         notes.append(
-            f"{job.workers.count} emulated workers share this machine's {environment.core_count} "
+            f"{count} emulated workers share this machine's {environment.core_count} "
             f"cores: with enough cores, the run would take {unshared.wall_seconds:.1f} s and cost "
             f"${unshared.cost.total:.4f}"
         )

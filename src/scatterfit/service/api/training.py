@@ -47,6 +47,7 @@ from scatterfit.service.status import (
     add_total_seconds,
     summarize_history,
 )
+from scatterfit.service.submission.client_storage import ClientStorage
 from scatterfit.service.submission.compilation import (
     start_compilation,
     start_imports,
@@ -58,7 +59,7 @@ from scatterfit.service.submission.defaults import (
 )
 from scatterfit.service.submission.frames import open_job
 from scatterfit.service.submission.freezing import freeze_inputs
-from scatterfit.service.submission.inputs import ClientStorage, has_store_input
+from scatterfit.service.submission.inputs import has_store_input
 from scatterfit.service.submission.preparation import submit_job
 from scatterfit.service.submission.uploads import restore_inputs
 
@@ -143,10 +144,11 @@ def resume(
             await check_store_output(connection, output_directory)
         launcher = connection.platform.create_launcher()
         control = await find_last_control_record(run)
-        requested, _ = changes.apply_to(control, run.spec.shard_count)
-        log_unused_workers(changes.worker_count, run.spec.shard_count)
         function = connection.platform.function
-        check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
+        for requested in changes.apply_to(control, run.topology).list_fleets():
+            check_function_exists(function, requested.memory_mb, requested.lifetime_seconds)
+        if run.topology.fleet_count == 1:
+            log_unused_workers(changes.worker_count, run.spec.shard_count)
         fleet = await connection.platform.fetch_fleet_report(run_id)
         is_alive = None
         if fleet is not None and fleet.is_conclusive(control.launch_epoch):
