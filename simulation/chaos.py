@@ -10,7 +10,7 @@ from scatterfit.protocol.working_set_graphs import PULL_PATH, UPDATE_PATH
 from simulation.faults import READS, STORE_METHODS, WRITES, Fault
 from simulation.jobs import TORCH_TYPES, draw_job
 from simulation.real_job import INPUT_PREFIX
-from simulation.scenario import Scenario, Workload
+from simulation.scenario import Exchange, Scenario, Workload
 
 ACTIVE_SECONDS = 12.0
 """About the time of a small run without faults."""
@@ -111,6 +111,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
     )
     scenario = _add_stages(scenario, Random(f"{seed}/stages"))
     scenario = _add_exchange_fleet(scenario, Random(f"{seed}/fleets"))
+    scenario = _add_earlier_exchanges(scenario, Random(f"{seed}/earlier exchanges"))
     scenario = _add_working_sets(scenario, Random(f"{seed}/working sets"))
     scenario = _add_orphaned_outputs(scenario, Random(f"{seed}/orphaned outputs"))
     scenario = _add_record_partition(scenario, Random(f"{seed}/record partition"))
@@ -145,6 +146,17 @@ def _add_exchange_fleet(scenario: Scenario, random: Random) -> Scenario:
         shard_count = max(scenario.exchange_shard_count, count)
         scenario = replace(scenario, exchange_shard_count=shard_count)
     return replace(scenario, exchange_fleet=(count, random.choice([1024, scenario.memory_mb])))
+
+
+def _add_earlier_exchanges(scenario: Scenario, random: Random) -> Scenario:
+    def draw_exchange() -> Exchange:
+        shard_count = random.choice([1, 3, 5, 10])
+        fleet = (random.randint(1, shard_count), random.choice([1024, scenario.memory_mb]))
+        fleets = [fleet, fleet, None]
+        return Exchange(shard_count, random.choice(fleets), revises_input=random.random() < 0.5)
+
+    count = random.choice([0, 1, 2]) if scenario.exchange_shard_count else 0
+    return replace(scenario, earlier_exchanges=tuple(draw_exchange() for _ in range(count)))
 
 
 def _add_working_sets(scenario: Scenario, random: Random) -> Scenario:

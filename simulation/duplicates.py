@@ -49,7 +49,8 @@ def compute_expected_answers(sources: Iterable[Iterable[Batch]]) -> tuple[list[b
 class DuplicateSearch:
     """A `KeyedExchange`. A reply is the number of first records, and the others' positions."""
 
-    def __init__(self, shard_count: int, train: Dataset) -> None:
+    def __init__(self, shard_count: int, train: Dataset | None) -> None:
+        """Without `train`, the exchange revises no input."""
         self._shard_count = shard_count
         self._train = train
 
@@ -79,6 +80,8 @@ class DuplicateSearch:
         first_count = sum(reply[0] for reply in values)
         return Answer(encode_positions([first_count]), encode_positions(positions))
 
-    def revise_input(self, summaries: Sequence[Buffer]) -> InputRevision:
+    def revise_input(self, summaries: Sequence[Buffer]) -> InputRevision | None:
+        if self._train is None:
+            return None
         row_count = sum(int.from_bytes(summary, "little") for summary in summaries)
         return InputRevision(replace(self._train.summary, row_count=row_count), self._train.order)

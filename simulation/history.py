@@ -68,8 +68,8 @@ class History(msgspec.Struct, kw_only=True):
     version_reads: list[VersionRead] = []
     reference_digest: str | None = None
     """The model digest of the single-machine run, if the model is deterministic."""
-    expected_answers: list[bytes] = []
-    """What each source of a keyed exchange must get, if round 0 is one."""
+    expected_answers: dict[int, list[bytes]] = {}
+    """For the round of each keyed exchange, what each of its sources must get."""
     has_trace_model: bool = False
     """Whether the parameters are those of `models.TraceModel`."""
     has_toy_model: bool = False

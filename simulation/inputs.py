@@ -50,10 +50,15 @@ class InputFiles:
         self._size = math.ceil(self._workload.chunk_bytes / self._workload.byte_scale)
         self._content = b"\0" + Random(0).randbytes(self._size - 1)
         self.files = self._write_files()
-        sources = range(self._scenario.exchange_shard_count)
-        self.expected_answers, self._key_count = compute_expected_answers(
-            self._list_batches(0, index, b"") for index in sources
-        )
+        self.expected_answers: dict[int, list[bytes]] = {}
+        self._key_count = 1
+        """The `row_count` of the toy input, after the revisions so far."""
+        for round_index, exchange in self._scenario.exchanges.items():
+            answers, key_count = compute_expected_answers(
+                self._list_batches(round_index, index) for index in range(exchange.shard_count)
+            )
+            self.expected_answers[round_index] = answers
+            self._key_count = key_count if exchange.revises_input else self._key_count
 
     def _write_files(self) -> list[InputFile]:
         files = []
@@ -66,7 +71,7 @@ class InputFiles:
 
     def list_chunks(self, round_index: int, shard_index: int) -> list[Chunk]:
         workload = self._workload
-        reads_input = round_index == 0 or self._is_training(round_index)
+        reads_input = round_index <= 0 or self._is_training(round_index)
         size = workload.input_bytes if reads_input else workload.holdout_bytes
         count = math.ceil(size / workload.chunk_bytes)
         labels = ((round_index, shard_index, index) for index in range(count))
@@ -81,20 +86,28 @@ class InputFiles:
 
     def list_reference_batches(self, round_index: int, shard_index: int) -> list[Batch]:
         """Return the rows that a single machine reads from the unchanged input."""
-        round_index += self._scenario.base_round_index
-        sources = self.list_answer_sources(round_index, shard_index)
-        answers = join_answers([self.expected_answers[index] for index in sources], self._key_count)
-        return self._list_batches(round_index, shard_index, answers)
+        return self._list_batches(round_index + self._scenario.base_round_index, shard_index)
 
-    def list_answer_sources(self, round_index: int, shard_index: int) -> range:
-        """Return the shards of the keyed exchange on whose answers the rows of a task depend."""
-        count = self._scenario.exchange_shard_count if self._is_training(round_index) else 0
-        return range(shard_index, count, self._scenario.shard_count)
+    def list_answer_sources(self, round_index: int, shard_index: int) -> list[tuple[int, int]]:
+        """Return the round and the shard of each answer on which the rows of a task depend."""
+        if round_index > 0 and not self._is_training(round_index):
+            return []
+        exchanges = self._scenario.exchanges
+        shard_count = exchanges.get(round_index, self._scenario).shard_count
+        return [
+            (index, source_index)
+            for index, exchange in exchanges.items()
+            if index < round_index
+            for source_index in range(shard_index, exchange.shard_count, shard_count)
+        ]
 
     def _is_training(self, round_index: int) -> bool:
         return round_index % (self._scenario.round_count + 1) > 0
 
-    def _list_batches(self, round_index: int, shard_index: int, answers: bytes) -> list[Batch]:
+    def _list_batches(self, round_index: int, shard_index: int) -> list[Batch]:
+        sources = self.list_answer_sources(round_index, shard_index)
+        contents = [self.expected_answers[index][source_index] for index, source_index in sources]
+        answers = join_answers(contents, self._key_count)
         return [
             self.create_batch(chunk, self._content[: self.get_stored_size(chunk)], answers)
             for chunk in self.list_chunks(round_index, shard_index)
@@ -121,7 +134,7 @@ class SimulatedRowSource:
         sources = self._inputs.list_answer_sources(round_index, shard_index)
         summary = run.get_inputs(run.topology.get_stage(round_index)).train.summary
         answers = join_answers(
-            [await read_answer(run, index) for index in sources], summary.row_count
+            [await read_answer(run, *source) for source in sources], summary.row_count
         )
         reads: deque[asyncio.Task[Batch]] = deque()
         for index, chunk in enumerate(chunks):

@@ -20,7 +20,7 @@ MAX_COST_RATIO = 1.2
 MAX_STALL_DELAY_SECONDS = 30.0
 MAX_RESTART_GRACE_SECONDS = 10.0
 PROGRESS_KEY = re.compile(r"/(rounds|versions|manifests|replays)/|/result\.json")
-COMMIT_KEY = re.compile(r"/manifests/(\d+)")
+COMMIT_KEY = re.compile(r"/manifests/(-?\d+)")
 
 
 class LimitMonitor:
@@ -35,7 +35,7 @@ class LimitMonitor:
         self._world = world
         self._attempt_agents: dict[tuple[Task, bool], list[str]] = defaultdict(list)
         self._uploaded_tasks: set[tuple[Task, bool]] = set()
-        self._latest_version = -1
+        self._latest_version = world.scenario.first_round_index - 1
         self._generation = 0
         self._replayed_rounds = range(0)
         self._start_epoch = 0

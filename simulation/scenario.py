@@ -57,6 +57,15 @@ class HeldBucket(NamedTuple):
     end_seconds: float
 
 
+class Exchange(NamedTuple):
+    """A keyed exchange of a toy model. Its rows depend on the answers of all earlier ones."""
+
+    shard_count: int
+    fleet: tuple[int, int] | None = None
+    """The worker count and the memory size, unless they are those of the training."""
+    revises_input: bool = True
+
+
 @dataclass(frozen=True, kw_only=True)
 class Scenario:
     seed: int = 0
@@ -73,9 +82,11 @@ class Scenario:
     round_count: int = 4
     checkpoint_interval: int = 1
     exchange_shard_count: int = 0
-    """If set, a toy model's rows depend on a keyed exchange, which is the first stage."""
+    """If set, a toy model's rows depend on a keyed exchange, which is round 0."""
     exchange_fleet: tuple[int, int] | None = None
     """The worker count and the memory size, if the exchange or a real job's join has its own."""
+    earlier_exchanges: tuple[Exchange, ...] = ()
+    """The stages before that one."""
     restarts_training: bool = False
     """Whether the first evaluation of a toy model revises the input. A real job counts labels."""
     has_working_sets: bool = False
@@ -116,6 +127,18 @@ class Scenario:
     def has_trace_model(self) -> bool:
         """Whether every attempt writes other bytes, so that no version can be computed again."""
         return self.model == "trace" and self.real_job is None
+
+    @property
+    def first_round_index(self) -> int:
+        return -len(self.earlier_exchanges)
+
+    @property
+    def exchanges(self) -> dict[int, Exchange]:
+        """By round index."""
+        if not self.exchange_shard_count:
+            return {}
+        last = Exchange(self.exchange_shard_count, self.exchange_fleet)
+        return dict(enumerate([*self.earlier_exchanges, last], self.first_round_index))
 
     @property
     def base_round_index(self) -> int:

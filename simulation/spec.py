@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from itertools import starmap
 from typing import TYPE_CHECKING
 from unittest.mock import patch
 
@@ -19,9 +20,21 @@ from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.stages import StageKind, StageSpec, list_training_stages
 from scatterfit.service.submission import start as submission
+from simulation.scenario import Exchange
 
 if TYPE_CHECKING:
     from simulation.world import World
+
+
+def _create_exchange_stage(round_index: int, exchange: Exchange) -> StageSpec:
+    worker_count, memory_mb = exchange.fleet or (None, None)
+    return StageSpec(
+        StageKind.KEYED_EXCHANGE,
+        shard_count=exchange.shard_count,
+        exchange_name=f"duplicates{round_index}",
+        worker_count=worker_count,
+        memory_mb=memory_mb,
+    )
 
 
 # With tasks of these sizes, a real job's join has about as many shards as workers, or more.
@@ -68,12 +81,8 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
     stages = list_training_stages(
         scenario.round_count, scenario.checkpoint_interval, scenario.has_working_sets
     )
-    if shard_count := scenario.exchange_shard_count:
-        exchange = StageSpec(StageKind.KEYED_EXCHANGE, shard_count=shard_count)
-        if scenario.exchange_fleet:
-            count, memory_mb = scenario.exchange_fleet
-            exchange = replace(exchange, worker_count=count, memory_mb=memory_mb)
-        stages = (exchange, *stages[1:])
+    if scenario.exchanges:
+        stages = (*starmap(_create_exchange_stage, scenario.exchanges.items()), *stages[1:])
     return RunSpec(
         run_id=world.history.run_id,
         submit_time=submit_time,

@@ -12,6 +12,7 @@ from scatterfit.worker.rounds.evaluation import EvaluationRound
 from scatterfit.worker.rounds.keyed_exchange import KeyedExchangeRound
 from scatterfit.worker.rounds.loop import ROUND_CLASSES
 from simulation.duplicates import DuplicateSearch
+from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario
 
 
@@ -24,8 +25,10 @@ def _revise_first_training(self: EvaluationRound, payloads: list[Buffer]) -> Inp
 class DuplicateSearchRound(KeyedExchangeRound):
     def create_exchange(self) -> KeyedExchange:
         train = self._worker.run.get_inputs(self._stage).train
+        scenario = cast(SimulatedRuntime, self._worker.runtime).world.scenario
+        revised = train if scenario.exchanges[self._index].revises_input else None
         # The protocol passes batches through unread, so the toy takes `Batch` for `RowBatch`.
-        return cast(KeyedExchange, DuplicateSearch(len(self._stage.graph.shards), train))
+        return cast(KeyedExchange, DuplicateSearch(len(self._stage.graph.shards), revised))
 
 
 def install_stages(scenario: Scenario) -> ExitStack:

@@ -25,15 +25,17 @@ def check_commit(ledger: Ledger, round_index: int, body: bytes, time: float) -> 
     parent = ledger.commits.get(round_index - 1)
     name = f"manifest {round_index}"
     parameters = []
-    if ledger.require(round_index == 0 or parent, 2, f"{name} precedes its parent"):
+    if ledger.require(
+        round_index == ledger.first_round_index or parent, 2, f"{name} precedes its parent"
+    ):
         parent_digest = parent.manifest.digest if parent else ledger.get_spec().digest
         ledger.require(manifest.fields["parent_digest"] == parent_digest, 2, f"{name} is unchained")
-        if parent and not ledger.has_version(round_index):
+        if round_index in ledger.history.expected_answers:
+            parameters = _check_answers(ledger, round_index, manifest.fields, parent_digest)
+        elif parent and round_index > 0 and not ledger.has_version(round_index):
             _check_result(ledger, round_index, manifest.fields, parent)
-        elif parent:
+        elif parent and round_index > 0:
             parameters = _check_version(ledger, round_index, manifest.fields, parent)
-        elif ledger.history.expected_answers:
-            parameters = _check_answers(ledger, manifest.fields)
     outputs = read_version_objects(ledger, round_index, manifest.fields.get("generation", 0))
     digests = {name: output.digest for name, output in outputs.items()}
     ledger.commits[round_index] = Commit(time, manifest, parameters, digests)
@@ -57,16 +59,23 @@ def _read_outputs(
     return outputs
 
 
-def _check_answers(ledger: Ledger, fields: dict[str, Any]) -> list[bytes]:
-    """Version 0 must name a stored answer for each source, equal to that of a single process."""
-    expected = ledger.history.expected_answers
+def _check_answers(
+    ledger: Ledger, round_index: int, fields: dict[str, Any], parent_digest: str
+) -> list[bytes]:
+    """An exchange must name a stored answer for each source, equal to that of a single process."""
+    expected = ledger.history.expected_answers[round_index]
+    name = f"round {round_index}"
     generation = fields.get("generation", 0)
-    keys = [get_output_key(0, generation, "answer", index) for index in range(len(expected))]
-    if not ledger.require(ledger.objects.keys() >= set(keys), 2, "version 0 lacks an answer"):
+    keys = [
+        get_output_key(round_index, generation, "answer", index) for index in range(len(expected))
+    ]
+    if not ledger.require(ledger.objects.keys() >= set(keys), 2, f"{name} lacks an answer"):
         return []
     outputs = [decode_output(ledger.objects[key]) for key in keys]
     is_named = [output.digest for output in outputs] == fields.get("answer_digests")
-    ledger.require(is_named, 2, "version 0 names other answers than stored")
+    ledger.require(is_named, 2, f"{name} names other answers than stored")
+    is_child = all(output.parent_digest == parent_digest for output in outputs)
+    ledger.require(is_child, 1, f"{name} was committed with a foreign parent")
     answers = [output.payloads[1] for output in outputs]
     ledger.require(answers == expected, 1, "the answers do not reflect each source once")
     return answers

@@ -11,7 +11,7 @@ HEADER_SIZE = 448
 HEADER_PREFIX = struct.Struct("<4sHHQ")
 REQUEST_PREFIX = struct.Struct("<QQQ")
 TRACE_ENTRY = struct.Struct("<iiiQQ")
-OUTPUT_KEY = re.compile(r"(?:rounds|versions)/(\d+)/\d+/([a-z-]+)-\d+")
+OUTPUT_KEY = re.compile(r"(?:rounds|versions)/(-?\d+)/\d+/([a-z-]+)-\d+")
 
 
 class Envelope(msgspec.Struct):

@@ -20,7 +20,7 @@ class Commit(NamedTuple):
     time: float
     manifest: Record
     parameters: list[bytes]
-    """Of each slice, at the time of the commit. For version 0, the answers of any exchange."""
+    """Of each slice, at the time of the commit. For a keyed exchange, its answers."""
     object_digests: dict[str, str]
     """By name, what the round has stored under `versions/`."""
 
@@ -51,6 +51,12 @@ class Ledger:
         self.prune_times: dict[int, float] = {}
 
     @property
+    def first_round_index(self) -> int:
+        """The last keyed exchange is round 0."""
+        kinds = [stage["kind"] for stage in self.get_spec().fields.get("stages", ())]
+        return 1 - max(1, kinds.count("keyed-exchange"))
+
+    @property
     def first_result_index(self) -> int:
         """The round of the first evaluation, which may restart the training."""
         return int(self.get_spec().fields["round_count"]) + 1
@@ -63,7 +69,7 @@ class Ledger:
         return (1 + is_restarted) * self.first_result_index - 1
 
     def has_version(self, round_index: int) -> bool:
-        return round_index % self.first_result_index > 0
+        return round_index > 0 and round_index % self.first_result_index > 0
 
     @property
     def has_working_sets(self) -> bool:
@@ -73,7 +79,7 @@ class Ledger:
     def get_checkpoint(self, version: int) -> int:
         """Return the last version up to `version` whose slices must be stored whole."""
         round_number = version % self.first_result_index
-        if round_number in (0, self.first_result_index - 1):
+        if version < 0 or round_number in (0, self.first_result_index - 1):
             return version
         stages = self.get_spec().fields.get("stages", ())
         interval = max((stage.get("checkpoint_interval", 1) for stage in stages), default=1)

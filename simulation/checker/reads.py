@@ -83,7 +83,7 @@ def check_verification(ledger: Ledger) -> None:
     for error in ledger.history.export_errors:
         ledger.require(False, 2, f"a valid run cannot be exported: {error}")
     for problem in ledger.history.verify_problems:
-        match = re.match(r"version (\d+), ([a-z-]+) (\d+): ", problem)
+        match = re.match(r"version (-?\d+), ([a-z-]+) (\d+): ", problem)
         is_justified = (
             match
             and int(match[1]) < ledger.round_count

@@ -59,7 +59,7 @@ def _check_write(ledger: Ledger, key: str, request: Request, first_request_time:
         ledger.require(is_old, 2, f"version {version} was pruned before it had a successor")
     elif (match := OUTPUT_KEY.fullmatch(key)) and ledger.spec:
         round_index = int(match[1])
-        has_parent = round_index == 0 or round_index - 1 in ledger.commits
+        has_parent = round_index == ledger.first_round_index or round_index - 1 in ledger.commits
         ledger.require(has_parent, 2, f"{key} was built on an uncommitted version")
         visible_time = ledger.get_commit_time(round_index) + ledger.history.visibility_delay_seconds
         message = f"{request.agent} started after round {round_index} was committed and redid it"

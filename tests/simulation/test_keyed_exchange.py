@@ -53,7 +53,7 @@ def test_any_grid_and_fleet_gives_the_answers_of_a_single_process(
         exchange_shard_count=exchange_shard_count,
         max_one_level_shard_count=max_one_level_shard_count,
     )
-    assert any(world.history.expected_answers)
+    assert any(world.history.expected_answers[0])
 
 
 @pytest.mark.parametrize("timing", ["before", "after"])

@@ -54,7 +54,7 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     monkeypatch.setattr(warm_start, "open_model", AsyncMock(return_value=run))
     monkeypatch.setattr(warm_start, "read_model", lambda model, read, _: read(model))
     monkeypatch.setattr(warm_start, "open_version", AsyncMock(return_value=version))
-    uvloop.run(handler.serve_event(Mock(), context=None))
+    uvloop.run(handler.serve_event(Mock(invocation=Mock(is_warm_up=False)), context=None))
     threads[0].join(timeout=30)
     assert not threads[0].is_alive()
 

@@ -12,9 +12,9 @@ from scatterfit.core.billing import USD_PER_GB_SECOND
 from scatterfit.core.concurrency import gather
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.backups import create_both_copies, read_either_copy
-from scatterfit.protocol.records import find_last_record, wait_until_visible
+from scatterfit.protocol.records import find_last_record, list_record_indices, wait_until_visible
 from scatterfit.protocol.replay import Replay
-from scatterfit.protocol.run import Run, list_last_index
+from scatterfit.protocol.run import Run
 from scatterfit.protocol.visibility import wait_briefly
 
 FAILED_START_SECONDS = 3.0
@@ -152,6 +152,7 @@ def create_first_control(run: Run, author: str, time: float) -> Control:
         limits=limits,
         launch_epoch=0,
         launch_time=time,
+        launch_round_index=run.topology.first_round_index,
         launched_count=get_launched_count(run, fleet, limits.max_cost_usd),
     )
 
@@ -198,7 +199,8 @@ async def find_last_control_record(
     """Like `find_latest_control`, for a run whose result may be lost."""
     first_epoch = min_epoch if known is None else known.epoch + 1
     if known is None and not run.is_worker:
-        first_epoch = max(first_epoch, await list_last_index(run.client, run.keys.control_prefix))
+        epochs = await list_record_indices(run.client, run.keys.control_prefix, digit_count=4)
+        first_epoch = max([first_epoch, *epochs])
 
     async def read_epoch(epoch: int) -> Control | None:
         is_known_to_exist = known is None and epoch == first_epoch

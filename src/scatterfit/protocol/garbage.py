@@ -33,7 +33,7 @@ def is_intermediate(stage: Stage, task: Task) -> bool:
 async def collect_garbage(run: Run, commit: Commit) -> None:
     """Delete the intermediate outputs of the round that is two behind `commit`."""
     round_index = commit.round_index - RETAINED_ROUND_COUNT
-    if round_index >= 0:
+    if round_index >= run.topology.first_round_index:
         await delete_intermediate_outputs(run, round_index)
 
 

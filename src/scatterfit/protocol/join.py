@@ -6,6 +6,7 @@ from scatterfit.core.input_files import FileSource
 from scatterfit.errors import DamagedVersionError
 from scatterfit.preparation.join.joined_source import JoinedSource
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.stages import JOIN_EXCHANGE
 from scatterfit.protocol.topology import ANSWER_SECTION
 from scatterfit.protocol.versions import open_version
 
@@ -13,12 +14,12 @@ from scatterfit.protocol.versions import open_version
 async def open_joined_source(run: Run, source: FileSource, bridge: ThreadBridge) -> FileSource:
     """Return `source` with the answers of the run's join, if it has one.
 
-    Version 0 must be committed. A read raises `DamagedVersionError` if an answer is lost.
+    The join must be committed. A read raises `DamagedVersionError` if an answer is lost.
     """
-    if not run.topology.has_first_round_tasks:
+    if (stage := run.topology.find_exchange(JOIN_EXCHANGE)) is None:
         return source
-    inputs = run.get_inputs(run.topology.stages[0])
-    version = await open_version(run, 0)
+    version = await open_version(run, stage.rounds.start)
+    inputs = run.get_inputs(stage)
     revision = version.manifest.revision
     assert inputs.join is not None
     assert revision is not None

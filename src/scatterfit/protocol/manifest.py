@@ -52,7 +52,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     run_id: str
     round_index: int
     parent_digest: str
-    """The digest of the previous manifest, or of the spec in round 0."""
+    """The digest of the previous manifest, or of the spec in the first round."""
     commit_time: float
     generation: int = 0
     """The generation in the keys of the round's objects."""

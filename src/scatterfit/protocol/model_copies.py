@@ -256,7 +256,7 @@ async def open_model(client: StoreClient, buckets: Sequence[str], run_id: str) -
 
 async def _complete_spec(model: Run) -> None:
     """Learn from the result how stages have revised the spec. A copy's spec has any restart."""
-    if model.topology.has_first_round_tasks or (model.spec.stages and not model.is_copy):
+    if not model.topology.has_initial_stage or (model.spec.stages and not model.is_copy):
         await model.get_result()
 
 

@@ -58,7 +58,7 @@ class RoundOutputs:
     def __init__(self, run: Run, parent: Commit | None, generation: int) -> None:
         self.run = run
         self.generation = generation
-        self.round_index = 0 if parent is None else parent.round_index + 1
+        self.round_index = parent.round_index + 1 if parent else run.topology.first_round_index
         self.stage = run.topology.get_stage(self.round_index)
         # Rows are sent ahead only within a stage and a generation. So they are part of no version:
         # if they are damaged or collected, the next generation pulls them again.

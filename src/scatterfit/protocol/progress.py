@@ -90,8 +90,7 @@ async def read_object_age(run: Run, location: Location) -> float:
 async def read_round_start_time(run: Run, control: Control) -> float:
     """Return the time of the latest commit, submission or resume. A restart does not count."""
     stated_times = {run.keys.get_control_copies(control.start_epoch): control.time}
-    if round_index := run.get_unconfirmed_round_index():
-        commit = await run.get_commit(round_index - 1)
+    if commit := await run.get_parent_commit(run.get_unconfirmed_round_index()):
         stated_times[run.get_manifest_copies(commit.round_index)] = commit.manifest.commit_time
 
     async def read_info(copies: RecordCopies) -> ObjectInfo | None:

@@ -105,7 +105,8 @@ async def list_record_indices(client: StoreClient, prefix: Location, digit_count
     A listing costs more than `find_last_record`, but it sees past a deleted record.
     """
     keys = {info.key.removeprefix(prefix.key) for info in await client.list_objects(prefix)}
-    indices = (int(stem) for key in keys if (stem := key.removesuffix(".json")).isdecimal())
+    stems = (key.removesuffix(".json") for key in keys)
+    indices = (int(stem) for stem in stems if stem.removeprefix("-").isdecimal())
     return {index for index in indices if f"{index:0{digit_count}}.json" in keys}
 
 

@@ -183,7 +183,7 @@ async def plan_next_replay(
 
 
 async def _is_repeated_repair(run: Run, previous: Replay, damaged_version: int) -> bool:
-    """Version 0 is read in every round, so its damage may be found long after `previous`."""
-    if damaged_version == 0 < previous.last_round_index:
+    """Answers are read in every round, so their damage may be found long after `previous`."""
+    if damaged_version <= 0 and damaged_version < previous.last_round_index:
         return await is_replay_open(run, previous)
     return damaged_version <= previous.last_round_index

@@ -133,6 +133,12 @@ class Run:
             return commit
         raise CorruptObjectError(f"{self.get_manifest_location(round_index).key} is missing")
 
+    async def get_parent_commit(self, round_index: int) -> Commit | None:
+        """Like `get_commit` for the round before `round_index`. The first round has no parent."""
+        if round_index == self.topology.first_round_index:
+            return None
+        return await self.get_commit(round_index - 1)
+
     async def get_result(self) -> Commit:
         """Return the last commit of a run that is known to have one, and so complete `spec`."""
         commit = await self.get_commit(self.topology.result_round_index)
@@ -162,7 +168,8 @@ class Run:
     async def find_latest_commit(self) -> Commit | None:
         """Return the newest commit, or raise `CorruptObjectError` if no copy of it is intact."""
         if not self.is_worker and not self._has_listed_manifests:
-            if (round_index := await self.list_last_round_index()) >= 0:
+            round_index = await self.list_last_round_index()
+            if round_index >= self.topology.first_round_index:
                 await self.get_commit(round_index)
             self._has_listed_manifests = True
         probe_commit = partial(self.read_commit, is_poll=True)
@@ -185,8 +192,8 @@ class Run:
         )
 
     async def list_last_round_index(self) -> int:
-        """Return the last round that is committed, or -1. Its manifest may be deleted."""
-        indices = []
+        """Return the last committed round, or that before the first. Its manifest may be lost."""
+        indices = [self.topology.first_round_index - 1]
         try:
             if stored := await read_copy(self.client, self.keys.result, Manifest):
                 if stored.record.evaluation is not None:
@@ -195,7 +202,7 @@ class Run:
                 self.include_round(self._first_result_index + 1)
         except CorruptObjectError:
             indices.append(self._first_result_index)
-        indices.append(await list_last_index(self.client, self.keys.manifest_prefix))
+        indices += await list_record_indices(self.client, self.keys.manifest_prefix, digit_count=4)
         prefix = self.keys.read_marker_prefix
         names = [
             info.key.removeprefix(prefix.key) for info in await self.client.list_objects(prefix)
@@ -212,12 +219,14 @@ class Run:
 
     def get_open_round_index(self) -> int:
         """Return the first round that is not known to be committed."""
-        return 0 if self.latest is None else self.latest.round_index + 1
+        if self.latest is None:
+            return self.topology.first_round_index
+        return self.latest.round_index + 1
 
     def get_unconfirmed_round_index(self) -> int:
         """Like `get_open_round_index`, but an assumed commit does not count."""
         round_index = self.get_open_round_index()
-        is_assumed = round_index > 0 and round_index - 1 not in self._commits
+        is_assumed = self.latest is not None and round_index - 1 not in self._commits
         return round_index - is_assumed
 
     def get_open_stage(self) -> Stage:
@@ -256,9 +265,10 @@ class Run:
         manifest = commit.manifest
         parent = self._commits.get(round_index - 1)
         child = self._commits.get(round_index + 1)
+        is_first = round_index == self.topology.first_round_index
         if (
             (manifest.run_id, manifest.round_index) != (self.spec.run_id, round_index)
-            or (round_index == 0 and manifest.parent_digest != self.spec_digest)
+            or (is_first and manifest.parent_digest != self.spec_digest)
             or (parent is not None and manifest.parent_digest != parent.digest)
             or (child is not None and child.manifest.parent_digest != commit.digest)
         ):
@@ -273,18 +283,13 @@ class Run:
         """Note that a round reads the input with `revision`."""
         self.include_round(round_index)
         base_index = self.topology.get_stage(round_index).base_round_index
-        if base_index > max(self._revisions, default=-1):
+        if all(base_index > index for index in self._revisions):
             self.spec = revise_inputs(self.spec, revision)
         self._revisions[base_index] = revision
 
 
 def _create_topology(spec: RunSpec) -> Topology:
     return Topology(spec.list_stages(), spec.shard_count, spec.max_one_level_shard_count)
-
-
-async def list_last_index(client: StoreClient, prefix: Location) -> int:
-    """Return the highest index of a run's manifests or control records under `prefix`, or -1."""
-    return max(await list_record_indices(client, prefix, digit_count=4), default=-1)
 
 
 async def list_index_markers(client: StoreClient, bucket: str) -> list[ObjectInfo]:
@@ -331,7 +336,7 @@ async def create_run(client: StoreClient, spec: RunSpec) -> Run:
 
 async def commit_initial_version(run: Run, time: float) -> None:
     """Commit version 0 if it follows from the spec. Anybody may, and it has no slices."""
-    if run.topology.has_first_round_tasks:
+    if not run.topology.has_initial_stage:
         return
     await run.commit(
         Manifest(

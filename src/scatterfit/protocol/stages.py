@@ -1,7 +1,8 @@
 """A run as a list of stages. Each has consecutive rounds, and a task graph for them.
 
-The first stage is round 0, which commits version 0. A training round commits the version of its
-index. The last round commits the result.
+Round 0 is the last one before the training, and commits version 0. A training round commits the
+version of its index, and the last round commits the result. Further stages before the training have
+negative rounds, so that their number changes no version's.
 """
 
 from collections.abc import Sequence
@@ -25,12 +26,14 @@ from scatterfit.protocol.working_set_graphs import (
     WorkingSetTrainingGraph,
 )
 
+JOIN_EXCHANGE = "join"
+
 
 class StageKind(StrEnum):
     INITIAL = "initial"
     """Has no tasks, because its manifest follows from the spec."""
     KEYED_EXCHANGE = "keyed-exchange"
-    """Takes the place of `INITIAL`. Its answers are part of version 0."""
+    """One or more take the place of `INITIAL`. Every later stage may read their answers."""
     TRAINING = "training"
     EVALUATION = "evaluation"
     SCORING = "scoring"
@@ -60,6 +63,8 @@ class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     checkpoint_interval: int = 1
     """The rounds from one checkpoint to the next: see `Stage.get_checkpoint`."""
     has_working_sets: bool = False
+    exchange_name: str = JOIN_EXCHANGE
+    """What a keyed exchange computes. It is unique within the run."""
     worker_count: int | None = None
     memory_mb: int | None = None
     """None means the value in the job's `[workers]`, as it does for `worker_count`. Consecutive
@@ -86,7 +91,7 @@ class Stage(NamedTuple):
     graph: TaskGraph
     base_round_index: int
     """The round before the last training stage so far. Its commit stands for the untrained model,
-    and has the revision of the input, if any. A stage that computes that commit has -1."""
+    and has the revision of the input, if any. A stage before the training has its parent round."""
     fleet_index: int = 0
     """Which of the run's fleets serves the stage. See `Control.list_fleets`."""
 
@@ -131,13 +136,14 @@ class Topology:
         self.grid = create_grid(shard_count, max_one_level_shard_count)
         self.shards = range(shard_count)
         self.stages: list[Stage] = []
-        start = 0
+        exchange_count = sum(spec.kind is StageKind.KEYED_EXCHANGE for spec in specs)
+        self.first_round_index = start = min(0, 1 - exchange_count)
         fleet_index = 0
-        base_index = 0 if specs[0].kind is StageKind.INITIAL else -1
+        base_index = 0
         for previous, spec in pairwise([specs[0], *specs]):
             if (spec.worker_count, spec.memory_mb) != (previous.worker_count, previous.memory_mb):
                 fleet_index += 1
-            if spec.kind is StageKind.TRAINING:
+            if spec.kind not in (StageKind.INITIAL, StageKind.EVALUATION):
                 base_index = start - 1
             rounds = range(start, start + spec.round_count)
             classes = WORKING_SET_GRAPH_CLASSES if spec.has_working_sets else GRAPH_CLASSES
@@ -150,9 +156,20 @@ class Topology:
         self.fleet_count = fleet_index + 1
 
     @property
-    def has_first_round_tasks(self) -> bool:
-        """Whether workers compute round 0, so that its manifest does not follow from the spec."""
-        return self.stages[0].kind is not StageKind.INITIAL
+    def has_initial_stage(self) -> bool:
+        """Whether the manifest of round 0 follows from the spec, so that no worker computes it."""
+        return self.get_stage(0).kind is StageKind.INITIAL
+
+    def list_exchanges(self) -> list[Stage]:
+        return [stage for stage in self.stages if stage.kind is StageKind.KEYED_EXCHANGE]
+
+    def find_exchange(self, name: str) -> Stage | None:
+        stages = self.list_exchanges()
+        return next((stage for stage in stages if stage.spec.exchange_name == name), None)
+
+    def list_rounds(self, end_round_index: int) -> range:
+        """Return the rounds before `end_round_index`."""
+        return range(self.first_round_index, end_round_index)
 
     def get_stage(self, round_index: int) -> Stage:
         """Return the stage of a round. A finished run stays in its last stage."""

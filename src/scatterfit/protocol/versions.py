@@ -34,7 +34,7 @@ SLICE_BYTES_PER_PARAMETER_BYTE = 3
 class Version:
     """The objects of a committed round. restoration.py joins them into a whole version.
 
-    The slices of version 0 are the answers of a keyed exchange, if any.
+    The slices of a keyed exchange are its answers.
     A read returns the committed bytes, or raises `VersionPrunedError` or `DamagedVersionError`.
     """
 
@@ -104,7 +104,7 @@ class Version:
     ) -> list[Section]:
         """Read the slice that the manifest names."""
         version = self.manifest.round_index
-        task = Task(version, Step.SLICE if version else Step.ANSWER, slice_index)
+        task = Task(version, Step.SLICE if version > 0 else Step.ANSWER, slice_index)
         digest = (self.manifest.slice_digests or self.manifest.answer_digests)[slice_index]
 
         async def read_and_check(outputs: RoundOutputs, task: Task) -> list[Section] | None:
@@ -169,17 +169,16 @@ async def list_replayed_generations(run: Run, version: int) -> list[int]:
 
 async def is_superseded(run: Run, error: DamagedVersionError) -> bool:
     """Return whether the damaged version belongs to `run` and is no longer needed."""
-    if error.version == 0:  # Every training round reads its answers.
+    if error.version <= 0:  # Every later round may read its answers.
         return False
     return error.run_id == run.spec.run_id and await run.read_commit(error.version + 1) is not None
 
 
 async def open_version(run: Run, version: int) -> Version:
     """Return a version that is known to be committed."""
-    parent = await run.get_commit(version - 1) if version else None
-    return Version(run, parent, await run.get_commit(version))
+    return Version(run, await run.get_parent_commit(version), await run.get_commit(version))
 
 
-async def read_answer(run: Run, source_index: int) -> Buffer:
+async def read_answer(run: Run, round_index: int, source_index: int) -> Buffer:
     """Return the `Answer.content` of a committed keyed exchange, or raise `DamagedVersionError`."""
-    return await (await open_version(run, 0)).read_section(source_index, ANSWER_SECTION)
+    return await (await open_version(run, round_index)).read_section(source_index, ANSWER_SECTION)

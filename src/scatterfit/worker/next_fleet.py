@@ -127,8 +127,7 @@ async def _repeat_lost_launch(worker: WorkerContext, control: Control) -> None:
 async def _delete_intermediate_outputs(worker: WorkerContext) -> None:
     """The workers of this fleet have metered those as short-lived. The final sweep repeats this."""
     last_stage = worker.run.topology.list_fleet_stages(worker.invocation.fleet_index)[-1]
-    end_index = last_stage.rounds.stop
-    indices = range(max(0, end_index - RETAINED_ROUND_COUNT), end_index)
+    indices = worker.run.topology.list_rounds(last_stage.rounds.stop)[-RETAINED_ROUND_COUNT:]
     with suppress(TimeoutError, StoreError):
         async with asyncio.timeout(DELETION_TIMEOUT_SECONDS):
             await gather(delete_intermediate_outputs(worker.run, index) for index in indices)

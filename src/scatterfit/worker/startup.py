@@ -161,7 +161,7 @@ class Startup:
         """A worker of the first launch assumes that round 1 is open, and starts its downloads."""
         source = MeteredRowSource(await self.runtime.open_rows(run), self._utilization)
         self.prefetcher = Prefetcher(source, budget.prefetch_bytes, budget.retained_bytes)
-        if self.invocation.is_first_launch and not run.topology.has_first_round_tasks:
+        if self.invocation.is_first_launch and run.topology.has_initial_stage:
             self.prefetcher.set_plan([RowKey(1, shard) for shard in shards])
         return self.prefetcher
 

@@ -20,7 +20,7 @@ class InputRevision(msgspec.Struct, frozen=True, omit_defaults=True):
     """False for the revision of the join, which precedes the first training."""
 
     def add_join_counts(self, earlier: "InputRevision | None") -> "InputRevision":
-        """Return this restart with the counts of the revision that it replaces."""
+        """Return this revision with the counts of the revision that it replaces."""
         return replace(self, join=earlier.join if earlier else None)
 
     def describe(self) -> str:

@@ -140,7 +140,7 @@ async def _list_garbage(launcher: WorkerLauncher, run: Run, control: Control) ->
 
     def is_committed(location: Location) -> bool:
         directory = location.key.removeprefix(run.keys.prefix).split("/")[1]
-        return directory.isdigit() and int(directory) < open_round_index
+        return directory.removeprefix("-").isdigit() and int(directory) < open_round_index
 
     garbage = await list_round_objects(run, control)
     if control.state != "failed":

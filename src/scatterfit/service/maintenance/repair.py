@@ -1,6 +1,6 @@
 """What `resume` checks: the records, the versions and the registry's copy."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Set
 from contextlib import asynccontextmanager, suppress
 
 from scatterfit.core.concurrency import map_concurrently
@@ -32,7 +32,6 @@ from scatterfit.protocol.model_copies import (
 from scatterfit.protocol.outcome import accepts_result
 from scatterfit.protocol.replay import Replay, confirm_recomputed_manifest, plan_replay
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.stages import StageKind
 from scatterfit.protocol.versions import open_version
 from scatterfit.service.maintenance.records import list_records
 from scatterfit.service.maintenance.verification import (
@@ -66,15 +65,15 @@ async def prepare_repair(
         with suppress(VersionPrunedError):
             if await verify_version(run, await open_version(run, version)):
                 damaged_indices.add(version)
-    if follows_success and 0 not in damaged_indices and await has_damaged_answers(run):
-        damaged_indices.add(0)
+    if follows_success:
+        damaged_indices.update(await list_damaged_exchanges(run, skipped_indices=damaged_indices))
     if damaged_indices and run.spec.kernel_version != KERNEL_VERSION:
         raise RepairError(
             f"cannot repair round {min(damaged_indices)} of run {run.spec.run_id}: it was computed "
             f"with kernel version {run.spec.kernel_version}, and this release has "
             f"{KERNEL_VERSION}. Restore the objects that `verify` names, or train again"
         )
-    if 0 in damaged_indices and not run.topology.has_first_round_tasks:
+    if 0 in damaged_indices and run.topology.has_initial_stage:
         damaged_indices.remove(0)
         await _recreate_first_manifest(run)
     if not damaged_indices:
@@ -88,11 +87,17 @@ async def prepare_repair(
     return await plan_replay(run, replay)
 
 
-async def has_damaged_answers(run: Run) -> bool:
-    """Return whether a finished run lacks an answer of its label join, which the gate reads."""
-    if run.topology.stages[0].kind is not StageKind.KEYED_EXCHANGE:
-        return False
-    return bool(await verify_answers(await open_version(run, 0)))
+async def list_damaged_exchanges(run: Run, skipped_indices: Set[int] = frozenset()) -> list[int]:
+    """Return the rounds of a finished run that lack an answer, which the gate reads.
+
+    `skipped_indices` are rounds without an intact manifest, which their children need too.
+    """
+    return [
+        index
+        for index in (stage.rounds.start for stage in run.topology.list_exchanges())
+        if not {index - 1, index} & skipped_indices
+        and await verify_answers(await open_version(run, index))
+    ]
 
 
 async def restore_chain_record(run: Run) -> None:
@@ -171,11 +176,11 @@ async def _restore_records(run: Run, control: Control, last_index: int) -> set[i
     )
     if await lacks_index_marker(run, control):
         await client.create(run.keys.index_marker, b"")
+    indices = run.topology.list_rounds(last_index + 1)
     manifests = await map_concurrently(
-        lambda index: restore_copies(client, run.get_manifest_copies(index), Manifest),
-        range(last_index + 1),
+        lambda index: restore_copies(client, run.get_manifest_copies(index), Manifest), indices
     )
-    return {index for index, manifest in enumerate(manifests) if manifest is None}
+    return {index for index, manifest in zip(indices, manifests, strict=True) if manifest is None}
 
 
 async def _recreate_first_manifest(run: Run) -> None:

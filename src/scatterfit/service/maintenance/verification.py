@@ -65,15 +65,14 @@ async def verify_run(run: Run) -> Verification:
     result = Verification(run_id=run.spec.run_id)
     parent: Commit | None = None
     control = await find_last_control_record(run)
-    for round_index in range(await find_last_round_index(run, control) + 1):
+    for round_index in run.topology.list_rounds(await find_last_round_index(run, control) + 1):
         commit = None
         try:
             commit = await _read_commit(run, round_index, result.problems)
             result.manifest_count += 1
-            if parent is not None or round_index == 0:
+            if parent is not None or round_index == run.topology.first_round_index:
                 _check_manifest(run, round_index, parent, commit.manifest)
-            if commit.manifest.answer_digests:
-                result.problems += await verify_answers(Version(run, None, commit))
+                result.problems += await verify_answers(Version(run, parent, commit))
             if parent is not None and run.topology.has_version(round_index):
                 problems = await verify_version(run, Version(run, parent, commit))
                 result.problems += problems
@@ -176,7 +175,7 @@ async def _verify_copy(copy: Run, description: str, result: Verification) -> Non
 
 
 async def find_last_round_index(run: Run, control: Control) -> int:
-    """Return the last round that is committed, whether or not its manifest is intact, or -1."""
+    """Return the last round that is committed, even if its manifest is damaged."""
     round_index = await run.list_last_round_index()
     while await run.client.head(run.keys.get_commit_backup(round_index + 1)):
         round_index += 1
@@ -251,13 +250,13 @@ def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest:
 
 
 async def verify_answers(version: Version) -> list[str]:
-    """Return a problem for each answer of a label join, in version 0, with no intact copy."""
+    """Return a problem for each answer of a keyed exchange with no intact copy."""
 
     async def verify_answer(index: int) -> str | None:
         try:
             await version.read_slice(index)
         except DamagedVersionError as error:
-            return f"version 0, {Step.ANSWER} {index}: {error.cause}"
+            return f"version {version.manifest.round_index}, {Step.ANSWER} {index}: {error.cause}"
         return None
 
     indices = range(len(version.manifest.answer_digests))

@@ -93,7 +93,9 @@ def _describe_control(control: Control) -> LogEntry:
 
 def _describe_commit(manifest: Manifest) -> LogEntry:
     message = f"version {manifest.round_index}"
-    if manifest.evaluation is not None:
+    if manifest.round_index < 0:
+        message = f"round {manifest.round_index}, a stage before version 0"
+    elif manifest.evaluation is not None:
         message = f"result with model digest {manifest.evaluation.model_digest}"
     elif manifest.history:
         message += f": {manifest.history[-1].row_count:,} rows, generation {manifest.generation}"

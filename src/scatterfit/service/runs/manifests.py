@@ -26,7 +26,8 @@ async def read_manifests(run: Run) -> StoredManifests:
 
     stored = StoredManifests([], [])
     time = run.spec.submit_time
-    for result in await map_concurrently(read_manifest, range(run.get_open_round_index())):
+    round_indices = run.topology.list_rounds(run.get_open_round_index())
+    for result in await map_concurrently(read_manifest, round_indices):
         if isinstance(result, str):
             stored.errors.append((time, result))
         else:

@@ -18,7 +18,7 @@ from scatterfit.nightly.verdicts import (
 from scatterfit.platforms.interface import Platform
 from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.run import Run
-from scatterfit.service.maintenance.repair import has_damaged_answers
+from scatterfit.service.maintenance.repair import list_damaged_exchanges
 from scatterfit.service.runs.comparison import compare_runs
 from scatterfit.service.runs.follow import follow_replay
 from scatterfit.service.runs.lifecycle import resume_run
@@ -59,7 +59,7 @@ async def _repair_and_decide(
         await restore_missing_entries(run.client, run.spec.buckets, run.spec.job.name)
     try:
         verdict = await promote_run(run, compare_runs, time.time(), must_decide, delegate_checks)
-        if verdict.is_final or not await has_damaged_answers(run):
+        if verdict.is_final or not await list_damaged_exchanges(run):
             return verdict
     except CorruptObjectError as error:
         verdict = await write_open_cause(run, str(error), time.time())

@@ -80,7 +80,7 @@ class ClaimManager:
         self._replacement_waits: dict[int, asyncio.Task[None]] = {}
         self._replacement_death_counts: Counter[Claim] = Counter()
         self._is_handing_over = False
-        self._won_round_index = -1
+        self._won_round_index = run.topology.first_round_index - 1
         self._runtime = runtime
         self._run = run
         self._invocation = invocation

@@ -10,6 +10,7 @@ from itertools import islice
 from scatterfit.core.buffers import Buffer, join_parts, split_parts
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
+from scatterfit.data.order.revision import InputRevision
 from scatterfit.preparation.keyed_exchange import KeyedExchange, check_input_size
 from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
 from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes
@@ -25,6 +26,15 @@ from scatterfit.worker.rounds.work_stealing import WorkStealer
 MAX_READ_GAP_SECONDS = 1.0
 LARGE_TASK_COUNT = 2
 """Of a worker's sources, and then of its owners: one transfers keys while the other computes."""
+
+
+def _extend_revision(
+    earlier: InputRevision | None, own: InputRevision | None
+) -> InputRevision | None:
+    """A manifest repeats what earlier stages have counted, so a reader needs only the last one."""
+    if own is None:
+        return earlier
+    return own.add_join_counts(earlier) if own.join is None else own
 
 
 class KeyedExchangeRound(Round):
@@ -149,7 +159,7 @@ class KeyedExchangeRound(Round):
             0,
             answer_digests=tuple(header.object_digest for header in headers),
             contribution_hash=coverage.contribution_hash,
-            revision=revision,
+            revision=_extend_revision(self._parent.revision if self._parent else None, revision),
         )
         await operations.write_manifest(manifest)
 

@@ -36,7 +36,7 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
     """Serve the open round until the invocation ends with a `WorkerExit` or an error."""
     run = worker.run
     runtime = worker.runtime
-    round_index = -1
+    round_index = run.topology.first_round_index - 1
     while await _has_open_round(worker, round_index):
         round_index = run.get_open_round_index()
         worker.claim_manager.release_superseded()
@@ -108,8 +108,7 @@ async def _abandon_generation(worker: WorkerContext, outputs: RoundOutputs, caus
     # The count starts at the last commit or resume, and comes from the store to survive handovers.
     start = await read_control(worker.run, worker.supervisor.control.start_epoch)
     first_generation = start.generation if start else 0
-    if outputs.round_index > 0:
-        parent = await worker.run.get_commit(outputs.round_index - 1)
+    if parent := await worker.run.get_parent_commit(outputs.round_index):
         first_generation = max(first_generation, parent.manifest.generation)
     if outputs.generation - first_generation >= MAX_GENERATIONS_PER_ROUND:
         await worker.supervisor.stall_run(f"objects are corrupt in every generation: {cause}")

@@ -66,9 +66,9 @@ class TakeoverMonitor:
         """Look for the cause of each overdue wait, until the round ends."""
         worker = self._worker
         random = worker.runtime.random
-        if self._is_late_joiner and self._outputs.round_index > 0:
+        round_index = self._outputs.round_index
+        if self._is_late_joiner and (parent := await worker.run.get_parent_commit(round_index)):
             # A successor that restarted every deadline could be too short-lived to reach one.
-            parent = await worker.run.get_commit(self._outputs.round_index - 1)
             location = worker.run.get_manifest_location(parent.round_index)
             commit_time = await self._read_write_time(location, parent.manifest.commit_time)
             self._start_time = min(self._start_time, commit_time)

@@ -158,7 +158,7 @@ class ShardScheduler:
             self.plan_prefetch()
         # A shard without rows says nothing about the duration of shard 0's task.
         schedule_index = self._stage.get_schedule_index(self._round_index)
-        if self._round_index == 0 or not is_pilot_round(
+        if self._round_index <= 0 or not is_pilot_round(
             worker.run.spec.job.training, schedule_index
         ):
             worker.durations.add_sample(ROW_PHASE, seconds)
