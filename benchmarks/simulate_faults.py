@@ -27,6 +27,13 @@ def create_scenario(seed, has_version_damage):
     return add_version_damage(scenario) if has_version_damage else scenario
 
 
+def has_several_fleets(seed):
+    scenario = create_chaos_scenario(seed)
+    if scenario.real_job is not None:
+        return bool(scenario.exchange_fleet and "row_id" in scenario.real_job.tables["data"])
+    return any(exchange.fleet for exchange in scenario.exchanges.values())
+
+
 def check_seed(seed, has_version_damage=False):
     logging.disable(logging.WARNING)  # Inspection writes notes about each real job.
     world = simulate(create_scenario(seed, has_version_damage))
@@ -72,6 +79,7 @@ def main():
     parser.add_argument("--processes", type=int, default=None, help="default: one per core")
     parser.add_argument("--replay", type=int, metavar="SEED", help="print one history's writes")
     parser.add_argument("--working-sets", action="store_true", help="in every history")
+    parser.add_argument("--fleets", action="store_true", help="only histories with several")
     parser.add_argument("--version-damage", action="store_true", help="damage versions in each one")
     options = parser.parse_args()
     probability = 1 if options.working_sets else chaos.WORKING_SET_PROBABILITY
@@ -82,6 +90,8 @@ def main():
     candidates = count(options.first_seed)
     if options.working_sets:
         candidates = (seed for seed in candidates if create_chaos_scenario(seed).has_working_sets)
+    if options.fleets:
+        candidates = (seed for seed in candidates if has_several_fleets(seed))
     seeds = list(islice(candidates, options.count))
     totals = Counter()
     fault_counts = Counter()
