@@ -16,13 +16,13 @@ if TYPE_CHECKING:
     from scatterfit.platforms.interface import Platform as Platform
     from scatterfit.service.api.deployment import deploy as deploy
     from scatterfit.service.api.diagnosis import doctor as doctor
-    from scatterfit.service.api.initialization import init as init
     from scatterfit.service.api.planning import plan as plan
     from scatterfit.service.api.training import resume as resume
     from scatterfit.service.api.training import submit as submit
     from scatterfit.service.api.training import train as train
     from scatterfit.service.api.training import train_reference as train_reference
     from scatterfit.service.doctor.results import Diagnosis as Diagnosis
+    from scatterfit.service.first_job.initialization import init as init
     from scatterfit.service.operations import cancel as cancel
     from scatterfit.service.operations import export as export
     from scatterfit.service.operations import get_logs as get_logs
@@ -91,7 +91,7 @@ _NAMES_BY_MODULE = {
     ],
     "service.api.diagnosis": ["doctor"],
     "service.doctor.results": ["Diagnosis"],
-    "service.api.initialization": ["init"],
+    "service.first_job.initialization": ["init"],
     "service.api.planning": ["plan"],
     "planner.plans": ["Plan"],
     "service.report.page": ["write_report"],

@@ -9,6 +9,7 @@ import typer
 
 from scatterfit.config.nightly import parse_date
 from scatterfit.config.overrides import parse_override
+from scatterfit.errors import InvalidJobError
 
 app = typer.Typer(
     help="Train models on function workers that talk only to an object store.",
@@ -77,3 +78,13 @@ PlatformOption = Annotated[
         help="The platform file. Default: the job's store, $SCATTERFIT_PLATFORM or an emulator.",
     ),
 ]
+
+
+def parse_streams(assignments: list[str]) -> dict[str, list[str]]:
+    events: dict[str, list[str]] = {}
+    for assignment in assignments:
+        label, _, pattern = assignment.partition("=")
+        if not pattern:
+            raise InvalidJobError(f"--events is {assignment!r}, expected LABEL=INPUT")
+        events.setdefault(label, []).append(pattern)
+    return events

@@ -165,7 +165,7 @@ def format_result(result: RunResult) -> str:
         ]
     rows += [
         ("intercept", result.intercept.format_outcome() if result.intercept else None),
-        ("tuned", result.tuned.describe() if result.tuned else None),
+        ("tuned", result.tuned.describe(bool(result.warm_start_run)) if result.tuned else None),
         ("date", result.date.isoformat() if result.date else None),
         ("warm start", result.warm_start_run),
         ("registry", result.promotion.format_outcome() if result.promotion else None),

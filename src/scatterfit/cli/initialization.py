@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 import scatterfit
-from scatterfit.cli.application import PlatformOption, app
+from scatterfit.cli.application import PlatformOption, app, parse_streams
 
 
 @app.command("init")
@@ -13,8 +13,18 @@ def print_first_job(
     source: Annotated[
         str, typer.Argument(metavar="INPUT", help="A file, directory, glob, table or s3:// URL.")
     ],
-    label: Annotated[str, typer.Option(metavar="NAME", help="The label's column.")] = "label",
+    label: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="The label's column. Without `--events`, `label`."),
+    ] = None,
+    streams: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--events", metavar="LABEL=INPUT", help="Join a label's event stream. Repeatable."
+        ),
+    ] = None,
     platform: PlatformOption = None,
 ) -> None:
     """Print a job file that trains on INPUT. Review its columns before you train."""
-    print(scatterfit.init(source, label, platform=platform), end="")
+    events = parse_streams(streams or [])
+    print(scatterfit.init(source, label, events=events, platform=platform), end="")

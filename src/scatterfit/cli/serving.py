@@ -7,7 +7,13 @@ import msgspec
 import typer
 
 import scatterfit
-from scatterfit.cli.application import JsonOption, PlatformOption, app, parse_overrides
+from scatterfit.cli.application import (
+    JsonOption,
+    PlatformOption,
+    app,
+    parse_overrides,
+    parse_streams,
+)
 from scatterfit.cli.display import (
     allow_closed_output,
     display_run,
@@ -18,7 +24,6 @@ from scatterfit.cli.display import (
 from scatterfit.config.data import Quoting
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.segments import SegmentMetrics, tabulate_segments
-from scatterfit.errors import InvalidJobError
 
 ModelArgument = Annotated[
     str, typer.Argument(metavar="MODEL", help="The directory or s3:// URL of an export.")
@@ -87,7 +92,7 @@ def evaluate_model(
         model_path,
         patterns,
         segments=segments or None,
-        events=_parse_streams(streams or []),
+        events=parse_streams(streams or []),
         label_cutoff=label_cutoff,
         apply_filter=not skips_filter,
         quoting=quoting,
@@ -185,16 +190,6 @@ def serve_model(
         platform=platform,
         on_ready=lambda url: print(url, flush=True),
     )
-
-
-def _parse_streams(assignments: list[str]) -> dict[str, list[str]]:
-    events: dict[str, list[str]] = {}
-    for assignment in assignments:
-        label, _, pattern = assignment.partition("=")
-        if not pattern:
-            raise InvalidJobError(f"--events is {assignment!r}, expected LABEL=INPUT")
-        events.setdefault(label, []).append(pattern)
-    return events
 
 
 def _format_metrics(metrics: Metrics) -> list[tuple[str, str]]:

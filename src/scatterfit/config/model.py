@@ -102,8 +102,11 @@ class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
         limits = self.get_training_values()
         return {key: min(getattr(source, key), limit) for key, limit in limits.items()}
 
-    def describe(self) -> str:
-        """Return the choices in one line, with the keys of the job file."""
+    def describe(self, is_inherited: bool = False) -> str:
+        """Return the choices in one line, with the keys of the job file.
+
+        A warm start does not tune, so its settings are inherited from the chain's first run.
+        """
         items = []
         for key, value in self.get_training_values().items():
             values = [getattr(head, key) for head in self.heads]
@@ -112,7 +115,8 @@ class TunedSettings(msgspec.Struct, frozen=True, kw_only=True):
             items.append(f"epoch_count <= {self.max_count_epoch_count}")
         if self.crosses:
             items.append(f"crosses = {msgspec.json.encode(self.crosses).decode()}")
-        return f"{', '.join(items) or 'no change'} (on {self.row_count:,} rows)"
+        origin = "inherited from the base" if is_inherited else f"on {self.row_count:,} rows"
+        return f"{', '.join(items) or 'no change'} ({origin})"
 
 
 class TrainingConfig(ConfigSection, frozen=True, kw_only=True):

@@ -6,6 +6,7 @@ from itertools import compress
 from operator import not_
 
 from scatterfit.config.nightly import format_date, get_instant
+from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.errors import (
     CorruptObjectError,
     IncomparableModelsError,
@@ -61,6 +62,7 @@ async def evaluate_gate(
     """Judge `run` against the registry's last number, whether or not that model is readable."""
     config = run.spec.job.registry
     assert config and run.latest
+    start_time = get_monotonic_time()  # The verdict is dated at its end, many seconds after `now`.
     last_number = await registry.find_last_number()
     failures = await _list_date_failures(run, registry, last_number)
     failures += await _list_base_failures(run, registry, last_number)
@@ -109,11 +111,12 @@ async def evaluate_gate(
         model_number=last_number + 1 if is_promoted else None,
         incumbent_number=last_number or None,
         failures=tuple(failures),
+        is_trial=not config.promote,
         is_compared=comparison is not None,
         comparison_error=comparison_error,
         is_final=is_final,
         level_change=level_change,
-        time=now,
+        time=now + get_monotonic_time() - start_time,
     )
 
 

@@ -24,6 +24,8 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
     incumbent_number: int | None = None
     failures: tuple[str, ...] = ()
     """Why the gate refused the model. A model that awaits approval has none."""
+    is_trial: bool = False
+    """Whether the job has `registry.promote = false`, so that no verdict promotes the run."""
     is_manual: bool = False
     """Whether the run was promoted by hand. `failures` are then those that were overridden."""
     is_compared: bool = False
@@ -43,6 +45,8 @@ class Promotion(msgspec.Struct, frozen=True, kw_only=True):
         if self.is_promoted:
             note = self.comparison_error and f" without a comparison: {self.comparison_error}"
             return f"promoted as model {self.model_number}{note or ''}"
+        if self.is_trial and not self.failures:
+            return "not promoted: it passed the gate, but is a trial (registry.promote = false)"
         if not self.failures:
             return "not promoted yet: it passed the gate, and awaits `scatterfit registry promote`"
         if not self.is_final:

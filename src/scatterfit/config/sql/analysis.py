@@ -24,6 +24,10 @@ _EXTRACTING_FUNCTIONS = (
     *("->>", "array_extract", "element_at", "json_extract", "json_extract_string"),
     *("map_contains", "map_extract", "map_extract_value", "struct_extract"),
 )
+_VECTOR_FUNCTION = re.compile(
+    r"(list|array)_((negative_)?(dot|inner|cross)_product|(cosine_)?distance|cosine_similarity)"
+    r"|<->|<=>"
+)
 _PREFIX_FUNCTIONS = ("left", "ltrim", "rtrim", "trim")
 _STRING_TYPE_NAMES = ("char", "string", "text", "varchar")
 _JSON_PATH_KEYS = re.compile(r'\$((?:\.(?:[^.\["*\\]+(?=[.\[]|$)|"[^"*\\]+"))*)(.*)', re.DOTALL)
@@ -192,6 +196,14 @@ def mentions_name(sql: str, name: str) -> bool:
 
 
 @lru_cache(maxsize=256)
+@lru_cache(maxsize=1024)
+def list_vector_operands(sql: str) -> frozenset[int]:
+    """Return the columns that reach a function which needs lists of one length without nulls."""
+    nodes = iterate_nodes(parse_tree(sql))
+    calls = (node for node in nodes if _VECTOR_FUNCTION.fullmatch(get_function_name(node)))
+    return frozenset(index for call in calls for index in _find_columns(call))
+
+
 def list_field_reads(sql: str) -> list[tuple[int, str]]:
     """Return each use of a column with the field that it is reduced to, such as ".a.b", or ""."""
     return list(_iterate_field_reads(parse_tree(sql), ""))

@@ -64,6 +64,20 @@ def list_input_names(steps: Iterable[Step]) -> list[str]:
     return list(dict.fromkeys(name for step in steps for name in step.input_names))
 
 
+def list_vector_columns(config: DataConfig) -> set[str]:
+    """Return the input columns of vector functions, such as `list_dot_product`."""
+    steps = {step.name: step for step in list_steps(config, config.derived, has_filter=False)}
+    names: set[str] = set()
+    for step in steps.values():
+        from scatterfit.config.sql.analysis import list_vector_operands
+
+        for index in list_vector_operands(step.expression.sql):
+            derived_name = step.derived_names[index]
+            column_name = step.expression.column_names[index]
+            names.update(steps[derived_name].input_names if derived_name else [column_name])
+    return names
+
+
 def check_expressions(config: DataConfig) -> None:
     """Raise `ValueError` unless every expression is allowed and no feature reads the label."""
     if len(config.derived) > MAX_DERIVED_COUNT:

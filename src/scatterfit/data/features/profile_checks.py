@@ -13,23 +13,27 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.profiles import hash_flag, index_list_values, list_known_hashes
 from scatterfit.data.list_limits import sample_list_values
+from scatterfit.data.row_sampling import draw_row_fractions
 
 MIN_ROW_COUNT = 100
 """Fewer rows or values give no note."""
+MIN_MISSING_SHARE_INCREASE = 0.45
+"""The share of the rows that must have lost a field's value."""
 MIN_COMPLETE_SHARE = 0.99
 """If the frequent values have this share, a profile lists practically all values of its field."""
 MIN_FREQUENT_SHARE = 0.2
 """Below this share, as for a user id, a profile cannot tell new values from rare ones."""
 MIN_DISTINCT_COUNT = 30
 """The rows of one request repeat a value. Only so many distinct values are a sample of a field."""
-SAMPLE_ROW_COUNT = 256
-"""The least rows of a prediction that are compared, if it has that many."""
+SAMPLE_ROW_COUNT = 512
+"""The most rows of a prediction that are compared."""
 SAMPLE_LIST_LENGTH = 64
 """The most values of one list that are compared. A cross can have a million in each row."""
 MAX_NOTED_FIELD_COUNT = 10
 FIRST_CHECK_COUNT = 10
-REQUEST_CHECK_INTERVAL = 1000
-"""A check takes several times as long as a request, so after the first ones it is this rare."""
+REQUEST_CHECK_INTERVAL = 1009
+"""A check takes several times as long as a request, so after the first ones it is this rare. A
+prime reaches each of several clients that take turns."""
 
 
 class FieldShift(NamedTuple):
@@ -120,21 +124,17 @@ class ShiftDetector:
         return True
 
     def observe_batches(self, batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
-        """Yield the rows to predict, and then note the shifts of evenly spaced ones among them.
+        """Yield the rows to predict, and then note the shifts of a pseudorandom sample of them.
 
         Calls with fewer than `MIN_ROW_COUNT` rows are checked together once they have that many.
         """
         kept: list[RowBatch] = []
-        stride = 1
+        fractions = np.empty(0)
         row_count = 0
         for batch in batches:
-            first_row = row_count
+            if batch.row_count:
+                kept, fractions = _update_reservoir(kept, fractions, batch, row_count)
             row_count += batch.row_count
-            while row_count > 2 * SAMPLE_ROW_COUNT * stride:
-                stride *= 2
-                kept = kept and [select_rows(concatenate_batches(kept), slice(None, None, 2))]
-            if (start := -first_row % stride) < batch.row_count:
-                kept.append(_sample_hashes(select_rows(batch, slice(start, None, stride))))
             yield batch
         if 0 < row_count < MIN_ROW_COUNT:
             kept = [concatenate_batches([*self._unchecked_rows, *kept])]
@@ -159,6 +159,19 @@ class ShiftDetector:
         frequent_counts = np.bincount(self._frequent_indices, occurrences, field_count).tolist()
         field_keys = (keys[start:end] for start, end in pairwise(bounds))
         return map(_ValueCounts, field_keys, present_counts.tolist(), frequent_counts)
+
+
+def _update_reservoir(
+    kept: list[RowBatch], fractions: NDArray[np.float64], batch: RowBatch, first_row: int
+) -> tuple[list[RowBatch], NDArray[np.float64]]:
+    """Return the rows of `kept` and `batch` that have the lowest draws, and those draws."""
+    fractions = np.append(fractions, draw_row_fractions(first_row, batch.row_count))
+    if len(fractions) <= SAMPLE_ROW_COUNT:
+        return [*kept, _sample_hashes(batch)], fractions
+    is_kept = fractions < np.partition(fractions, SAMPLE_ROW_COUNT)[SAMPLE_ROW_COUNT]
+    is_earlier_kept, is_new_kept = np.split(is_kept, [-batch.row_count])
+    earlier = kept and [select_rows(concatenate_batches(kept), is_earlier_kept)]
+    return [*earlier, _sample_hashes(select_rows(batch, is_new_kept))], fractions[is_kept]
 
 
 def _sample_hashes(rows: RowBatch) -> RowBatch:
@@ -193,7 +206,7 @@ def _is_redundant(field: Field, features: FeatureSpec) -> bool:
 
 def _describe_shift(profile: FieldProfile, counts: _ValueCounts, row_count: int) -> str | None:
     missing_share = 1 - counts.present_row_count / row_count
-    if missing_share > 0.95 and profile.missing_share < 0.5:
+    if missing_share - profile.missing_share > MIN_MISSING_SHARE_INCREASE:
         return f"is {missing_share:.0%} missing"
     if len(counts.keys) < MIN_ROW_COUNT or profile.frequent_share < MIN_FREQUENT_SHARE:
         return None

@@ -1,19 +1,22 @@
 """The entry point of inspection."""
 
+import dataclasses
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
-from scatterfit.data.batches import collect_batches, select_rows
+from scatterfit.data.batches import collect_batches, count_dropped_rows, select_rows
 from scatterfit.data.dataset import Dataset, create_empty_input_error
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.inspection.order_choice import choose_order
 from scatterfit.data.inspection.weights import check_weights
 from scatterfit.data.malformed_rows import check_skipped_row_count
+from scatterfit.data.row_sampling import draw_row_indices
 from scatterfit.data.sampling.features import inspect_features
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
 from scatterfit.data.sampling.sampler import Sampler
@@ -77,6 +80,8 @@ def _inspect_once(
 ) -> Inspection:
     files = sampler.files
     config, samples = inspect_features(sampler, config, options, base)
+    if config.row_id and order_seed is not None:  # A holdout may keep its duplicates.
+        samples = list(map(_drop_duplicates, samples))
     columns = get_columns(config, options)
     rows = collect_batches([sample.rows for sample in exclude_probes(samples)], columns)
     check_skipped_row_count(rows.skipped_row_count, config)
@@ -93,11 +98,28 @@ def _inspect_once(
         file_scales=sampler.file_scales,
     )
     if order_seed is not None or columns.list_count:  # The lists of a holdout may be longer.
-        stride = 1 + rows.row_count // SKEW_ROW_COUNT
-        skew = measure_skew(select_rows(rows, slice(None, None, stride)))
+        skew = measure_skew(select_rows(rows, draw_row_indices(rows.row_count, SKEW_ROW_COUNT)))
         dataset = replace(dataset, skew=skew)
     if order_seed is not None:
         check_weights(dataset, rows)
         dataset = choose_order(dataset, samples, order_seed, sampler.source)
     dataset = replace(dataset, config=replace(config, train=(), holdout=()))
     return Inspection(dataset, rows, samples, sampler)
+
+
+def _drop_duplicates(sample: RowSample) -> RowSample:
+    """Keep the first record of each `data.row_id`, as the join will do after sampling.
+
+    The copies of a retried record would count toward the positive rate, and look like sorted rows.
+    """
+    rows = sample.rows
+    if rows.row_keys is None:
+        return sample
+    keys = rows.row_keys[:, 0]
+    is_kept = keys == 0  # A record without an id is a row of its own.
+    is_kept[np.unique(keys, return_index=True)[1]] = True
+    if is_kept.all():
+        return sample
+    kept = count_dropped_rows(select_rows(rows, is_kept), rows)
+    excluded_row_count = rows.excluded_row_count + rows.row_count - kept.row_count
+    return sample._replace(rows=dataclasses.replace(kept, excluded_row_count=excluded_row_count))

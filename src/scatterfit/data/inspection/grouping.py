@@ -14,8 +14,8 @@ from scatterfit.data.batches import compute_field_hashes, concatenate_batches, s
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.date_notations import is_time_name
 from scatterfit.data.inspection.sortedness import BLOCK_ROW_COUNT, MIN_PAIR_COUNT, Agreements, Mask
+from scatterfit.data.row_sampling import draw_row_fractions
 from scatterfit.data.sampling.sample_scales import RowSample
-from scatterfit.data.sampling.sampler import select_evenly
 
 MIN_BLOCK_COUNT = 8
 MAX_BLOCK_COUNT = 128
@@ -143,18 +143,25 @@ def _is_time_field(field: Field, config: DataConfig) -> bool:
 
 
 def _cut_blocks(samples: Sequence[RowSample], is_exact: bool) -> list[RowSample]:
-    """Return evenly spaced blocks. Those of a whole input do not depend on its files."""
+    """Return spread blocks. Those of a whole input do not depend on its files."""
     if is_exact:
         rows = concatenate_batches([sample.rows for sample in samples])
         ends = np.cumsum([sample.rows.row_count for sample in samples])
-        indices = select_evenly(rows.row_count // BLOCK_ROW_COUNT, MAX_BLOCK_COUNT)
+        indices = _draw_block_indices(rows.row_count // BLOCK_ROW_COUNT)
         samples = [
             samples[bisect_right(ends, start)]._replace(
                 position=start / rows.row_count,
                 rows=select_rows(rows, slice(start, start + BLOCK_ROW_COUNT)),
             )
-            for start in BLOCK_ROW_COUNT * np.array(indices, int)
+            for start in BLOCK_ROW_COUNT * indices
         ]
     samples = [sample for sample in samples if sample.rows.row_count >= BLOCK_ROW_COUNT]
-    chosen = (samples[index] for index in select_evenly(len(samples), MAX_BLOCK_COUNT))
+    chosen = (samples[index] for index in _draw_block_indices(len(samples)))
     return [s._replace(rows=select_rows(s.rows, slice(BLOCK_ROW_COUNT))) for s in chosen]
+
+
+def _draw_block_indices(block_count: int) -> NDArray[np.intp]:
+    """Return one of each stratum. Evenly spaced blocks can have one offset in all sorted files."""
+    count = min(block_count, MAX_BLOCK_COUNT)
+    bounds = np.arange(count + 1) * block_count // max(count, 1)
+    return bounds[:-1] + (draw_row_fractions(0, count) * np.diff(bounds)).astype(np.intp)

@@ -1,6 +1,5 @@
 """Completes the feature spec and the summary from the rows that inspection has read."""
 
-import numpy as np
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
@@ -12,10 +11,9 @@ from scatterfit.data.features.profile_checks import ShiftDetector, note_constant
 from scatterfit.data.features.profiles import inherit_profiles, profile_fields
 from scatterfit.data.features.segments import choose_segments
 from scatterfit.data.inspection.row_overlap import measure_overlap
+from scatterfit.data.row_sampling import draw_row_indices
 
 MAX_PROFILE_ROW_COUNT = 16_384
-
-_SEED = 0x5CA77E2F17
 
 
 def add_profiles(
@@ -44,10 +42,5 @@ def add_profiles(
 
 
 def subsample_rows(rows: RowBatch) -> RowBatch:
-    """Return up to `MAX_PROFILE_ROW_COUNT` rows: a random one of each stratum, to avoid aliasing.
-
-    One draw per row could repeat the draws with which the logs were generated or split.
-    """
-    count = min(rows.row_count, MAX_PROFILE_ROW_COUNT)
-    bounds = np.arange(count + 1) * rows.row_count // max(count, 1)
-    return select_rows(rows, np.random.default_rng(_SEED).integers(bounds[:-1], bounds[1:]))
+    """Return up to `MAX_PROFILE_ROW_COUNT` pseudorandom rows, in their order."""
+    return select_rows(rows, draw_row_indices(rows.row_count, MAX_PROFILE_ROW_COUNT))

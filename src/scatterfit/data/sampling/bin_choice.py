@@ -14,13 +14,15 @@ from scatterfit.config.features import FeatureSpec, Field
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.sampling.time_cycles import add_time_cycle
 
-MAX_SAMPLE_ROW_COUNT = 32768
 QUANTILE_COUNT = 32
 MAX_EXACT_VALUE_COUNT = 64
 """Up to this many distinct values, each has a bin of its own."""
 TAIL_FRACTIONS = (1 / 64, 1 / 128)
 MIN_TAIL_ROW_COUNT = 200
 """An outermost bin also gets all values beyond the sample, so its weight must not be noisy."""
+MIN_SENTINEL_ROW_COUNT = 16
+MIN_SENTINEL_FRACTION = 1 / 4096
+"""A value with fewer rows is an outlier, which shares the bin of its neighbors."""
 MAX_BOUNDARY_COUNT = 512
 """Beyond this count, a chain merges the bins that are farthest from the new ones."""
 MAX_MOVED_RANGE_COUNT = 64
@@ -41,8 +43,7 @@ def choose_bins(
     The sample pools `part_count` equal parts, of which only one may cover a field's range.
     """
     fields = list(features.fields)
-    sample = numeric_values[:: 1 + len(numeric_values) // MAX_SAMPLE_ROW_COUNT]
-    for index, column in enumerate(sample.T):
+    for index, column in enumerate(numeric_values.T):
         field = fields[index]
         time_unit = features.get_value_rules(field.name).time_unit
         if not field.boundaries:
@@ -139,8 +140,21 @@ def _compute_boundaries(values: Values, counts: Counts, quantile_count: int) -> 
     """Return midpoints of adjacent `values`, so that no rounding moves a value to another bin."""
     midpoints = (values[:-1] + values[1:]) / 2
     if len(values) > MAX_EXACT_VALUE_COUNT:
-        midpoints = midpoints[_select_gaps(counts, quantile_count)]
+        is_boundary = _select_gaps(counts, quantile_count) | _select_sentinel_gaps(values, counts)
+        midpoints = midpoints[is_boundary]
     return tuple(midpoints.tolist())
+
+
+def _select_sentinel_gaps(values: Values, counts: Counts) -> NDArray[np.bool_]:
+    """Return for each pair of adjacent values whether one repeats and is unlike the other.
+
+    Quantiles see only ranks, so they would merge a rare -1, 0 or 9999 with the nearest real values.
+    Two values are unlike if their signs differ, or if a bin of average width fits between them.
+    """
+    is_repeated = counts >= max(MIN_SENTINEL_ROW_COUNT, MIN_SENTINEL_FRACTION * counts.sum())
+    start, end = np.quantile(values, [0.05, 0.95])  # Of distinct values, so without any sentinel.
+    is_unlike = (np.diff(np.sign(values)) != 0) | (np.diff(values) > (end - start) / QUANTILE_COUNT)
+    return np.asarray(is_unlike & (is_repeated[:-1] | is_repeated[1:]))
 
 
 def _select_gaps(counts: Counts, quantile_count: int) -> NDArray[np.bool_]:

@@ -18,6 +18,7 @@ from scatterfit.data.batches import collect_batches, count_dropped_rows, select_
 from scatterfit.data.dataset import scale_file_sizes, scale_range_size
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.reader import RangeReader, mark_small_files
+from scatterfit.data.row_sampling import draw_row_fractions
 from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.sampling.sample_units import Unit, spread_parts
 from scatterfit.data.sources.reading import map_ahead
@@ -175,8 +176,11 @@ def read_parts(
 
 
 def _subsample_rows(batches: Iterator[RowBatch], stride: int) -> Iterator[RowBatch]:
+    """Keep a pseudorandom one of every `stride` rows."""
     row_count = 0
     for batch in batches:
-        indices = np.arange(-row_count % stride, batch.row_count, stride)
+        strata, offsets = np.divmod(row_count + np.arange(batch.row_count), stride)
+        fractions = draw_row_fractions(row_count // stride, batch.row_count // stride + 2)
+        is_kept = offsets == (fractions * stride).astype(np.int64)[strata - row_count // stride]
         row_count += batch.row_count
-        yield count_dropped_rows(select_rows(batch, indices), batch)
+        yield count_dropped_rows(select_rows(batch, is_kept), batch)

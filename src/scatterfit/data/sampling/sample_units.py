@@ -178,10 +178,14 @@ def discount_heads(units: list[Unit], partitions: Sequence[int]) -> list[Unit]:
 
 
 def spread_parts(bounds: FileRange, count: int, size: int, unit_index: int) -> list[FileRange]:
-    """Return `count` evenly spaced ranges of up to `size` bytes. Those of all units interleave."""
-    phase = (0.5 + unit_index * _GOLDEN_RATIO) % 1
+    """Return a range of up to `size` bytes in each of `count` equal parts of `bounds`.
+
+    Each has another offset in its part, so the ranges alias with no period of the rows, and those
+    of all units interleave.
+    """
     ranges = []
-    for part in split_range(bounds, count):
+    for index, part in enumerate(split_range(bounds, count), unit_index):
+        phase = (0.5 + index * _GOLDEN_RATIO) % 1
         start = part.start + int(phase * max(0, part.size - size))
         ranges.append(part._replace(start=start, end=min(part.end, start + size)))
     return ranges

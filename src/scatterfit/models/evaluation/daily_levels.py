@@ -12,6 +12,7 @@ from scatterfit.core.level_history import MAX_LAG_DAY_COUNT, DayLevel, LevelHist
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.holdout.set_aside import pack_batch, unpack_batch
+from scatterfit.data.row_sampling import draw_row_indices
 from scatterfit.kernels.arithmetic import compute_log
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.evaluation.cells import Reals, sum_values
@@ -58,7 +59,7 @@ def score_probes(
 
     sampled = {}
     if samples and (times := (rows := concatenate_batches(samples)).times) is not None:
-        indices = _space_indices(rows.row_count, math.ceil(7 * PROBE_ROW_COUNT / shard_count))
+        indices = draw_row_indices(rows.row_count, math.ceil(7 * PROBE_ROW_COUNT / shard_count))
         if rows.weights is not None:
             indices = indices[rows.weights[indices] > 0]
         weekdays = _convert_to_days(times[indices]) % 7
@@ -160,14 +161,9 @@ def _join_probes(shards: Sequence[dict[int, tuple[bytes, bytes]]]) -> dict[int, 
                 0 if rows.list_hashes is None else rows.list_hashes.size
             )
             count = math.ceil(rows.row_count * MAX_PROBE_HASH_COUNT / max(hash_count, 1))
-            indices = _space_indices(rows.row_count, min(count, PROBE_ROW_COUNT))
+            indices = draw_row_indices(rows.row_count, min(count, PROBE_ROW_COUNT))
             probes[weekday] = _Probe(select_rows(rows, indices), logits[indices])
     return probes
-
-
-def _space_indices(row_count: int, max_count: int) -> NDArray[np.int64]:
-    count = min(row_count, max_count)
-    return np.arange(count) * row_count // count
 
 
 def _convert_to_days(times: Reals) -> NDArray[np.int64]:

@@ -17,14 +17,27 @@ from scatterfit.data.features.lists import (
     sort_members,
     wrap_in_lists,
 )
-from scatterfit.data.features.notations import get_value_mask
+from scatterfit.data.features.notations import MISSING_NOTATIONS, get_value_mask
 from scatterfit.data.features.profiles import hash_text
 from scatterfit.data.schema import MAX_LIST_LENGTH
 
-TEXTS = ("", "x1", "a-longer-example", "42", "007", "1.50", "True", "Exämple")
-NUMBERS = (np.nan, 0, 1, 0.25, -3, 12.5, 640, 1e6)
+TEXTS = (
+    *("", "x1", "a-longer-example", "Exämple", " padded ", "Two Words"),
+    *("42", "007", "+7", "-0", "7.00", "1.50", "0.7E1", "10000169349117863715"),
+    *("0.30000001192092896", "0.8968012332916260", "0.100000001490116119384765625"),
+    *("True", "FALSE", "t", "f", "2024/01/02", "2024-01-02T13:00:10.500+01:00", "07:05", "2 days"),
+    *("0A1B2C3D-4E5F-4A6B-8C7D-9E0F1A2B3C4D", "61626364-6566-6768-696a-6b6c6d6e6f70"),
+    *(marker.decode() for marker in MISSING_NOTATIONS),
+    *("T", "none", "na", "12345e67", "1.2.3", "01/02/2024"),
+)
+"""One for each rule of the canonical text. The last line has texts that no rule may change."""
+NUMBERS = {
+    **{"": np.nan, "NULL": np.nan, "NA": np.nan, "true": 1, "f": 0},
+    **{"0": 0, "1": 1, "0.25": 0.25, "-3": -3, "12.5": 12.5, "640": 640, "1e6": 1e6},
+}
+"""The value of each text of a numeric column."""
 FIRST_INSTANT_SECONDS = 2_000_000_000
-"""A column of instants has `NUMBERS` as the hours after this."""
+"""A column of instants has the values of `NUMBERS` as the hours after this."""
 
 Row = dict[str, str | list[str]]
 
@@ -58,17 +71,17 @@ def create_vectors(features: FeatureSpec) -> tuple[list[ScorerVector], RowBatch]
 
 
 def _create_columns(features: FeatureSpec) -> dict[str, list[str | list[str]]]:
-    numeric_fields = {field.name: field for field in features.fields if field.kind == "numeric"}
+    numeric_names = {field.name for field in features.fields if field.kind == "numeric"}
     names = [name for field in features.fields for name in field.members or [field.name]]
     list_names = {field.name for field in features.list_fields}
 
     def create_value(name: str, index: int) -> str | list[str]:
-        if name not in numeric_fields:
-            return list(TEXTS[index : index + index % 4]) if name in list_names else TEXTS[index]
-        number = NUMBERS[index]
-        if unit := features.get_value_rules(name).time_unit:
-            number = unit * (FIRST_INSTANT_SECONDS + 3600 * number)
-        return "" if np.isnan(number) else f"{number:.15g}"
+        if name in numeric_names:
+            texts = _list_number_texts(features.get_value_rules(name).time_unit)
+            return texts[index % len(texts)]
+        if name in list_names:  # One list in eight has a value twice, which counts once.
+            return [*TEXTS[index : index + index % 4], *TEXTS[index : index + (index % 8 == 7)]]
+        return TEXTS[index]
 
     return {
         name: [create_value(name, (index + row) % len(TEXTS)) for row in range(len(TEXTS))]
@@ -76,11 +89,18 @@ def _create_columns(features: FeatureSpec) -> dict[str, list[str | list[str]]]:
     }
 
 
+def _list_number_texts(time_unit: int) -> list[str]:
+    if not time_unit:
+        return list(NUMBERS)
+    hours = [number for number in NUMBERS.values() if not np.isnan(number)]
+    return ["", *(f"{time_unit * (FIRST_INSTANT_SECONDS + 3600 * hour):.15g}" for hour in hours)]
+
+
 def _hash_field(
     field: Field, features: FeatureSpec, columns: Mapping[str, list[str | list[str]]]
 ) -> HashLists:
     if field.kind == "numeric":
-        numbers = np.array([text or "nan" for text in columns[field.name]], np.float64)
+        numbers = np.array([NUMBERS.get(str(text), text) for text in columns[field.name]], float)
         return wrap_in_lists(hash_numeric_field(field, numbers))
     if field.kind == "cross":
         members = [

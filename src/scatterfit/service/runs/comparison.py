@@ -13,6 +13,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
 from scatterfit.data.dataset import describe_files
 from scatterfit.data.labels.flags import select_head
+from scatterfit.data.row_sampling import draw_row_indices
 from scatterfit.errors import IncomparableModelsError, ObjectMissingError
 from scatterfit.models.families.pytorch.user_code import check_comparable_sources
 from scatterfit.models.interface.family import get_row_options
@@ -82,8 +83,12 @@ def _limit_samples(
 ) -> list[list[RowBatch]]:
     """Halve the rows of both models alike until the table rows that they use fit into memory."""
     while any(map(has_oversized_working_set, (candidate, incumbent), (samples[0], samples[-1]))):
-        samples = [[select_rows(batch, slice(1, None, 2)) for batch in rows] for rows in samples]
+        samples = [list(map(_halve_rows, batches)) for batches in samples]
     return samples
+
+
+def _halve_rows(batch: RowBatch) -> RowBatch:
+    return select_rows(batch, draw_row_indices(batch.row_count, batch.row_count // 2))
 
 
 def _match_labels(names: Sequence[str], incumbent_names: Sequence[str]) -> dict[int, int]:

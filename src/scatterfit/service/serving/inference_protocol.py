@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.config.sql.program import list_vector_columns
 from scatterfit.data.features.columns import get_features, is_list_column
 from scatterfit.data.formats.frames.members import is_missing
 from scatterfit.data.formats.frames.object_columns import resolve_object_paths
@@ -82,6 +83,8 @@ class _Column(NamedTuple):
     has_nan: bool = False
     """Whether an expression tells its NaN from null."""
     is_category: bool = False
+    is_vector: bool = False
+    """Whether an expression needs lists of one length, so that no row is an empty list."""
 
 
 class Signature(NamedTuple):
@@ -112,6 +115,7 @@ def describe_signature(description: ModelDescription) -> Signature:
         datatype = "FP64" if is_float else "BYTES"
         return {"name": name, "datatype": datatype, "shape": [-1] * (1 + is_list)}
 
+    vector_names = list_vector_columns(config)
     inputs = {}
     columns = {}
     for name in list_source_names(config, has_label=False):
@@ -119,9 +123,10 @@ def describe_signature(description: ModelDescription) -> Signature:
         is_time = kind.startswith(("DATE", "TIME", "INTERVAL"))
         is_float = (name in config.numeric and not is_time) or kind.startswith(("FLOAT", "DOUBLE"))
         has_nan = not {"NaN", "[].NaN"}.isdisjoint(resolve_object_paths(features, name)[0])
-        columns[name] = _Column(is_list_column(features, name), has_nan, name in category_names)
+        is_list = is_list_column(features, name)
+        columns[name] = _Column(is_list, has_nan, name in category_names, name in vector_names)
         columns.setdefault(fold_name(name), columns[name])
-        inputs[name] = describe_tensor(name, is_float, columns[name].is_list)
+        inputs[name] = describe_tensor(name, is_float, is_list)
     has_classes = description.model.task == "multiclass"
     names = description.list_prediction_names()
     outputs = {name: describe_tensor(name, True, has_classes) for name in names}
@@ -313,7 +318,7 @@ def _remove_padding(row: Any, column: _Column) -> Any:
         is_missing(last := row[end - 1], is_nan_null) or (type(last) is str and not last)
     ):
         end -= 1
-    return row[:end]
+    return None if column.is_vector and len(row) and not end else row[:end]
 
 
 def encode_response(

@@ -240,6 +240,11 @@ def _inspect_selection(
         train = replace(train, summary=replace(train.summary, is_shuffled=True))
     train = replace(train, summary=replace(train.summary, has_gate=job.registry is not None))
     inputs = Inputs(add_profiles(train, rows, holdout_rows, base), holdout)
+    if config.serving_values:
+        from scatterfit.models.serving.serving_values import check_trained_serving_values
+
+        batches = [sample.rows for sample in inspection.samples if sample.rows.row_count]
+        check_trained_serving_values(inputs.train.config, options, batches, base)
     if may_tune and labelling.has_real_labels:
         inputs = tune_inputs(job, inputs, inspection)
     inputs = replace(inputs, join=labelling.join, estimated_cutoffs=dict(labelling.cutoffs))

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.sql.program import list_input_names
+from scatterfit.config.sql.program import list_input_names, list_vector_columns
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import replace_table_views
 from scatterfit.data.features.columns import (
@@ -185,7 +185,20 @@ def convert_named_column(values: Any, name: str, config: DataConfig) -> pa.Array
     features = get_features(config)
     paths = select_paths(features.object_paths, name)
     paths += resolve_object_paths(features, name)[0] if "." in name else ()
-    return _convert_column(values, paths, get_object_fields(features, name))
+    array = _convert_column(values, paths, get_object_fields(features, name))
+    is_list = pa.types.is_list(array.type) or pa.types.is_large_list(array.type)
+    if is_list and array.values.null_count and name in list_vector_columns(config):
+        return _replace_missing_vectors(array)
+    return array
+
+
+def _replace_missing_vectors(vectors: pa.Array) -> pa.Array:
+    """A matrix has no null rows, so a row in which every element is missing stands for one."""
+    lengths = vectors.value_lengths().fill_null(0).to_numpy()
+    is_present = vectors.flatten().is_valid().to_numpy(zero_copy_only=False)
+    rows = np.arange(len(vectors))
+    is_missing_row = (lengths > 0) & ~np.isin(rows, rows.repeat(lengths)[is_present])
+    return vectors.take(pa.array(rows, mask=is_missing_row))
 
 
 def _broadcast_columns(frame: Mapping[Any, Any], names: list[str]) -> dict[Any, Any]:

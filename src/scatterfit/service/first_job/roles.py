@@ -1,75 +1,44 @@
-"""Proposes a job file from the schema of an input. The user reviews it before any run."""
+"""Guesses the role of each column from its name and its type."""
 
 import re
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import chain
 
 import pyarrow as pa
-import tomli_w
 
-from scatterfit.config.data import CRITEO_FIELD_COUNTS, MAX_FIELD_COUNT
 from scatterfit.data.arrow.columns import STRING_TYPES
 from scatterfit.data.date_notations import find_time_unit, is_date_value, is_time_name
 from scatterfit.data.formats.stored_schema import SERIALIZED_LIST_TYPE
-from scatterfit.data.schema import ColumnFinder, fold_name, format_names, parse_partitions
-from scatterfit.errors import InvalidInputError
+from scatterfit.data.schema import fold_name, parse_partitions
 
-HEADER = (
-    "# Review the columns. Remove each one that is only known after the click,\n"
-    "# and list a number under numeric only if its magnitude matters.\n"
-)
 FEATURE_ROLES = ("numeric", "categorical")
+OUTCOME_ROLE = "known only after the impression"
+TIME_ROLE = "times (see data.time)"
+ROW_ID_ROLE = "row ids (see data.row_id)"
 
 _WORD = re.compile(r"[A-Z]?[a-z0-9]+|[A-Z0-9]+(?![a-z])")
-_ROW_ID = re.compile(r"((row|impression|request|event|auction) )?(uu)?id|index level 0|")
+_ROW_IDS = [
+    re.compile(r"(impression|row) (uu)?id"),
+    re.compile(r"(event )?(uu)?id"),
+    re.compile(r"(request|auction) (uu)?id"),
+]
+"""From the most specific names to those that several rows may share."""
+_FRAME_INDEX = re.compile(r"index level 0|")
+"""The index of a data frame starts again in each frame, so it is neither an id nor a feature."""
+_EVENT_TIME = re.compile(r"((event|impression|click|conversion) )?(time|timestamp|ts)")
 _WEIGHT = re.compile(r"((row|sample|sampling|importance) )?weight")
-_QUANTITY = re.compile(
-    r"i[0-9]+|(n|num) .*|(.* )?(count|cnt|price|amount|cost|bid|age|duration|seconds|score|rating)"
+_OUTCOME = re.compile(
+    r"((is|was) )?(click(ed)?|conversion|converted|purchased?|install(ed)?)|conversion value"
 )
+_QUANTITY = re.compile(
+    r"i[0-9]+|(n|num|number|count|total|(days|hours|minutes|seconds) since) .*"
+    r"|(.* )?(count|cnt|total|sum|price|amount|cost|bid|age|duration|score|rating"
+    r"|clicks|views|impressions|conversions|purchases|orders|visits|sessions"
+    r"|days|minutes|seconds)( last)?( [0-9]+ ?[a-z]*| day| week| month| today)?"
+)
+"""The last group is the period of a count, as in `user_clicks_7d`."""
 
 
-def format_first_job(
-    pattern: str, label: str, file_name: str, schemas: Mapping[str, pa.Schema]
-) -> str:
-    """Return the TOML of a job on `pattern`, with the columns of its file `file_name`.
-
-    `schemas` describes that file and others by name. A column that one of them lacks is optional.
-    """
-    schema = schemas[file_name]
-    if not schema:
-        raise InvalidInputError(f"{file_name}: the input is empty (no columns)")
-    fields = _collect_fields(file_name, schema)
-    data: dict[str, object] = {"train": pattern, "holdout_fraction": 0.1}
-    if (label_index := ColumnFinder(list(fields), file_name).find_index(label)) is None:
-        if len(schema) == 1 + sum(CRITEO_FIELD_COUNTS) and schema.names[0] in ("0", "1"):
-            return "# Criteo text needs no column names.\n" + tomli_w.dumps({"data": data})
-        raise InvalidInputError(
-            f"{file_name}: no column is named {label!r}: pass --label with one of "
-            f"{format_names([field.name for field in fields.values()])}. Text without a header "
-            "needs a job file with data.column_names"
-        )
-    data["label"] = fields.pop(list(fields)[label_index]).name
-    roles: dict[str, list[str]] = defaultdict(list)
-    for field in fields.values():
-        role = _choose_role(field)
-        roles[role if len(roles[role]) < MAX_FIELD_COUNT else "too many"].append(field.name)
-    features = {role: roles.pop(role) for role in FEATURE_ROLES if role in roles}
-    if not features:
-        raise InvalidInputError(f"{file_name}: no column besides {label!r} can be a feature")
-    names = features.get("categorical", ())
-    if versions := [name for name in names if _is_version(fields[name])]:
-        data["spellings"] = dict.fromkeys(versions, "distinct")
-    shared_names = set(fields).intersection(
-        *(_collect_fields(name, other) for name, other in schemas.items() if any(other.names))
-    )
-    if optional_names := [name for name in chain(*features.values()) if name not in shared_names]:
-        data["optional_columns"] = optional_names
-    notes = (f"# Left out as {role}: {', '.join(map(ascii, roles[role]))}\n" for role in roles)
-    return HEADER + "".join(notes) + tomli_w.dumps({"data": data | features})
-
-
-def _collect_fields(file_name: str, schema: pa.Schema) -> dict[str, pa.Field]:
+def collect_fields(file_name: str, schema: pa.Schema) -> dict[str, pa.Field]:
     """Return the partitions and the stored columns by exact name."""
     fields = list(_flatten_fields(schema))
     stored_names = {fold_name(field.name) for field in fields}
@@ -100,13 +69,13 @@ def _split_words(name: str) -> str:
     return " ".join(_WORD.findall(name)).lower() or name
 
 
-def _is_version(field: pa.Field) -> bool:
+def is_version(field: pa.Field) -> bool:
     """The strings `2.1` and `2.10` of such a column are two values, even in separate files."""
     kind = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
     return kind in STRING_TYPES and "version" in _split_words(field.name).split()
 
 
-def _choose_role(field: pa.Field) -> str:
+def choose_role(field: pa.Field) -> str:
     """An integer is categorical by default, because binning an identifier loses all of it."""
     words = _split_words(field.name)
     kind = field.type
@@ -124,11 +93,34 @@ def _choose_role(field: pa.Field) -> str:
     is_time = pa.types.is_timestamp(kind) or pa.types.is_date(kind)
     is_epoch = pa.types.is_integer(kind) and words.endswith((" at", " timestamp"))
     if is_time or is_epoch or (is_time_name(field.name) and not is_cyclic):
-        return "times (see data.time)"
-    if _ROW_ID.fullmatch(words):
-        return "row ids (see data.row_id)"
+        return TIME_ROLE
+    if any(pattern.fullmatch(words) for pattern in (*_ROW_IDS, _FRAME_INDEX)):
+        return ROW_ID_ROLE
+    if _OUTCOME.fullmatch(words):
+        return OUTCOME_ROLE
     if _WEIGHT.fullmatch(words):  # A sampling weight often depends on the label.
         return "weights (see data.weight)"
     is_quantity = pa.types.is_integer(kind) and _QUANTITY.fullmatch(words)
     is_numeric = _is_fraction_type(kind) or is_quantity or pa.types.is_temporal(kind)
     return "numeric" if is_numeric and words.split()[-1:] != ["id"] else "categorical"
+
+
+def list_row_ids(fields: Mapping[str, pa.Field]) -> list[str]:
+    """Return the columns that may identify a row, the most likely one first."""
+    names = [name for name, field in fields.items() if choose_role(field) == ROW_ID_ROLE]
+    return [name for pattern in _ROW_IDS for name in names if pattern.fullmatch(_split_words(name))]
+
+
+def may_span_rows(row_id: str) -> bool:
+    """Return whether a column of this name may have one value in several different rows."""
+    return _ROW_IDS[-1].fullmatch(_split_words(row_id)) is not None
+
+
+def list_times(fields: Mapping[str, pa.Field]) -> list[str]:
+    """Return the columns of times, the most likely time of the record first."""
+
+    def rank_column(name: str) -> tuple[bool, bool]:
+        is_event_time = _EVENT_TIME.fullmatch(_split_words(name)) is not None
+        return not is_event_time, not pa.types.is_timestamp(fields[name].type)
+
+    return sorted((n for n in fields if choose_role(fields[n]) == TIME_ROLE), key=rank_column)

@@ -1,0 +1,1 @@
+"""The job file that `init` proposes."""
