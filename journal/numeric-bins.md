@@ -23,6 +23,7 @@ column centered (measured). Ratings 4.0 and 4.9 were equal.
   cannot change its bin. The price is a resolution of 128 s for epoch seconds.
 - A frequent value gets one bin and does not count toward the quantiles. Otherwise a default of 0 in 97% of the rows
   would leave one bin for all real values.
+- A rare value such as −1 or 9999 is [separated from its neighbors](bugs/rare-sentinel-shares-bin.md) by its sign or its distance.
 - Values beyond the sample join the outermost bin. A bin of their own would be untrained on the first night that
   has them, and timestamps always do. For the same reason a tail gets a smaller bin only with 200 rows in it.
 - A binary search written without branches was compiled to branches, and took 19 to 35 ns per value. Counting the

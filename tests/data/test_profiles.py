@@ -119,3 +119,18 @@ def test_values_of_earlier_nights_are_not_unseen(tmp_path, caplog):
         batches = iterate_input_batches({"weekday": [weekday] * 200}, config)
         list(ShiftDetector(config.features).observe_batches(batches))
         assert ("100% unseen values" in caplog.text) == (weekday == "thu")
+
+
+@pytest.mark.parametrize(("missing_share", "is_noted"), [(0.3, False), (0.7, True)])
+def test_field_that_is_mostly_missing_gets_a_note(model, caplog, missing_share, is_noted):
+    columns = create_columns(3, 5000)
+    columns["price"][np.random.default_rng(0).random(5000) < missing_share] = np.nan
+    model.predict(columns)
+    assert ["'price' is" in message for message in caplog.messages] == [True] * is_noted
+
+
+def test_value_that_only_the_first_row_of_each_slate_lacks_gets_no_note(model, caplog):
+    columns = create_columns(3, 8000)
+    columns["price"][::8] = np.nan
+    model.predict(columns)
+    assert not caplog.messages

@@ -48,7 +48,7 @@ def test_job_has_the_features_and_learns(name):
     job = tomllib.loads(text := scatterfit.init(name, "clicked"))
     assert job["data"]["numeric"] == ["visit_count", "price"]
     assert set(job["data"]["categorical"]) == expected
-    assert "'seen_at'" in text and "'impression_id'" in text
+    assert "'seen_at'" in text and job["data"]["row_id"] == "impression_id"
     assert scatterfit.train_reference(job).metrics.auc > 0.7
 
 
@@ -149,7 +149,8 @@ def test_columns_that_differ_in_letter_case_are_distinct(name):
     WRITERS[name](rows.assign(Clicked=rows.index % 2, ADID=rows.index % 3), name)
     data = train_printed_job(name)
     assert data["label"] == "clicked"
-    assert {"adId", "ADID", "Clicked"} <= set(data["categorical"])
+    assert {"adId", "ADID"} <= set(data["categorical"])
+    assert "after the impression: 'Clicked'" in scatterfit.init(name, "clicked")
     with pytest.raises(InvalidInputError, match="2 columns are named 'CLICKED'"):
         scatterfit.init(name, "CLICKED")
 
@@ -184,3 +185,93 @@ def test_weights_and_integer_times_are_left_out():
     assert data["numeric"] == ["visit_count", "price", "item_weight"]
     assert data["categorical"] == ["adId", "site", "seat"]
     assert "'sample_weight'" in text and "'createdAt'" in text
+
+
+def test_variants_of_the_job_hold_out_the_same_rows():
+    generate_rows().rename(columns={"impression_id": "rowUuid"}).to_json(
+        "rows.jsonl", orient="records", lines=True
+    )
+    job = tomllib.loads(scatterfit.init("rows.jsonl", "clicked")) | {"training": {"tune": False}}
+    assert job["data"]["row_id"] == "rowUuid"
+    first, second = (
+        scatterfit.train_reference(job | {"data": job["data"] | keys})
+        for keys in ({}, {"numeric": []})
+    )
+    assert (first.row_count, first.positive_count) == (second.row_count, second.positive_count)
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected"),
+    [
+        ({"request_id": np.arange(2000)}, "request_id"),
+        ({"request_id": np.arange(2000) // 4}, None),
+        ({"request_id": np.arange(2000), "id": np.arange(2000)}, "id"),
+        ({"id": np.arange(2000) % 1000}, None),  # Each file numbers its own rows.
+        ({"id": np.arange(2000) % 50, "auction_id": np.arange(2000)}, "auction_id"),
+        ({"row_id": np.maximum(np.arange(2000), 100)}, None),  # A placeholder.
+        ({"row_id": [None, None, *map(str, range(1998))]}, "row_id"),
+        ({"__index_level_0__": np.arange(2000)}, None),
+    ],
+)
+def test_row_id_is_set_only_if_it_drops_nothing_but_copies(columns, expected):
+    rows = generate_rows().drop(columns="impression_id").assign(**columns)
+    Path("logs").mkdir()
+    rows[:1000].to_csv("logs/first.csv", index=False)
+    rows[900:].to_csv("logs/second.csv", index=False)
+    text = scatterfit.init("logs", "clicked")
+    assert tomllib.loads(text)["data"].get("row_id") == expected
+    assert ("Without data.row_id" in text) == (expected is None)
+
+
+def test_request_id_is_not_trusted_beyond_the_sample(monkeypatch):
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 1000)
+    generate_rows().rename(columns={"impression_id": "request_id"}).to_csv("rows", index=False)
+    assert "row_id" not in tomllib.loads(scatterfit.init("rows", "clicked"))["data"]
+
+
+def test_counts_are_numeric_and_outcomes_are_left_out():
+    rows = generate_rows()
+    counts = dict.fromkeys(["user_clicks_7d", "itemViews", "days_since_visit"], rows.adId)
+    rows = rows.assign(**counts, is_purchased=0, orders_region=rows.adId)
+    rows["stay_ms"] = rows.price.where(rows.Clicked == 1)
+    rows["is_rare"] = rows.index == rows.Clicked.argmax()
+    rows.to_parquet("rows.parquet")
+    data = tomllib.loads(text := scatterfit.init("rows.parquet", "clicked"))["data"]
+    assert data["numeric"] == ["visit_count", "price", *counts]
+    assert data["categorical"] == ["adId", "site", "orders_region", "is_rare"]
+    assert "after the impression: 'is_purchased', 'stay_ms'" in text
+
+
+def write_streams():
+    """Write four days of impressions, clicks and orders. Return the number of each event."""
+    rows = generate_rows(4000).assign(request_id=np.arange(4000) // 2)
+    rows["event_time"] = pd.date_range("2026-03-01", "2026-03-05", 4000, unit="us")
+    rows.drop(columns="Clicked").to_parquet("impressions.parquet")
+    clicks = rows.loc[rows.Clicked == 1, ["request_id", "impression_id", "event_time"]]
+    clicks.rename(columns={"event_time": "clicked_at"}).to_csv("clicks.csv", index=False)
+    clicks[::2].to_parquet("orders.parquet")
+    return len(clicks), len(clicks[::2])
+
+
+def test_job_from_raw_streams_trains_on_their_events():
+    click_count, order_count = write_streams()
+    options = ["--events", "clicked=clicks.csv", "--events", "ordered=orders.parquet"]
+    job = tomllib.loads(run_command(Path.cwd(), "init", "impressions.parquet", *options).stdout)
+    assert (job["data"]["row_id"], job["data"]["time"]) == ("impression_id", "event_time")
+    del job["data"]["holdout_fraction"]
+    labels = scatterfit.train_reference(job | {"training": {"tune": False}}).labels
+    assert {name: label.positive_count for name, label in labels.items()} == {
+        "clicked": click_count,
+        "ordered": order_count,
+    }
+
+
+def test_streams_that_cannot_be_joined_are_refused():
+    write_streams()
+    with pytest.raises(InvalidInputError, match="--events LABEL=INPUT"):
+        scatterfit.init("impressions.parquet")
+    with pytest.raises(InvalidInputError, match="also selects the events"):
+        scatterfit.init("*.parquet", events={"ordered": "orders.parquet"})
+    Path("other.csv").write_text("token,time\n1,2026-03-01\n")
+    with pytest.raises(InvalidInputError, match="share no column"):
+        scatterfit.init("impressions.parquet", events={"clicked": "other.csv"})

@@ -40,8 +40,8 @@ def _create_settings_column(settings: Sequence[dict[str, Any] | None]) -> Column
     """Show the type, the keys that differ within it, and how the `[data]` tables differ."""
     jobs = [tables for tables in settings if tables]
     model_rows = [_flatten_table(job["model"] | job["training"]) for job in jobs]
-    data_rows = [_flatten_table(job["data"]) for job in jobs]
-    feature_sets = [_list_features(job["data"]) for job in jobs]
+    data_rows = [_flatten_table(job.get("data", {})) for job in jobs]
+    feature_sets = [_list_features(job.get("data", {})) for job in jobs]
     counts = Counter(chain.from_iterable(feature_sets))
     usual_features = {feature for feature, count in counts.items() if 2 * count > len(jobs)}
     cells = []

@@ -176,3 +176,41 @@ def test_sample_of_a_large_input_spans_it_and_is_downloaded_once(monkeypatch):
     resolved_storage = MemoryStorage(*parts)
     assert files.inspect_files(storage.files, dataset.config, resolved_storage)[0] == dataset
     assert sorted(storage.read_sizes) == sorted(resolved_storage.read_sizes)
+
+
+@pytest.mark.parametrize("slate_size", [2, 4, 8])
+def test_bins_of_ranked_slates_do_not_depend_on_the_order(slate_size):
+    random = np.random.default_rng(slate_size)
+    values = 40 + np.sort(random.random((32_000, slate_size))).ravel()
+    features = choose_features(values)
+    assert features == choose_features(random.permutation(values))
+    assert np.unique(hash_values(features, values), return_counts=True)[1].max() < len(values) / 25
+
+
+@pytest.mark.parametrize(
+    ("values", "sentinels"),
+    [
+        (1930 + np.floor(80 * FRACTIONS), [1900]),
+        (np.round(20 + 70 * FRACTIONS, 1), [-9, -1, 99, 9999]),
+        (100 * FRACTIONS - 40 + 1000 * (FRACTIONS > 0.5), [0, 500]),
+        (np.floor(100 * FRACTIONS) + 1000 * (FRACTIONS > 0.1), [-1]),
+        (NARROW_SAMPLES["latitude"], [0]),
+    ],
+)
+def test_rare_sentinel_has_its_own_bin(values, sentinels):
+    features = choose_features([*values, *sentinels * 20])
+    sentinel_hashes = set(hash_values(features, sentinels))
+    assert len(sentinel_hashes) == len(sentinels)
+    assert sentinel_hashes.isdisjoint(hash_values(features, values))
+
+
+def test_outliers_share_the_outermost_bins():
+    values = NARROW_SAMPLES["latitude"]
+    features = choose_features([*values, -3, -3, 480, 5000])
+    assert hash_values(features, [-3, 5000]) == hash_values(features, [min(values), max(values)])
+
+
+def test_chain_keeps_its_bins_if_a_sentinel_appears():
+    values = NARROW_SAMPLES["latitude"]
+    base = choose_features(values)
+    assert choose_features([*values, *[-1] * 100], base).fields == base.fields

@@ -110,13 +110,13 @@ def read_python_block(page, heading):
     return re.search(r"```python\n(.*?)```", section, re.DOTALL).group(1)
 
 
-def run_documented_scorer(model_directory, rows):
+def run_documented_scorer(model_directory, rows, label_index=0):
     program = "\n".join(
         [
             "import sys; sys.modules['scatterfit'] = None",
             read_python_block("reference/feature-hashing.md", "Specification"),
             read_python_block("reference/scorer.md", "A scorer in NumPy"),
-            "print(*Scorer(sys.argv[1]).score_rows(json.load(sys.stdin)))",
+            f"print(*Scorer(sys.argv[1]).score_rows(json.load(sys.stdin), {label_index}))",
         ]
     )
     command = [sys.executable, "-c", program, model_directory]

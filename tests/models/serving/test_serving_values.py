@@ -1,3 +1,4 @@
+import asyncio
 import json
 from pathlib import Path
 
@@ -6,10 +7,14 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 import scatterfit
+from scatterfit.config.job import load_job
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.models.serving import serving_values
 from scatterfit.service.submission import freezing
+from scatterfit.service.submission.inputs import inspect_inputs
 
 VALUES = {"position": 1, "floor": 0.5, "is_top": True, "slot": "banner"}
 ADS = [1, 2, 3]
@@ -102,6 +107,7 @@ def test_derived_column_is_refused_with_its_inputs():
     ],
 )
 def test_submission_refuses_exactly_the_values_that_the_export_would(name, data, monkeypatch):
+    monkeypatch.setattr(serving_values, "check_trained_serving_values", lambda *arguments: None)
     data = {"categorical": ["ad", "is_top"], **data}
     refusals = []
     for value in ("abc", "1,5", "[1,2]", 0.5, 2, True, "NA", ""):
@@ -157,3 +163,44 @@ def test_submission_accepts_a_value_for_the_elements_of_a_list(derived):
     items = [{"id": 1}, {"id": 1, "position": 1}, {"id": 1, "position": 2}]
     absent, first, second = model.predict([{"ad": 1, "items": [item]} for item in items])
     assert absent == first != second
+
+
+@pytest.mark.parametrize(
+    ("data", "trained_values", "untrained_values"),
+    [
+        ({"categorical": ["ad", "slot"]}, {"slot": "list"}, {"slot": "List"}),
+        ({"categorical": ["ad", "slot"]}, {"slot": "banner"}, {"slot": ""}),
+        ({"categorical": ["ad"], "numeric": ["position"]}, {"position": 3.0}, {"position": 0}),
+        ({"categorical": ["ad", "page.rank"]}, {"page.rank": 1}, {"page.rank": 4}),
+        (
+            {"categorical": ["ad", "next"], "derived": {"next": "position + 1"}},
+            {"position": 1},
+            {"position": 4},
+        ),
+        (
+            {"categorical": ["ad"], "crosses": [["position", "is_top"]]},
+            {"position": 1, "is_top": True},
+            {"position": 2, "is_top": True},
+        ),
+    ],
+)
+def test_value_that_no_training_row_has_is_refused(data, trained_values, untrained_values):
+    train_model(**data, serving_values=trained_values)
+    with pytest.raises(InvalidJobError, match="none of 2,000 inspected training rows"):
+        train_model(**data, serving_values=untrained_values)
+
+
+def test_chain_continues_on_rows_without_its_serving_value(caplog):
+    data = {"categorical": ["ad", "position"], "serving_values": {"position": 1}}
+    base = train_model(**data).description.data
+    pq.write_table(pa.table(create_rows() | {"position": [2] * 2000}), "later.parquet")
+
+    def inspect_night(base, position):
+        table = data | {"train": "later.parquet", "serving_values": {"position": position}}
+        asyncio.run(inspect_inputs(load_job({"data": table}), None, base))
+        return [message for message in caplog.messages if "serving_values" in message]
+
+    assert not inspect_night(base, 1) and not inspect_night(base, 3)
+    with pytest.raises(InvalidJobError, match="position is 0"):
+        inspect_night(base, 0)
+    assert inspect_night(replace(base, serving_values={"position": 0}), 0)

@@ -12,6 +12,7 @@ import tomli_w
 from pyarrow import csv, parquet
 
 import scatterfit
+from scatterfit.cli.display import format_result
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.nightly import get_utc_date
 from scatterfit.emulator.launcher import open_local_emulator
@@ -304,6 +305,8 @@ def test_trial_leaves_the_registry_and_its_date_unchanged(tmp_path, platform):
     trial = run_json_command(tmp_path, "train", "job.toml", *options)
     assert (trial["warm_start_run"], trial["promotion"]["is_compared"]) == (first.run_id, True)
     assert not (tmp_path / "trial").exists()
+    summary = format_result(scatterfit.get_status(trial["run_id"], platform=platform))
+    assert "is a trial" in summary and "awaits" not in summary
     scatterfit.export(trial["run_id"], tmp_path / "trial", platform=platform)
     assert (
         scatterfit.load_model(tmp_path / "trial").description.model_digest == trial["model_digest"]

@@ -224,3 +224,29 @@ def test_numeric_times_are_accepted_in_their_advertised_datatypes(tmp_path):
         tensors.append(tensor | {"shape": [9], "data": [*map(convert_value, columns[name][:9])]})
     request = decode_request(json.dumps({"inputs": tensors}).encode(), None, signature)[1]
     assert model.predict(request).tolist() == model.predict(pa.table(columns)[:9]).tolist()
+
+
+@pytest.mark.parametrize("missing_value", [None, math.nan])
+@pytest.mark.parametrize("expression", ["list_cosine_similarity(query, item)", "query <-> scaled"])
+def test_vector_without_any_element_is_null_unlike_a_padded_list(expression, missing_value):
+    rows = generate_rows(2000)
+    vectors = np.random.default_rng(0).normal(size=(2, 2000, 3))
+    rows = rows.assign(query=vectors[0].tolist(), item=vectors[1].tolist())
+    rows["bids"] = [[0.5] * (ad % 3) for ad in rows.ad]
+    derived = {"score": expression, "scaled": "list_transform(item, lambda x: 2 * x)"}
+    data = {"numeric": ["score", "bid_count"], "derived": derived | {"bid_count": "len(bids)"}}
+    model = export_model("model", data | {"train": rows, "categorical": []})
+    columns = {"query": [[1.0, 0.0, 2.0]] * 2, "item": [None, [0.5, 1.0, 1.5]], "bids": [[], [0.5]]}
+    expected = model.predict(columns).tolist()
+    matrices = columns | {"item": [[missing_value] * 3, columns["item"][1]]}
+    assert (
+        model.predict(matrices | {"item": np.array(matrices["item"], float)}).tolist() == expected
+    )
+    matrices["bids"] = [[missing_value], [0.5]]
+    inputs = [
+        {"name": name} | create_tensor(matrix, [2, len(matrix[0])], "FP32")
+        for name, matrix in matrices.items()
+    ]
+    body = json.dumps({"inputs": inputs}).encode()
+    request = decode_request(body, None, describe_signature(model.description))[1]
+    assert model.predict(request).tolist() == expected

@@ -1,6 +1,7 @@
 """The test vectors of an export. Their values are constants, so they reveal nothing of the logs."""
 
 from collections.abc import Mapping
+from functools import cache
 
 import msgspec
 import numpy as np
@@ -8,6 +9,7 @@ import numpy as np
 from scatterfit.config.features import FeatureSpec, Field
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.bins import hash_numeric_field
+from scatterfit.data.features.column_kernels import classify_strings
 from scatterfit.data.features.lists import (
     SHARED_HASH_KEY,
     HashLists,
@@ -17,8 +19,8 @@ from scatterfit.data.features.lists import (
     sort_members,
     wrap_in_lists,
 )
-from scatterfit.data.features.notations import MISSING_NOTATIONS, get_value_mask
-from scatterfit.data.features.profiles import hash_text
+from scatterfit.data.features.notations import CLASS_MASK, MISSING_NOTATIONS, get_value_mask
+from scatterfit.data.features.profiles import create_string_column, hash_text
 from scatterfit.data.schema import MAX_LIST_LENGTH
 
 TEXTS = (
@@ -75,18 +77,25 @@ def _create_columns(features: FeatureSpec) -> dict[str, list[str | list[str]]]:
     names = [name for field in features.fields for name in field.members or [field.name]]
     list_names = {field.name for field in features.list_fields}
 
-    def create_value(name: str, index: int) -> str | list[str]:
+    def create_column(name: str, first_index: int) -> list[str | list[str]]:
         if name in numeric_names:
             texts = _list_number_texts(features.get_value_rules(name).time_unit)
-            return texts[index % len(texts)]
+        else:
+            texts = _list_accepted_texts(get_value_mask(features, name, refuses_lists=True))
+        indices = [(first_index + row) % len(texts) for row in range(len(TEXTS))]
         if name in list_names:  # One list in eight has a value twice, which counts once.
-            return [*TEXTS[index : index + index % 4], *TEXTS[index : index + (index % 8 == 7)]]
-        return TEXTS[index]
+            return [[*texts[i : i + i % 4], *texts[i : i + (i % 8 == 7)]] for i in indices]
+        return [texts[index] for index in indices]
 
-    return {
-        name: [create_value(name, (index + row) % len(TEXTS)) for row in range(len(TEXTS))]
-        for index, name in enumerate(dict.fromkeys(names))
-    }
+    return {name: create_column(name, index) for index, name in enumerate(dict.fromkeys(names))}
+
+
+@cache
+def _list_accepted_texts(mask: int) -> list[str]:
+    """A column may refuse a class of values, such as long integers if training had instants."""
+    flags = (classify_strings(*create_string_column(text.encode()), 1, 0)[0, 0] for text in TEXTS)
+    pairs = zip(TEXTS, flags, strict=True)
+    return [text for text, text_flags in pairs if not int(text_flags) & mask & CLASS_MASK]
 
 
 def _list_number_texts(time_unit: int) -> list[str]:

@@ -186,7 +186,7 @@ def convert_named_column(values: Any, name: str, config: DataConfig) -> pa.Array
     paths = select_paths(features.object_paths, name)
     paths += resolve_object_paths(features, name)[0] if "." in name else ()
     array = _convert_column(values, paths, get_object_fields(features, name))
-    is_list = pa.types.is_list(array.type) or pa.types.is_large_list(array.type)
+    is_list = isinstance(array, pa.ListArray | pa.LargeListArray)
     if is_list and array.values.null_count and name in list_vector_columns(config):
         return _replace_missing_vectors(array)
     return array
