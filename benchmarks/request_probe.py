@@ -27,12 +27,13 @@ async def time_requests(connection, seconds):
     end_time = time.monotonic() + seconds
     for bucket in cycle(connection.buckets):
         if time.monotonic() > end_time:
-            return durations
+            break
         for name, send_request in requests.items():
             start_time = time.monotonic()
             await send_request(Location(bucket, "request-probe"))
             durations[name].append(time.monotonic() - start_time)
         await asyncio.sleep(INTERVAL_SECONDS)
+    return durations
 
 
 if __name__ == "__main__":

@@ -44,7 +44,8 @@ def compare_head(table, truth, weights, baseline, candidate):
 
     segments = []
     for name in SEGMENT_NAMES:
-        codes = table[name].to_pandas().factorize(use_na_sentinel=False)[0]
+        column = table[name].combine_chunks().cast("string")
+        codes = column.dictionary_encode(null_encoding="encode").indices.to_numpy()
         shares = np.bincount(codes, truth * weights) / (truth @ weights)
         segments += (compare_rows(codes == i) for i in np.flatnonzero(shares >= MIN_SEGMENT_SHARE))
     return compare_rows(slice(None)) | {
