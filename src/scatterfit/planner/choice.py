@@ -32,6 +32,8 @@ LARGE_MEMORY_PRICE_FACTOR = 1.2
 NEGLIGIBLE_USD = 0.005
 FLEET_CHANGE_USD = 0.001
 """What a further fleet must save, so that an error of the prediction slows no small job."""
+MAX_OBJECT_SIZE = 5 << 30
+"""The limit of one PUT on S3."""
 MEMORY_SIZES_MB = range(128, 10_240 + 1, 64)
 MEMORY_STEPS_MB = (640, 768, 896, 1024, 1280, 1536, 1769, 2048, 2560, 3008, 4096, 6144, 8192, 10240)
 """The sizes that are tried above the smallest one that suffices."""
@@ -59,15 +61,16 @@ class Candidate(NamedTuple):
 
     @property
     def fits_function(self) -> bool:
-        """Whether the memory and the lifetime suffice."""
+        """Whether the memory, the size of one PUT and the lifetime suffice."""
         return max(self.list_utilizations(LAMBDA_ENVIRONMENT)[:2]) <= 1
 
     def list_utilizations(self, environment: Environment) -> list[float]:
         """Return the used fraction of each limit, the most important first."""
         job, prediction = self
+        memory_fraction = prediction.required_memory_mb / job.workers.memory_mb
         deadline_fraction = prediction.total_seconds / job.limits.deadline_seconds
         return [
-            prediction.required_memory_mb / job.workers.memory_mb,
+            max(memory_fraction, prediction.slice_bytes / MAX_OBJECT_SIZE),
             prediction.compute_min_lifetime() / job.workers.lifetime_seconds,
             MACHINE_MEMORY_MARGIN * prediction.fleet_memory_mb / environment.machine_memory_mb,
             prediction.cost.total / job.limits.max_cost_usd,

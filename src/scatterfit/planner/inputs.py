@@ -6,6 +6,8 @@ from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from typing import Any
 
+import msgspec
+
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary
 from scatterfit.data.arrow.usage import list_plain_names, needs_arrow
@@ -34,6 +36,8 @@ DECOMPRESSION_SECONDS_PER_BYTE = 7e-9
 MIXING_SECONDS_PER_ROW = 150e-9
 JOINED_SECONDS_PER_ROW = 50e-9
 """To apply the answers of the join."""
+RATE_SIZE = 8
+"""The bytes of a sampled row's rate, for each head."""
 MAX_DOWNLOAD_SIZE = 80 << 20
 """A row group with more bytes in the job's columns is streamed in buffers of less than this."""
 EXPRESSION_SECONDS_PER_ROW = 100e-9
@@ -133,6 +137,25 @@ def profile_inputs(
         train.skips_training,
         inputs.join,
         holdout_skew=inputs.holdout.skew if inputs.holdout else None,
+    )
+
+
+def select_trained_rows(inputs: InputProfile, fraction: float) -> InputProfile:
+    """Return `inputs` with the `fraction` of the training rows that negative sampling keeps.
+
+    All rows are still downloaded and parsed.
+    """
+    if fraction >= 1:
+        return inputs
+    summary = inputs.summary
+    train = replace(
+        inputs.train,
+        row_count=max(1, round(fraction * inputs.train.row_count)),
+        record_size=inputs.train.record_size + RATE_SIZE * (len(summary.heads) or 1),
+    )
+    positive_rate = min(1.0, summary.positive_rate / fraction)
+    return replace(
+        inputs, train=train, summary=msgspec.structs.replace(summary, positive_rate=positive_rate)
     )
 
 

@@ -13,7 +13,7 @@ from scatterfit.config.platform import DEFAULT_LIFETIME_SECONDS, MAX_LIFETIME_SE
 from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.checkpoints import estimate_checkpoint_bytes
-from scatterfit.planner.choice import SHARD_COUNTS, predict_memory_sizes
+from scatterfit.planner.choice import MAX_OBJECT_SIZE, SHARD_COUNTS, predict_memory_sizes
 from scatterfit.planner.environment import MACHINE_MEMORY_MARGIN, Environment
 from scatterfit.planner.gate import predict_gate_seconds
 from scatterfit.planner.inputs import InputProfile
@@ -39,7 +39,21 @@ def list_refusals(job: PlannedJob, inputs: InputProfile, environment: Environmen
         bounded_job = replace(job, model=ModelConfig(type="linear", parameter_count=1))
     prediction = predict_run(bounded_job, inputs, environment)
     refusals = list_limit_violations(job, inputs, environment, prediction, CERTAINTY_FACTOR)
+    refusals = refusals or _list_slice_refusals(job, prediction)  # The others advise more shards.
     return refusals + _list_gate_refusals(bounded_job, environment.config.bucket_count)
+
+
+def _list_slice_refusals(job: PlannedJob, prediction: Prediction) -> list[str]:
+    """A slice is one object, so that a single conditional write creates it."""
+    if prediction.slice_bytes <= MAX_OBJECT_SIZE:
+        return []
+    shard_count = job.training.shard_count
+    min_count = math.ceil(shard_count * prediction.slice_bytes / MAX_OBJECT_SIZE)
+    return [
+        f"training.shard_count is {shard_count}, but a slice then has up to "
+        f"{prediction.slice_bytes / 2**30:.1f} GiB, and one PUT stores {MAX_OBJECT_SIZE >> 30} "
+        f"GiB: set training.shard_count = {min_count} or more, or lower model.parameter_count"
+    ]
 
 
 def _list_gate_refusals(job: PlannedJob, bucket_count: int) -> list[str]:
@@ -132,7 +146,9 @@ def _advise_smaller_slices(job: PlannedJob, inputs: InputProfile, environment: E
     for count in SHARD_COUNTS if job.workers.has_working_sets else ():
         training = replace(job.training, shard_count=count)
         candidate = replace(job, training=training, workers=replace(job.workers, count=count))
-        if predict_run(candidate, inputs, environment).required_memory_mb <= job.workers.memory_mb:
+        prediction = predict_run(candidate, inputs, environment)
+        fits_memory = prediction.required_memory_mb <= job.workers.memory_mb
+        if fits_memory and prediction.slice_bytes <= MAX_OBJECT_SIZE:
             return f", or training.shard_count = {count} with a worker for each shard"
     return ""
 

@@ -14,6 +14,7 @@ from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost, sum_usage
 from scatterfit.core.grid import create_grid, get_max_one_level_shard_count, split_evenly
+from scatterfit.core.negative_sampling import estimate_trained_fraction
 from scatterfit.core.schedule import (
     Interval,
     count_rounds,
@@ -37,7 +38,7 @@ from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import estimate_slice_pass_seconds, list_exchange_steps
 from scatterfit.planner.fleets import FleetPrediction, predict_join_fleet
 from scatterfit.planner.gate import predict_gate_seconds, predict_gate_usage
-from scatterfit.planner.inputs import DatasetProfile, InputProfile
+from scatterfit.planner.inputs import DatasetProfile, InputProfile, select_trained_rows
 from scatterfit.planner.inspection import estimate_inspection_seconds
 from scatterfit.planner.join import JOIN_MEMORY_MARGIN, JoinPrediction, predict_join
 from scatterfit.planner.rows import (
@@ -103,6 +104,8 @@ class Prediction:
     cpu_seconds: float
     """The CPU time for the rows alone: to parse, train and evaluate."""
     checkpoint_interval: int
+    slice_bytes: float
+    """The largest object of a checkpoint, if every row is trained."""
     retained_bytes: float
     """What a finished run leaves in the store: its versions, and the registry's copies."""
     join_usage: Usage | None
@@ -207,7 +210,10 @@ class _RunModel:
         worker_count = min(workers.count, environment.config.concurrency_quota)
         self._limits = Fleet(worker_count, workers.memory_mb, workers.lifetime_seconds)
         self._job = job
-        self._inputs = inputs
+        trained_fraction = estimate_trained_fraction(job.training, inputs.summary)
+        self._inputs = select_trained_rows(inputs, trained_fraction)
+        self._all_rows = inputs.train
+        """Rows are set aside whether or not they train."""
         self._grid = create_grid(shard_count, get_max_one_level_shard_count(job.model.type))
         self._fleet = FleetModel(environment, self._limits, self._grid)
         self._budget = plan_memory_budget(job, self._fleet.worker_shard_count, workers.memory_mb)
@@ -224,7 +230,7 @@ class _RunModel:
             self._checkpoints = plan_checkpoints(
                 self._fleet, *arguments, exchange, job.training.round_count
             )
-        train = inputs.train
+        train = self._all_rows
         self._set_aside = plan_set_aside(
             job.data, job.training, inputs.summary, train.record_size, inputs.holdout.row_count > 0
         )
@@ -236,7 +242,7 @@ class _RunModel:
         self._launch = self._fleet.estimate_launch(self._import_seconds)
         self._creation, self._load = self._estimate_model_load()
         self._pilot_seconds = self._pipeline.estimate_single_shard_seconds(
-            train,
+            self._inputs.train,
             float(get_pilot_fraction(job.training)),
             PILOT_TIME_FACTOR * model.train_seconds_per_row,
         )
@@ -310,6 +316,7 @@ class _RunModel:
             step_seconds=dict(step_seconds),
             cpu_seconds=cpu_seconds + holdout.parse_seconds + self._join.cpu_seconds,
             checkpoint_interval=self._checkpoints.interval,
+            slice_bytes=self._max_payloads.version_bytes / fleet.shard_count,
             retained_bytes=self._sum_version_bytes() + gate_usage.stored_bytes,
             join_usage=join_usage,
         )
@@ -354,9 +361,10 @@ class _RunModel:
             self._add_steps(list_pull_steps(self._fleet, self._model, payloads, self._grid))
 
     def _get_evaluated_fraction(self) -> float:
-        """Return the rows of the evaluation round, relative to those of the input."""
+        """Return the rows of the evaluation round, relative to the trained rows."""
         fraction = self._set_aside.evaluated_fraction + 1 / self._set_aside.sample_stride
-        return fraction + self._inputs.holdout.row_count / self._inputs.train.row_count
+        row_count = fraction * self._all_rows.row_count + self._inputs.holdout.row_count
+        return row_count / self._inputs.train.row_count
 
     def _add_steps(self, steps: list[Step], count: int = 1) -> None:
         self._steps += ((count, step) for step in steps)
@@ -421,7 +429,7 @@ class _RunModel:
         self._add_pull(self._get_evaluated_fraction())
         # Each task of the first epoch writes the rows that it sets aside, beside its contribution.
         task_count = count * count_rounds(self._job.training, 1)
-        train = self._inputs.train
+        train = self._all_rows
         size = self._set_aside.evaluated_fraction * train.row_count * train.record_size
         size = (size + self._sample_bytes) * (1 - 1 / self._job.training.round_count)
         seconds = 2 * fleet.estimate_transfer_time(size * fleet.worker_shard_count / count)

@@ -68,6 +68,7 @@ class ModelProfile(ModelSizes):
     """A worker's bytes per hash bucket that a task touches."""
     encoding: EncodingSettings
     train_seconds_per_row: float
+    """For each row that negative sampling keeps."""
     evaluation_seconds_per_row: float
     import_seconds: float = IMPORT_SECONDS
     runtime_bytes: int = RUNTIME_BYTES

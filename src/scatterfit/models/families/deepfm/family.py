@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
 from scatterfit.core.grid import Grid
 from scatterfit.core.model import Model
+from scatterfit.core.negative_sampling import list_trained_fractions
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import InvalidJobError
 from scatterfit.exchange.columns import EncodingSettings
@@ -69,13 +70,15 @@ class DeepFmFamily(ModelFamily):
         weight_count = sum((input_width + 1) * width for input_width, width in shapes)
         row_seconds = weight_count * TRAIN_SECONDS_PER_WEIGHT
         pass_count = sum(head.row_fraction or 1 for head in summary.heads) or 1
+        fractions = list_trained_fractions(training, summary)
+        trained_pass_count = sum(fractions) / (max(fractions) or 1)
         return dataclasses.replace(
             table,
             has_sparse_merge=True,
             # An update also has the convergence fraction of each parameter group.
             update_count=table.update_count + FM_SHAPE.group_count,
             quantized_update_size=table.quantized_update_size + FM_SHAPE.group_count,
-            train_seconds_per_row=pass_count * (table.train_seconds_per_row + row_seconds),
+            train_seconds_per_row=trained_pass_count * (table.train_seconds_per_row + row_seconds),
             evaluation_seconds_per_row=pass_count
             * (table.evaluation_seconds_per_row + row_seconds / 3),
             dense_bytes=8 * weight_count * (len(summary.heads) or 1),

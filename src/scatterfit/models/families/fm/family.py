@@ -84,8 +84,6 @@ class HashedFamily(ModelFamily):
         quantized_size = 2 * shape.group_count + shape.parameter_count // 2
         miss_fraction = max(0.0, 1 - CACHE_SIZE / (sizes.resident_size * sizes.hash_bucket_count))
         field_seconds = self.train_seconds_per_field + miss_fraction * CACHE_MISS_SECONDS
-        rate = summary.positive_rate
-        trained_fraction = rate + (1 - rate) * training.negative_sampling_rate
         return ModelProfile(
             **vars(sizes),
             update_count=sizes.value_count,
@@ -94,7 +92,7 @@ class HashedFamily(ModelFamily):
             # With bfloat16 values, the undo log is inside the table.
             touched_size=0 if sizes.is_bfloat16 and shape.is_specialized else 4 * sizes.value_count,
             encoding=derive_encoding_settings(training, summary, sizes.hash_bucket_count),
-            train_seconds_per_row=value_count * trained_fraction * field_seconds,
+            train_seconds_per_row=value_count * field_seconds,
             evaluation_seconds_per_row=value_count * EVALUATION_SECONDS_PER_FIELD,
         )
 
