@@ -23,6 +23,13 @@ def kernel(function: Function) -> Function:
     return cast(Function, dispatcher)
 
 
+def kernel_without_refcounts(function: Function) -> Function:
+    """Like `kernel`, without reference counts. `function` must not create or return arrays."""
+    dispatcher = KernelDispatcher(function, _OPTIONS | {"nogil": True, "_nrt": False})
+    dispatcher._cache = KernelCache(function)
+    return cast(Function, dispatcher)
+
+
 def inline_kernel(function: Function) -> Function:
     """Compile `function` into the kernels that call it."""
     return cast(Function, InlineDispatcher(function, _OPTIONS))

@@ -16,9 +16,11 @@ from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
 LANE_COUNT = 8
-_LLVM_VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
-_LLVM_WORDS = ir.VectorType(cgutils.int32_t, LANE_COUNT)
+LLVM_VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
+LLVM_WORDS = ir.VectorType(cgutils.int32_t, LANE_COUNT)
 _LLVM_HALVES = ir.VectorType(ir.IntType(16), LANE_COUNT)
+_INVERSE_ROOT_BITS = 0x5F37642F
+"""Minus half the bits of a float32, this is the best such estimate of its inverse square root."""
 
 Vector = Any
 """The annotation of a vector in a kernel."""
@@ -30,7 +32,7 @@ class _VectorType(types.Type):
 
 
 VECTOR_TYPE = _VectorType()
-register_model(_VectorType)(lambda manager, key: models.PrimitiveModel(manager, key, _LLVM_VECTOR))
+register_model(_VectorType)(lambda manager, key: models.PrimitiveModel(manager, key, LLVM_VECTOR))
 
 
 def shuffle_lanes(builder: Any, first: Any, second: Any, lanes: list[int]) -> Any:
@@ -38,33 +40,50 @@ def shuffle_lanes(builder: Any, first: Any, second: Any, lanes: list[int]) -> An
     return builder.shuffle_vector(first, second, mask)
 
 
-def _join_lanes(builder: Any, values: list[Any]) -> Any:
-    vector = ir.Constant(_LLVM_VECTOR, None)
+def join_lanes(builder: Any, values: list[Any]) -> Any:
+    vector = ir.Constant(LLVM_VECTOR, None)
     for lane, value in enumerate(values):
         vector = builder.insert_element(vector, value, cgutils.int32_t(lane))
     return vector
 
 
-def _get_pointer(
-    context: Any, builder: Any, signature: Any, arguments: Any, target: Any = _LLVM_VECTOR
+def _convert_to_vector(builder: Any, value: Any) -> Any:
+    return value if value.type == LLVM_VECTOR else join_lanes(builder, [value] * LANE_COUNT)
+
+
+def call_llvm(builder: Any, name: str, result_type: Any, *operands: Any) -> Any:
+    """Emit a call of the LLVM intrinsic `name`."""
+    function_type = ir.FunctionType(result_type, [operand.type for operand in operands])
+    function = cgutils.get_or_insert_function(builder.module, function_type, name)
+    return builder.call(function, operands)
+
+
+def get_element_pointer(
+    context: Any, builder: Any, signature: Any, arguments: Any, target: Any = LLVM_VECTOR
 ) -> Any:
     """Return the address of `table[row, column]`, which are the first three arguments."""
     table = context.make_array(signature.args[0])(context, builder, arguments[0])
     indices = [context.cast(builder, arguments[i], signature.args[i], types.intp) for i in (1, 2)]
+    # The rows are contiguous also in a view of some columns, whose type does not say so.
+    column = indices.pop()
+    indices.append(column.type(0))
     pointer = cgutils.get_item_pointer(context, builder, signature.args[0], table, indices)
+    pointer = builder.gep(pointer, [column], inbounds=True)
     return builder.bitcast(pointer, target.as_pointer())
 
 
 def _define_load(_context: Any, table: Any, row: Any, column: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.load(_get_pointer(context, builder, signature, arguments), align=4)
+        return builder.load(get_element_pointer(context, builder, signature, arguments), align=4)
 
     return VECTOR_TYPE(table, row, column), generate_code
 
 
 def _define_store(_context: Any, table: Any, row: Any, column: Any, vector: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        builder.store(arguments[3], _get_pointer(context, builder, signature, arguments), align=4)
+        builder.store(
+            arguments[3], get_element_pointer(context, builder, signature, arguments), align=4
+        )
         return context.get_dummy_value()
 
     return types.void(table, row, column, vector), generate_code
@@ -72,18 +91,18 @@ def _define_store(_context: Any, table: Any, row: Any, column: Any, vector: Any)
 
 def _define_load_halves(_context: Any, halves: Any, row: Any, column: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        pointer = _get_pointer(context, builder, signature, arguments, _LLVM_HALVES)
-        words = builder.zext(builder.not_(builder.load(pointer, align=2)), _LLVM_WORDS)
-        return builder.bitcast(builder.shl(words, _LLVM_WORDS([16] * LANE_COUNT)), _LLVM_VECTOR)
+        pointer = get_element_pointer(context, builder, signature, arguments, _LLVM_HALVES)
+        words = builder.zext(builder.not_(builder.load(pointer, align=2)), LLVM_WORDS)
+        return builder.bitcast(builder.shl(words, LLVM_WORDS([16] * LANE_COUNT)), LLVM_VECTOR)
 
     return VECTOR_TYPE(halves, row, column), generate_code
 
 
 def _define_store_halves(_context: Any, halves: Any, row: Any, column: Any, vector: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        pointer = _get_pointer(context, builder, signature, arguments, _LLVM_HALVES)
-        words = builder.bitcast(arguments[3], _LLVM_WORDS)
-        upper = builder.trunc(builder.lshr(words, _LLVM_WORDS([16] * LANE_COUNT)), _LLVM_HALVES)
+        pointer = get_element_pointer(context, builder, signature, arguments, _LLVM_HALVES)
+        words = builder.bitcast(arguments[3], LLVM_WORDS)
+        upper = builder.trunc(builder.lshr(words, LLVM_WORDS([16] * LANE_COUNT)), _LLVM_HALVES)
         builder.store(builder.not_(upper), pointer, align=2)
         return context.get_dummy_value()
 
@@ -92,11 +111,35 @@ def _define_store_halves(_context: Any, halves: Any, row: Any, column: Any, vect
 
 def _define_sqrt(_context: Any, vector: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        function_type = ir.FunctionType(_LLVM_VECTOR, [_LLVM_VECTOR])
-        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.sqrt.v8f32")
-        return builder.call(function, arguments)
+        return call_llvm(builder, "llvm.sqrt.v8f32", LLVM_VECTOR, *arguments)
 
     return VECTOR_TYPE(vector), generate_code
+
+
+def _define_multiply_add(_context: Any, left: Any, right: Any, addend: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        operands = [_convert_to_vector(builder, value) for value in arguments]
+        return call_llvm(builder, "llvm.fma.v8f32", LLVM_VECTOR, *operands)
+
+    if {left, right, addend} - {types.float32} != {VECTOR_TYPE}:
+        return None
+    return VECTOR_TYPE(left, right, addend), generate_code
+
+
+def _define_inverse_root(_context: Any, vector: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        halved = builder.lshr(builder.bitcast(arguments[0], LLVM_WORDS), LLVM_WORDS(1))
+        return builder.bitcast(builder.sub(LLVM_WORDS(_INVERSE_ROOT_BITS), halved), LLVM_VECTOR)
+
+    return VECTOR_TYPE(vector), generate_code
+
+
+def _define_nonzero_bits(_context: Any, vector: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        is_nonzero = builder.fcmp_unordered("!=", arguments[0], LLVM_VECTOR(None))
+        return builder.bitcast(is_nonzero, ir.IntType(LANE_COUNT))
+
+    return types.uint8(vector), generate_code
 
 
 def _define_minimum(_context: Any, first: Any, second: Any) -> Any:
@@ -108,7 +151,7 @@ def _define_minimum(_context: Any, first: Any, second: Any) -> Any:
 
 def _define_mask(_context: Any, vector: Any, condition: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        zeros = _LLVM_VECTOR(None)
+        zeros = LLVM_VECTOR(None)
         return builder.select(builder.fcmp_ordered("<=", arguments[1], zeros), zeros, arguments[0])
 
     return VECTOR_TYPE(vector, condition), generate_code
@@ -116,9 +159,9 @@ def _define_mask(_context: Any, vector: Any, condition: Any) -> Any:
 
 def _define_truncate(_context: Any, vector: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        words = builder.bitcast(arguments[0], _LLVM_WORDS)
+        words = builder.bitcast(arguments[0], LLVM_WORDS)
         return builder.bitcast(
-            builder.and_(words, _LLVM_WORDS([-1 << 16] * LANE_COUNT)), _LLVM_VECTOR
+            builder.and_(words, LLVM_WORDS([-1 << 16] * LANE_COUNT)), LLVM_VECTOR
         )
 
     return VECTOR_TYPE(vector), generate_code
@@ -126,7 +169,7 @@ def _define_truncate(_context: Any, vector: Any) -> Any:
 
 def _define_fill(_context: Any, _first: Any, _rest: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        return _join_lanes(builder, [arguments[min(lane, 1)] for lane in range(LANE_COUNT)])
+        return join_lanes(builder, [arguments[min(lane, 1)] for lane in range(LANE_COUNT)])
 
     return VECTOR_TYPE(types.float32, types.float32), generate_code
 
@@ -165,10 +208,7 @@ def _select_minimum(vector: Any, limit: Any) -> Any:
 def _overload_operator(function: Callable[[Any, Any], Any], instruction: str) -> None:
     def define_operation(_context: Any, left: Any, right: Any) -> Any:
         def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-            operands = [
-                value if value.type == _LLVM_VECTOR else _join_lanes(builder, [value] * LANE_COUNT)
-                for value in arguments
-            ]
+            operands = [_convert_to_vector(builder, value) for value in arguments]
             return getattr(builder, instruction)(*operands)
 
         return VECTOR_TYPE(left, right), generate_code
@@ -213,3 +253,12 @@ get_lane = intrinsic(_define_get_lane)
 """`get_lane(vector, lane)` returns one lane."""
 sum_rest = intrinsic(_define_sum_rest)
 """`sum_rest(vector)` returns the pairwise sum of lanes 1 to 7."""
+multiply_add = intrinsic(_define_multiply_add)
+"""`multiply_add(left, right, addend)` rounds only once. Two of the operands may be float32."""
+estimate_inverse_root = intrinsic(_define_inverse_root)
+"""`estimate_inverse_root(vector)` is `vector ** -0.5` within 3.5%, for positive normal lanes.
+
+It takes two integer operations. The estimates of the CPUs themselves differ from each other.
+"""
+get_nonzero_bits = intrinsic(_define_nonzero_bits)
+"""`get_nonzero_bits(vector)` returns a uint8 with one bit for each lane that is not 0."""

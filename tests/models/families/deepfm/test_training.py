@@ -1,105 +1,134 @@
-"""One step of the kernel against PyTorch's autograd."""
+"""Several steps of the kernel against float64 steps on the derivatives of PyTorch's autograd."""
 
 from dataclasses import replace
-from itertools import cycle
+from typing import NamedTuple
 
 import numpy as np
 import pytest
 
-from scatterfit.models.families.deepfm.dense_step import create_dense_state
+from scatterfit.core.rows import RowBatch
+from scatterfit.core.statistics import LOSS_SCALE
+from scatterfit.data.batches import select_rows
+from scatterfit.models.families.deepfm.dense_step import create_dense_state, store_moments
 from scatterfit.models.families.deepfm.layers import export_layers, initialize_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
 from scatterfit.models.families.deepfm.training import train_batch
 from scatterfit.models.families.fm.shape import create_fm_shape
-from scatterfit.models.families.fm.step_sizes import StepSize, derive_step_settings
+from scatterfit.models.families.fm.step_sizes import derive_step_settings
 from scatterfit.models.families.fm.undo_log import create_undo_log
 from scatterfit.models.network.rounds import list_round_plans
-from tests.models.families.deepfm.helpers import SUMMARY, generate_list_batch, resolve_configs
+from tests.models.families.deepfm.helpers import SUMMARY, resolve_configs
 
-torch = pytest.importorskip("torch")
-STEP_SIZE = 0.125
-CONSTANT_STEP = StepSize(*np.float32([0, STEP_SIZE**-2, 0]))
+pytest.importorskip("torch")
+from tests.models.families.deepfm.oracle import Oracle
 
-
-def compute_torch_logits(tables, layers, bias, batch):
-    """`tables` has one copy of the table per field."""
-
-    def compute_indices(hashes):
-        return hashes.astype(np.int64) * tables.shape[1] >> 32
-
-    fields = tables[np.arange(SUMMARY.field_count), compute_indices(batch.hashes)]
-    if batch.list_hashes is not None:
-        lists = np.split(compute_indices(batch.list_hashes), batch.list_lengths.cumsum()[:-1])
-        pairs = zip(cycle(tables[SUMMARY.field_count :]), map(np.unique, lists))
-        pooled = [table[rows].sum(0) / max(len(rows), 1) ** 0.5 for table, rows in pairs]
-        fields = torch.cat(
-            [fields, torch.stack(pooled).view(batch.row_count, -1, tables.shape[2])], 1
-        )
-    pairs = (fields[..., 1:] @ fields[..., 1:].transpose(1, 2)).triu(1).sum((1, 2))
-    values = fields.flatten(1)
-    for index in range(len(layers) // 2):
-        inputs = values.relu() if index else values
-        values = inputs @ layers[f"layers.{index}.weight"] + layers[f"layers.{index}.bias"]
-    return bias + fields[..., 0].sum(1) + pairs + values[:, 0]
+HASH_BUCKET_COUNT = 50
+"""So few that the fields of one row often share a hash bucket."""
+EARLIER_STEP_COUNT = 4.0
+WARMUP_STEP_COUNT = 20.0
 
 
-def compute_table_change(embeddings, logits, batch):
-    """Return the sum of implicit steps, row by row, on the linearized errors."""
-    change = torch.zeros_like(embeddings[0], dtype=torch.float64)
-    for logit, label, weight in zip(logits, batch.labels, batch.weights, strict=True):
-        slopes = torch.autograd.grad(logit, embeddings, retain_graph=True)[0].double()
-        probability = logit.sigmoid().item()
-        curvature = weight * probability * (1 - probability)
-        error = weight * (probability - label) + curvature * (slopes * change).sum()
-        change -= slopes.sum(0) * error / (1 / STEP_SIZE + curvature * slopes.square().sum())
-    return change
+class Case(NamedTuple):
+    hidden_widths: tuple[int, ...] = (64, 32)
+    rank: int = 7
+    field_count: int = 3
+    list_count: int = 0
+    batch_size: int = 64
+    l2_regularization: float = 0.0
+    is_sampled: bool = False
 
 
-@pytest.mark.parametrize("has_lists", [False, True])
-@pytest.mark.parametrize(
-    ("hidden_widths", "rank"),
-    [((64, 32), 7), ((5,), 7), ((33, 7, 18), 7), ((20,), 1), ((20, 9), 18)],
-)
-def test_logits_and_gradients_match_autograd(hidden_widths, rank, has_lists):
-    shape = create_fm_shape(rank)
-    width = shape.parameter_count
-    batch = generate_list_batch(59)
-    if not has_lists:
-        batch = replace(batch, list_lengths=None, list_hashes=None)
-    widths = (width * (SUMMARY.field_count + has_lists * SUMMARY.list_count), *hidden_widths, 1)
-    random = np.random.default_rng(0)
-    table = np.zeros((100, shape.column_count), np.float32)
-    table[:, :width] = random.normal(0, 0.3, (100, width))
-    network = initialize_layers(widths, seed=0)
-    layers = {}
-    for name, values in export_layers(network, widths).items():
-        values += random.normal(0, 0.05, values.shape)
-        layers[name] = torch.tensor(values, requires_grad=True)
-    _, training = resolve_configs()
-    settings = derive_step_settings(training, SUMMARY)
-    settings = settings._replace(linear=CONSTANT_STEP, factor=CONSTANT_STEP)
-    plan = list_round_plans(training, SUMMARY)[0]._replace(warmup_step_count=1.0, batch_size=64)
+CASES = [
+    Case(),
+    Case(field_count=20, is_sampled=True),
+    Case(field_count=1, hidden_widths=(1,), batch_size=1),
+    Case(field_count=0, list_count=1, hidden_widths=(5,), batch_size=7),
+    Case(field_count=11, list_count=2, hidden_widths=(33, 7, 18), l2_regularization=0.1),
+    Case(field_count=29, list_count=3, hidden_widths=(150, 90), batch_size=130, is_sampled=True),
+    Case(rank=1, hidden_widths=(20,), l2_regularization=0.1),
+    Case(rank=18, list_count=2, hidden_widths=(20, 9), is_sampled=True),
+]
 
-    embeddings = torch.tensor(table[:, :width]).repeat(widths[0] // width, 1, 1).requires_grad_()
-    logits = compute_torch_logits(embeddings, layers, float(settings.bias), batch)
-    loss = torch.nn.functional.binary_cross_entropy_with_logits(
-        logits, torch.tensor(batch.labels), torch.tensor(batch.weights), reduction="sum"
+
+def generate_rows(case, random):
+    """Return two minibatches and a shorter one."""
+    count = 2 * case.batch_size + case.batch_size // 2 + 1
+    batch = RowBatch(
+        np.float32(random.random(count) < 0.3),
+        random.integers(0, 2**32, (count, case.field_count), np.uint32),
+        weights=np.float32(random.choice([0, 0.5, 1, 3], count)),
     )
-    expected_change = compute_table_change(embeddings, logits, batch)
-    loss.backward()
+    if case.list_count:
+        lengths = random.integers(0, 6, (count, case.list_count), np.int32)
+        elements = random.integers(0, 2**32, lengths.sum(), np.uint32)
+        batch = replace(batch, list_lengths=lengths, list_hashes=elements)
+    if case.is_sampled:
+        rates = np.float32(random.uniform(0.05, 1, (count, 1)))
+        indices = random.integers(1, 4, (count, 1)).cumsum(0)
+        batch = replace(batch, negative_rates=rates, row_indices=np.uint32(indices))
+    return batch
 
-    predictor = DeepFmPredictor(table, network, float(settings.bias), width)
-    np.testing.assert_allclose(predictor.compute_logits(batch), logits.detach(), atol=1e-5)
-    dense = create_dense_state(network, np.zeros_like(network.parameters), plan.batch_size)
+
+def assert_similar_change(actual, expected, initial, name):
+    """The tolerance covers the approximate step sizes of the table, and their consequences."""
+    change = np.linalg.norm(expected - initial)
+    assert change > 0, name
+    assert np.linalg.norm(actual - expected) < 0.004 * change, name
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_steps_match_autograd(case):
+    random = np.random.default_rng(0)
+    batch = generate_rows(case, random)
+    shape = create_fm_shape(case.rank)
+    width = shape.parameter_count
+    field_count = case.field_count + case.list_count
+    widths = (width * field_count, *case.hidden_widths, 1)
+    table = np.zeros((HASH_BUCKET_COUNT, shape.column_count), np.float32)
+    table[:, :width] = random.normal(0, 0.5 / field_count**0.5, (len(table), width))
+    table[:, width : width + 2] = random.uniform(0, 3, (len(table), 2))
+    network = initialize_layers(widths, seed=0)
+    moments = np.zeros_like(network.parameters)
+    layers = export_layers(network, widths)
+    layer_moments = export_layers(network._replace(parameters=moments), widths)
+    for name, values in layers.items():
+        values += random.normal(0.02, 0.05, values.shape)
+        layer_moments[name][:] = random.uniform(0.01, 0.1, values.shape)
+    _, training = resolve_configs(l2_regularization=case.l2_regularization)
+    settings = derive_step_settings(training, SUMMARY)
+    plan = list_round_plans(training, SUMMARY)[0]._replace(
+        batch_size=case.batch_size,
+        earlier_step_count=EARLIER_STEP_COUNT,
+        warmup_step_count=WARMUP_STEP_COUNT,
+    )
+
+    oracle = Oracle(table, width, layers, layer_moments, settings)
+    logits = DeepFmPredictor(table, network, float(settings.bias), width).compute_logits(batch)
+    np.testing.assert_allclose(logits, oracle.run_forward_pass(batch)[-1].detach(), atol=2e-5)
+    indices = batch.row_indices[:, 0] if case.is_sampled else np.arange(batch.row_count)
+    rates = batch.negative_rates[:, 0] if case.is_sampled else np.ones(batch.row_count)
+    for start in range(0, batch.row_count, case.batch_size):
+        rows = slice(start, start + case.batch_size)
+        # In units of minibatches of the input, which also has the rows that sampling has dropped.
+        first, end = (indices[rows][[0, -1]] + [0, 1]) / case.batch_size + EARLIER_STEP_COUNT
+        scale = (first + 1) / WARMUP_STEP_COUNT
+        step = scale, plan.dense_step_size, (end - first) / end
+        oracle.take_step(select_rows(batch, rows), rates[rows], *step)
+
+    initial_table = table.copy()
+    dense = create_dense_state(network, moments, case.batch_size)
     log = create_undo_log(table, shape)
     statistics = train_batch(dense, settings, plan, table, batch, 0, log, width)
-    assert statistics.loss_sum == pytest.approx(loss.item(), rel=1e-5)
-    np.testing.assert_allclose(
-        table[:, :width] - embeddings.data[0].numpy(), expected_change, atol=3e-5 * STEP_SIZE
+    assert statistics.loss_sum == pytest.approx(oracle.loss_sum, rel=2e-4)
+    assert statistics.scaled_prediction_sum / LOSS_SCALE == pytest.approx(
+        oracle.prediction_sum, rel=2e-4
     )
-    gradients = export_layers(network._replace(parameters=dense.gradients), widths)
-    for name, values in gradients.items():
-        assert values.any()
-        np.testing.assert_allclose(values, layers[name].grad, atol=3e-5, err_msg=name)
+    assert_similar_change(table[:, :width], oracle.parameters, initial_table[:, :width], "table")
+    assert_similar_change(table[:, width + 2 : width + 4], oracle.curvatures, 0, "curvatures")
+    np.testing.assert_array_equal(table[:, width : width + 2], oracle.accumulators)
+    actual_moments = export_layers(network._replace(parameters=store_moments(dense)), widths)
+    for name, values in export_layers(dense.network, widths).items():
+        assert_similar_change(values, oracle.layers[name], layers[name], name)
+        assert_similar_change(actual_moments[name], oracle.moments[name], layer_moments[name], name)
         values[:] = 0
-    assert not dense.gradients.any(), "a padding unit has a gradient"
+    assert not dense.network.parameters.any(), "a padding unit has changed"

@@ -1,25 +1,28 @@
-"""The backward pass through the dense layers, and their RMSProp step."""
+"""The backward pass through the dense layers, and their RMSProp step.
+
+Two thirds of the ReLUs are inactive, and their derivatives are 0. Both products of the backward
+pass skip those terms, for which they need a unit's weights in one row. So a task trains transposed
+weight matrices, and copies them to the stored layout for the forward pass.
+"""
 
 from typing import NamedTuple
 
 import numpy as np
 
 from scatterfit.kernels.arithmetic import ONE, ZERO
-from scatterfit.kernels.arrays import Floats, Indices
-from scatterfit.kernels.decorators import kernel
-from scatterfit.kernels.matrix_product import (
-    list_nonzero_terms,
-    multiply_matrices,
-    multiply_sparse,
-    multiply_sparse_transposed,
-    multiply_transposed,
-)
-from scatterfit.kernels.transposition import transpose_matrix
+from scatterfit.kernels.arrays import Bytes, Floats
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel_without_refcounts
+from scatterfit.kernels.matrix_product import MASKED_TILE_WIDTH, multiply_masked, view_matrix
+from scatterfit.kernels.transposition import gather_four_columns, transpose_matrix
 from scatterfit.kernels.vector import (
     LANE_COUNT,
+    Vector,
+    estimate_inverse_root,
     fill_vector,
+    get_nonzero_bits,
     load_vector,
     mask_vector,
+    multiply_add,
     store_vector,
 )
 from scatterfit.models.families.deepfm.layers import (
@@ -28,13 +31,17 @@ from scatterfit.models.families.deepfm.layers import (
     allocate_unit_rows,
     copy_aligned,
     count_layers,
-    get_layer,
-    get_units,
+    get_unit_bounds,
+    locate_layer,
 )
+from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT
 
 MIN_SECOND_MOMENT = np.float32(1e-10)
 WEIGHT_DECAY = np.float32(0.002)
 """Decoupled, as in AdamW. It bounds the weights of a long run or of a chain of warm starts."""
+UNIT_BLOCK_SIZE = 4
+"""The units whose gradients are computed and then applied together, within the L1 cache."""
+MASK_WORD_BIT_COUNT = 64
 
 
 class DenseState(NamedTuple):
@@ -42,87 +49,184 @@ class DenseState(NamedTuple):
 
     network: Network
     second_moments: Floats
-    gradients: Floats
-    """Of the minibatch's loss."""
+    """Those of the weights are valid only after `store_moments`."""
+    transposed_weights: Floats
+    transposed_moments: Floats
+    """`_locate_transposed` finds the matrix of a layer in either."""
     derivatives: Floats
     """Per row, the derivative of the logit by each unit's value before its ReLU."""
-    transposed: Floats
-    """The weights or the gradients of one layer."""
-    terms: Indices
+    row_masks: Bytes
+    """Per row, the nonzero derivatives of one layer."""
+    unit_errors: Floats
+    """Per unit of a layer and row, the derivative of the loss."""
+    unit_masks: Bytes
+    """The nonzero `unit_errors`."""
+    gradients: Floats
+    """One tile of the gradient of the minibatch's loss."""
+
+
+class RmsPropStep(NamedTuple):
+    step_size: np.float32
+    moment_weight: np.float32
+    """The share of this step's squared gradient in the second moment."""
 
 
 def create_dense_state(network: Network, second_moments: Floats, batch_size: int) -> DenseState:
-    term_count = max(batch_size, network.unit_offsets[2] - network.unit_offsets[1])
-    return DenseState(
-        network._replace(parameters=copy_aligned(network.parameters)),
-        copy_aligned(np.maximum(second_moments, 0)),  # A merge can round a small value below 0.
-        allocate_aligned(len(second_moments)),
-        allocate_unit_rows(network, batch_size),
-        allocate_aligned(len(second_moments)),
-        np.empty((term_count, term_count + 1), np.uint32),
+    widths = np.diff(network.unit_offsets)
+    transposed_size = int((widths[:-1] | CACHE_LINE_COLUMN_COUNT) @ widths[1:])
+    max_width = int(widths[1:].max())
+    row_count = batch_size + -batch_size % MASK_WORD_BIT_COUNT
+    state = DenseState(
+        network=network._replace(parameters=copy_aligned(network.parameters)),
+        # A merge can round a small value below 0.
+        second_moments=copy_aligned(np.maximum(second_moments, 0)),
+        transposed_weights=allocate_aligned(transposed_size),
+        transposed_moments=allocate_aligned(transposed_size),
+        derivatives=allocate_unit_rows(network, row_count),
+        row_masks=np.zeros((row_count, (max_width + MASK_WORD_BIT_COUNT) // 8), np.uint8),
+        unit_errors=allocate_aligned(max_width, row_count),
+        unit_masks=np.zeros((max_width, row_count // 8), np.uint8),
+        gradients=allocate_aligned(UNIT_BLOCK_SIZE, MASKED_TILE_WIDTH),
     )
+    state.derivatives[:, network.unit_offsets[-2]] = ONE
+    _load_layers(state.network, state.network.parameters, state.transposed_weights)
+    _load_layers(state.network, state.second_moments, state.transposed_moments)
+    return state
 
 
-@kernel
+@inline_kernel_without_refcounts
+def _locate_transposed(network: Network, index: int) -> tuple[int, int, int]:
+    """Return the start and the shape of the transposed matrix of layer `index`.
+
+    A row has an odd number of cache lines, which avoids conflict misses along a column.
+    """
+    offsets = network.unit_offsets
+    start = width = stride = 0
+    for layer in range(index + 1):
+        start += width * stride
+        width = offsets[layer + 2] - offsets[layer + 1]
+        stride = (offsets[layer + 1] - offsets[layer]) | CACHE_LINE_COLUMN_COUNT
+    return start, width, stride
+
+
+@kernel_without_refcounts
+def _load_layers(network: Network, values: Floats, transposed: Floats) -> None:
+    for index in range(count_layers(network)):
+        source = view_matrix(values, locate_layer(network, index))
+        target = view_matrix(transposed, _locate_transposed(network, index))
+        for unit in range(len(target)):
+            for column in range(len(source) - 1):
+                target[unit, column] = source[column, unit]
+
+
+@kernel_without_refcounts
+def _store_layers(network: Network, transposed: Floats, values: Floats) -> None:
+    for index in range(count_layers(network)):
+        source = view_matrix(transposed, _locate_transposed(network, index))
+        transpose_matrix(source, view_matrix(values, locate_layer(network, index))[:-1])
+
+
+def store_moments(state: DenseState) -> Floats:
+    """Return the second moments in the layout of the parameters."""
+    _store_layers(state.network, state.transposed_moments, state.second_moments)
+    return state.second_moments
+
+
+@kernel_without_refcounts
 def fill_derivatives(state: DenseState, activations: Floats) -> None:
     """Propagate the logit, and not the loss, since the embeddings' curvatures need that."""
-    network = state.network
+    network, masks = state.network, state.row_masks
     derivatives = state.derivatives[: len(activations)]
-    output_index = count_layers(network) - 1
-    get_units(network, derivatives, output_index + 1)[:, 0] = ONE
-    for index in range(output_index, -1, -1):
-        weights = get_layer(network, network.parameters, index)[:-1]
-        width = 1 if index == output_index else weights.shape[1]
-        transposed = state.transposed[: width * len(weights)].reshape(width, len(weights))
-        transpose_matrix(weights, transposed)
-        results = get_units(network, derivatives, index)
-        outputs = get_units(network, derivatives, index + 1)
-        if index:
-            multiply_matrices(outputs, transposed, results)
-        else:  # This layer is the largest, and its inactive ReLUs have no derivative.
-            list_nonzero_terms(outputs, state.terms)
-            multiply_sparse(outputs, transposed, results, state.terms)
-        inputs = get_units(network, activations, index)
-        for column in range(0, len(weights) if index else 0, LANE_COUNT):
-            for row in range(len(inputs)):
-                values = load_vector(results, row, column)
-                values = mask_vector(values, load_vector(inputs, row, column))
-                store_vector(results, row, column, values)
+    for index in range(count_layers(network) - 1, -1, -1):
+        start, middle, end = get_unit_bounds(network, index)
+        masks[: len(activations)] = 0
+        for row in range(len(activations)):
+            for group in range(np.uint64(end - middle) // np.uint64(LANE_COUNT)):
+                column = middle + LANE_COUNT * np.int64(group)
+                values = load_vector(derivatives, row, column)
+                if end < network.unit_offsets[-1]:  # The output has no ReLU.
+                    values = mask_vector(values, load_vector(activations, row, column))
+                    store_vector(derivatives, row, column, values)
+                masks[row, group] = get_nonzero_bits(values)
+        weights = view_matrix(state.transposed_weights, _locate_transposed(network, index))
+        multiply_masked(derivatives[:, middle:end], weights, derivatives[:, start:middle], masks)
 
 
-@kernel
-def fill_gradients(state: DenseState, activations: Floats, errors: Floats) -> None:
-    """Multiplies the derivatives by `errors`, except for those of the network's input."""
+@kernel_without_refcounts
+def update_layers(
+    state: DenseState, activations: Floats, errors: Floats, step: RmsPropStep
+) -> None:
+    """Take one step. `errors` has zeros after those of the rows of `activations`."""
     network = state.network
     for index in range(count_layers(network)):
-        gradients = get_layer(network, state.gradients, index)
-        derivatives = get_units(network, state.derivatives[: len(activations)], index + 1)
-        for column in range(0, derivatives.shape[1], LANE_COUNT):
-            total = fill_vector(ZERO, ZERO)
-            for row in range(len(derivatives)):
-                values = load_vector(derivatives, row, column) * errors[row]
-                store_vector(derivatives, row, column, values)
-                total = total + values
-            store_vector(gradients, len(gradients) - 1, column, total)
-        inputs = get_units(network, activations, index)
-        if index:
-            multiply_transposed(inputs, derivatives, gradients[:-1])
-        else:
-            transposed = state.transposed[: gradients[:-1].size].reshape(-1, inputs.shape[1])
-            list_nonzero_terms(derivatives.T, state.terms)
-            multiply_sparse_transposed(derivatives, inputs, transposed, state.terms)
-            transpose_matrix(transposed, gradients[:-1])
+        start, middle, end = get_unit_bounds(network, index)
+        _fill_unit_errors(state, len(activations), middle, end, errors)
+        _update_biases(state, index, len(activations), errors, step)
+        _update_weights(state, index, activations[:, start:middle], step)
+    _store_layers(network, state.transposed_weights, network.parameters)
 
 
-@kernel
-def apply_rmsprop(state: DenseState, step_size: np.float32, moment_weight: np.float32) -> None:
-    """`moment_weight` is the share of this step's squared gradient in the second moment."""
-    parameters, moments = state.network.parameters, state.second_moments
-    for index in range(len(parameters)):
-        gradient = state.gradients[index]
-        moment = moment_weight * (gradient * gradient + MIN_SECOND_MOMENT)
-        moment += (ONE - moment_weight) * moments[index]
-        moments[index] = moment
-        parameters[index] -= step_size * (
-            gradient / np.sqrt(moment) + WEIGHT_DECAY * parameters[index]
-        )
+@inline_kernel_without_refcounts
+def _fill_unit_errors(
+    state: DenseState, row_count: int, first_unit: int, end_unit: int, errors: Floats
+) -> None:
+    unit_errors, masks = state.unit_errors, state.unit_masks
+    masks[:] = 0
+    for row in range(0, row_count, LANE_COUNT):
+        row_errors = load_vector(errors, 0, row)
+        for unit in range(0, end_unit - first_unit, 4):
+            columns = gather_four_columns(state.derivatives, row, first_unit + unit)
+            for offset, derivatives in enumerate(columns):
+                values = derivatives * row_errors
+                store_vector(unit_errors, unit + offset, row, values)
+                masks[np.uint64(unit + offset), np.uint64(row >> 3)] = get_nonzero_bits(values)
+
+
+@inline_kernel_without_refcounts
+def _update_biases(
+    state: DenseState, index: int, row_count: int, errors: Floats, step: RmsPropStep
+) -> None:
+    network = state.network
+    layer = view_matrix(network.parameters, locate_layer(network, index))
+    moments = view_matrix(state.second_moments, locate_layer(network, index))
+    first_unit = network.unit_offsets[index + 1]
+    for unit in range(0, layer.shape[1], 2 * LANE_COUNT):
+        first = second = fill_vector(ZERO, ZERO)
+        for row in range(row_count):
+            values = load_vector(state.derivatives, row, first_unit + unit)
+            first = multiply_add(values, errors[0, row], first)
+            values = load_vector(state.derivatives, row, first_unit + unit + LANE_COUNT)
+            second = multiply_add(values, errors[0, row], second)
+        _apply_rmsprop(layer, moments, len(layer) - 1, unit, first, step)
+        _apply_rmsprop(layer, moments, len(layer) - 1, unit + LANE_COUNT, second, step)
+
+
+@inline_kernel_without_refcounts
+def _update_weights(state: DenseState, index: int, inputs: Floats, step: RmsPropStep) -> None:
+    weights = view_matrix(state.transposed_weights, _locate_transposed(state.network, index))
+    moments = view_matrix(state.transposed_moments, _locate_transposed(state.network, index))
+    for first_column in range(0, inputs.shape[1], MASKED_TILE_WIDTH):
+        tile = inputs[:, first_column : first_column + MASKED_TILE_WIDTH]
+        gradients = state.gradients[:, : tile.shape[1]]
+        for first_unit in range(0, len(weights), UNIT_BLOCK_SIZE):
+            errors, masks = state.unit_errors[first_unit:], state.unit_masks[first_unit:]
+            multiply_masked(errors, tile, gradients, masks)
+            for column in range(0, tile.shape[1], LANE_COUNT):
+                for offset in range(UNIT_BLOCK_SIZE):
+                    gradient = load_vector(gradients, offset, column)
+                    unit = first_unit + offset
+                    _apply_rmsprop(weights, moments, unit, first_column + column, gradient, step)
+
+
+@inline_kernel_without_refcounts
+def _apply_rmsprop(
+    parameters: Floats, moments: Floats, row: int, column: int, gradient: Vector, step: RmsPropStep
+) -> None:
+    step_size, weight = step
+    moment = load_vector(moments, row, column)
+    moment = multiply_add(ONE - weight, moment, weight * MIN_SECOND_MOMENT)
+    moment = multiply_add(weight * gradient, gradient, moment)
+    store_vector(moments, row, column, moment)
+    values = load_vector(parameters, row, column)
+    direction = multiply_add(gradient, estimate_inverse_root(moment), WEIGHT_DECAY * values)
+    store_vector(parameters, row, column, multiply_add(-step_size, direction, values))

@@ -5,13 +5,21 @@ import numpy as np
 from scatterfit.kernels.arithmetic import ONE, ZERO
 from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts
+from scatterfit.kernels.lane_pairs import (
+    PAIR_COUNT,
+    accumulate_pairs,
+    expand_pair,
+    fill_pairs,
+    sum_groups,
+)
 from scatterfit.kernels.vector import (
-    LANE_COUNT,
     Vector,
     blend_vectors,
+    estimate_inverse_root,
     fill_vector,
     get_lane,
     load_vector,
+    multiply_add,
     store_vector,
     sum_rest,
 )
@@ -23,7 +31,8 @@ from scatterfit.models.families.fm.row_step import Row
 from scatterfit.models.families.fm.shape import FM_VALUE_COUNT, FM_WIDTH
 from scatterfit.models.families.fm.step_sizes import StepSettings, StepSize
 
-GROUP_SHARES = (ONE, np.float32(1 / (FM_WIDTH - 1)))
+FACTOR_SHARE = np.float32(1 / (FM_WIDTH - 1))
+"""The accumulator of the factors has the mean of their curvatures."""
 
 
 @inline_kernel_without_refcounts
@@ -33,14 +42,12 @@ def _sum_lanes(vector: Vector) -> np.float32:
 
 @inline_kernel_without_refcounts
 def _compute_slope(
-    minibatch: Minibatch, derivatives: Floats, index: int, field: int
+    minibatch: Minibatch, derivatives: Floats, index: int, field: int, sums: Vector
 ) -> tuple[Vector, Vector]:
-    """Return the slope of a field, and its product with the field's values."""
+    """Return the slope of a field, and the field's values."""
     values = load_vector(minibatch.activations, index, FM_WIDTH * field)
-    others = load_vector(minibatch.field_sums, index, 0) - values
-    slope = blend_vectors(fill_vector(ONE, ONE), others)
-    slope = slope + load_vector(derivatives, index, FM_WIDTH * field)
-    return slope, slope * values
+    slope = blend_vectors(fill_vector(ONE, ONE), sums - values)
+    return slope + load_vector(derivatives, index, FM_WIDTH * field), values
 
 
 @inline_kernel_without_refcounts
@@ -54,24 +61,38 @@ def fill_slopes(
 ) -> Vector:
     """Return the sum of the slopes times the parameters that the forward pass has read.
 
-    `index` is that of `row` within `minibatch`.
+    `index` is that of `row` within `minibatch`. Pads `slopes` with zeros to whole groups of pairs.
     """
+    sums = load_vector(minibatch.field_sums, index, 0)
     products = fill_vector(ZERO, ZERO)
     for field in range(row.field_count):
-        slope, product = _compute_slope(minibatch, derivatives, index, field)
+        slope, values = _compute_slope(minibatch, derivatives, index, field, sums)
         store_vector(slopes, field, 0, slope)
-        products = products + product
+        products = products + slope * values
     if lists is not None:
         start = row.field_count
         for list_index, length in enumerate(lists.lengths[row.number]):
             field = row.field_count + list_index
-            slope, product = _compute_slope(minibatch, derivatives, index, field)
-            products = products + product
+            slope, values = _compute_slope(minibatch, derivatives, index, field, sums)
+            products = products + slope * values
             slope = slope * compute_element_value(length)
             for element in range(start, start + length):
                 store_vector(slopes, element, 0, slope)
             start += length
+    for offset in range(PAIR_COUNT - 1):
+        store_vector(slopes, len(row.hash_buckets) + offset, 0, fill_vector(ZERO, ZERO))
     return products
+
+
+@inline_kernel_without_refcounts
+def _compute_step_sizes(settings: StepSettings, accumulators: Vector) -> Vector:
+    """Return the step sizes of a vector of pairs within 0.2%."""
+    linear, factor = settings.linear, settings.factor
+    scales = fill_pairs(linear.scale, factor.scale)
+    squares = multiply_add(scales, accumulators, fill_pairs(linear.offset, factor.offset))
+    sizes = estimate_inverse_root(squares)
+    # One Newton step is faster than a square root and a division.
+    return sizes * multiply_add(squares * sizes, np.float32(-0.5) * sizes, np.float32(1.5))
 
 
 @inline_kernel_without_refcounts
@@ -85,36 +106,38 @@ def update_embeddings(
 ) -> None:
     """Add to the round curvatures, and then step along `scratch.slopes`.
 
-    `old_products` is the result of `fill_slopes`.
+    `old_products` is the result of `fill_slopes`. Valid hash buckets must follow `hash_buckets`:
+    the last group of pairs reads them, and their slopes of 0 leave them unchanged.
     """
-    slopes, curvatures, step_sizes = scratch
-    products = responses = fill_vector(ZERO, ZERO)
-    for group in range(2):  # The last vector of `responses` reads this padding.
-        store_vector(curvatures, group, len(hash_buckets), fill_vector(ZERO, ZERO))
+    slopes = scratch.slopes
+    shares = fill_pairs(ONE, FACTOR_SHARE) * terms.curvature
+    changes = ZERO - old_products
+    responses = fill_vector(ZERO, ZERO)
+    for start in range(0, len(hash_buckets), PAIR_COUNT):
+        indices = hash_buckets.flat
+        rows = indices[start], indices[start + 1], indices[start + 2], indices[start + 3]
+        first, second = load_vector(slopes, start, 0), load_vector(slopes, start + 1, 0)
+        third, fourth = load_vector(slopes, start + 2, 0), load_vector(slopes, start + 3, 0)
+        products = first * load_vector(table, rows[0], 0)
+        products = multiply_add(second, load_vector(table, rows[1], 0), products)
+        products = multiply_add(third, load_vector(table, rows[2], 0), products)
+        changes = changes + multiply_add(fourth, load_vector(table, rows[3], 0), products)
+        squares = sum_groups(first * first, second * second, third * third, fourth * fourth)
+        accumulators = accumulate_pairs(table, rows, FM_WIDTH, squares * shares)
+        sizes = _compute_step_sizes(settings, accumulators)
+        responses = multiply_add(sizes, squares, responses)
+        store_vector(slopes, start, 0, first * expand_pair(sizes, 0))
+        store_vector(slopes, start + 1, 0, second * expand_pair(sizes, 1))
+        store_vector(slopes, start + 2, 0, third * expand_pair(sizes, 2))
+        store_vector(slopes, start + 3, 0, fourth * expand_pair(sizes, 3))
+    response = terms.step_scale * terms.curvature * _sum_lanes(responses)
+    step = -terms.step_scale * compute_implicit_error(terms, _sum_lanes(changes), response)
     for index in range(np.uint32(len(hash_buckets))):
         hash_bucket = hash_buckets[index]
-        slope = load_vector(slopes, index, 0)
-        products = products + slope * load_vector(table, hash_bucket, 0)
-        squares = slope * slope * terms.curvature
-        sums = get_lane(squares, 0), sum_rest(squares)
-        for group in range(2):
-            total = table[hash_bucket, FM_VALUE_COUNT + group] + sums[group] * GROUP_SHARES[group]
-            table[hash_bucket, FM_VALUE_COUNT + group] = total
-            curvatures[group, index] = sums[group]
-            step_sizes[group, index] = table[hash_bucket, FM_WIDTH + group] + total
-    for group, size in enumerate((settings.linear, settings.factor)):
-        for start in range(0, len(hash_buckets), LANE_COUNT):
-            divisors = np.sqrt(size.scale * load_vector(step_sizes, group, start) + size.offset)
-            sizes = terms.step_scale / divisors
-            store_vector(step_sizes, group, start, sizes)
-            responses = responses + sizes * load_vector(curvatures, group, start)
-    logit_change = _sum_lanes(products - old_products)
-    error = compute_implicit_error(terms, logit_change, _sum_lanes(responses))
-    for index in range(np.uint32(len(hash_buckets))):
-        hash_bucket = hash_buckets[index]
-        sizes = fill_vector(step_sizes[0, index], step_sizes[1, index]) * error
-        values = load_vector(table, hash_bucket, 0) - sizes * load_vector(slopes, index, 0)
-        store_vector(table, hash_bucket, 0, values)
+        values = load_vector(table, hash_bucket, 0)
+        store_vector(
+            table, hash_bucket, 0, multiply_add(step, load_vector(slopes, index, 0), values)
+        )
 
 
 @inline_kernel_without_refcounts

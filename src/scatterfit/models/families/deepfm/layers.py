@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import hash_key
 from scatterfit.kernels.arrays import Floats
-from scatterfit.kernels.decorators import inline_kernel, kernel
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
 from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT
 
 FIRST_LAYER_GAIN = 0.18
@@ -79,34 +79,39 @@ def import_layers(widths: Sequence[int], tensors: dict[str, Floats]) -> Network:
     return network
 
 
-@inline_kernel
+@inline_kernel_without_refcounts
 def count_layers(network: Network) -> int:
     return len(network.parameter_offsets) - 1
 
 
-@inline_kernel
-def get_units(network: Network, unit_rows: Floats, index: int) -> Floats:
-    """Return the columns of `unit_rows` that are the input of layer `index`."""
-    return unit_rows[:, network.unit_offsets[index] : network.unit_offsets[index + 1]]
+@inline_kernel_without_refcounts
+def get_unit_bounds(network: Network, index: int) -> tuple[int, int, int]:
+    """Return where the inputs of layer `index` start, where its outputs start, and their end."""
+    offsets = network.unit_offsets
+    return offsets[index], offsets[index + 1], offsets[index + 2]
 
 
-@kernel
-def get_layer(network: Network, values: Floats, index: int) -> Floats:
-    """Return the matrix of layer `index` in `values`, which has the layout of the parameters."""
-    width = network.unit_offsets[index + 2] - network.unit_offsets[index + 1]
-    offsets = network.parameter_offsets
-    return values[offsets[index] : offsets[index + 1]].reshape(-1, width)
+@inline_kernel_without_refcounts
+def locate_layer(network: Network, index: int) -> tuple[int, int, int]:
+    """Return the start and the shape of the matrix of layer `index`, for `view_matrix`."""
+    start, middle, end = get_unit_bounds(network, index)
+    return network.parameter_offsets[index], middle - start + 1, end - middle
+
+
+def _pad_width(width: int) -> int:
+    return width + -width % CACHE_LINE_COLUMN_COUNT
 
 
 def _allocate_network(widths: Sequence[int]) -> Network:
-    padded = [width + -width % CACHE_LINE_COLUMN_COUNT for width in widths]
+    padded = list(map(_pad_width, widths))
     sizes = [(input_width + 1) * width for input_width, width in pairwise(padded)]
     return Network(allocate_aligned(sum(sizes)), np.cumsum([0, *sizes]), np.cumsum([0, *padded]))
 
 
 def _iterate_layers(network: Network, widths: Sequence[int]) -> Iterator[tuple[Floats, Floats]]:
     for index, (input_width, width) in enumerate(pairwise(widths)):
-        layer = get_layer(network, network.parameters, index)
+        start, end = network.parameter_offsets[index : index + 2]
+        layer = network.parameters[start:end].reshape(-1, _pad_width(width))
         yield layer[:input_width, :width], layer[-1, :width]
 
 

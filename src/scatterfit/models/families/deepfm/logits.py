@@ -15,8 +15,8 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import ZERO
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
-from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.matrix_product import multiply_matrices
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel_without_refcounts
+from scatterfit.kernels.matrix_product import multiply_matrices, view_matrix
 from scatterfit.kernels.vector import (
     LANE_COUNT,
     fill_vector,
@@ -30,8 +30,8 @@ from scatterfit.models.families.deepfm.layers import (
     Network,
     allocate_unit_rows,
     count_layers,
-    get_layer,
-    get_units,
+    get_unit_bounds,
+    locate_layer,
 )
 from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
 from scatterfit.models.families.fm.logits import combine_sums, compute_element_value, prefetch_block
@@ -45,7 +45,7 @@ class Minibatch(NamedTuple):
     """What the forward pass computes. The arrays may have unused rows."""
 
     hash_buckets: Indices
-    """In the order of `FlatRows.hashes`."""
+    """In the order of `FlatRows.hashes`. `allocate_minibatch` pads them with valid ones."""
     activations: Floats
     field_sums: Floats
     logits: Floats
@@ -89,24 +89,23 @@ def allocate_minibatch(
 ) -> Minibatch:
     row_count = min(max_row_count, rows.row_count)
     return Minibatch(
-        np.empty(min(row_count * rows.max_value_count, len(rows.hashes)), np.uint32),
+        np.zeros(min(row_count * rows.max_value_count, len(rows.hashes)) + LANE_COUNT, np.uint32),
         allocate_unit_rows(network, row_count),
         np.empty((row_count, width), np.float32),
         np.empty(row_count, np.float32),
     )
 
 
-@inline_kernel
-def run_forward_pass(
+@kernel_without_refcounts
+def embed_rows(
     table: Floats,
     width: int | None,
-    network: Network,
     rows: FlatRows,
     lists: Lists | None,
     first_row: int,
     minibatch: Minibatch,
 ) -> tuple[int, int]:
-    """Fill `minibatch` from `first_row` onward. Return the numbers of its rows and hashes."""
+    """Fill `minibatch` from `first_row` onward, but for the network. Return its rows and hashes."""
     row_count = min(len(minibatch.logits), rows.row_count - first_row)
     start = get_offset(rows, lists, first_row)
     hashes = rows.hashes[start : get_offset(rows, lists, first_row + row_count)]
@@ -119,10 +118,6 @@ def run_forward_pass(
             minibatch.logits[row] = embed_row(table, fields, lists, inputs, sums)
         else:
             _embed_row(table, hash_buckets, rows.field_count, lists, first_row, row, minibatch)
-    activations = minibatch.activations[:row_count]
-    _apply_layers(network, activations)
-    for row in range(row_count):
-        minibatch.logits[row] += activations[row, network.unit_offsets[-2]]
     return row_count, len(hashes)
 
 
@@ -156,21 +151,25 @@ def _embed_row(
     minibatch.logits[row] = combine_sums(sums, squares)
 
 
-@kernel
-def _apply_layers(network: Network, activations: Floats) -> None:
+@kernel_without_refcounts
+def apply_layers(network: Network, activations: Floats, logits: Floats) -> None:
+    """Complete `activations` from their inputs, and add the network's output to `logits`."""
     for index in range(count_layers(network)):
-        layer = get_layer(network, network.parameters, index)
-        outputs = get_units(network, activations, index + 1)
-        multiply_matrices(get_units(network, activations, index), layer[:-1], outputs)
+        layer = view_matrix(network.parameters, locate_layer(network, index))
+        start, middle, end = get_unit_bounds(network, index)
+        outputs = activations[:, middle:end]
+        multiply_matrices(activations[:, start:middle], layer[:-1], outputs)
         is_hidden = index < count_layers(network) - 1
         for column in range(0, outputs.shape[1], LANE_COUNT):
             biases = load_vector(layer, len(layer) - 1, column)
             for row in range(len(outputs)):
                 sums = load_vector(outputs, row, column) + biases
                 store_vector(outputs, row, column, mask_vector(sums, sums) if is_hidden else sums)
+    for row in range(len(activations)):
+        logits[row] += activations[row, network.unit_offsets[-2]]
 
 
-@kernel
+@kernel_without_refcounts
 def add_logits(
     table: Floats,
     width: int | None,
@@ -181,6 +180,7 @@ def add_logits(
     logits: Floats,
 ) -> None:
     for first_row in range(0, rows.row_count, PREDICTED_BLOCK_ROW_COUNT):
-        row_count, _ = run_forward_pass(table, width, network, rows, lists, first_row, minibatch)
+        row_count, _ = embed_rows(table, width, rows, lists, first_row, minibatch)
+        apply_layers(network, minibatch.activations[:row_count], minibatch.logits)
         for row in range(row_count):
             logits[first_row + row] += minibatch.logits[row]

@@ -12,6 +12,7 @@ from scatterfit.kernels.arithmetic import ONE
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts
 from scatterfit.kernels.vector import LANE_COUNT
+from scatterfit.models.families.deepfm.layers import allocate_aligned
 
 
 class RowTerms(NamedTuple):
@@ -24,14 +25,13 @@ class RowTerms(NamedTuple):
 class StepScratch(NamedTuple):
     slopes: Floats
     """Per hash bucket of a row, the derivatives of the logit by its parameters."""
-    curvatures: Floats
     step_sizes: Floats
-    """Both have one row per parameter group, and one column per hash bucket."""
+    """For `any_rank.py`, with one row per parameter group and one column per hash bucket."""
 
 
 def allocate_step_scratch(max_value_count: int, width: int) -> StepScratch:
     count = max_value_count + LANE_COUNT
-    return StepScratch(np.zeros((count, width), np.float32), *np.ones((2, 2, count), np.float32))
+    return StepScratch(allocate_aligned(count, width), np.ones((2, count), np.float32))
 
 
 @inline_kernel_without_refcounts

@@ -8,20 +8,20 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import LOSS_SCALE, Statistics
-from scatterfit.data.batches import select_rows
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_loss, compute_probability
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
-from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel_without_refcounts
 from scatterfit.models.families.deepfm.any_rank import shrink_row, update_row
 from scatterfit.models.families.deepfm.dense_step import (
     DenseState,
-    apply_rmsprop,
+    RmsPropStep,
     fill_derivatives,
-    fill_gradients,
+    update_layers,
 )
 from scatterfit.models.families.deepfm.embedding_step import (
     fill_slopes,
@@ -31,22 +31,24 @@ from scatterfit.models.families.deepfm.embedding_step import (
 from scatterfit.models.families.deepfm.logits import (
     Minibatch,
     allocate_minibatch,
+    apply_layers,
+    embed_rows,
     get_kernel_width,
-    run_forward_pass,
 )
 from scatterfit.models.families.deepfm.row_step import RowTerms, StepScratch, allocate_step_scratch
 from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
 from scatterfit.models.families.fm.row_step import Row
 from scatterfit.models.families.fm.shape import FM_WIDTH
 from scatterfit.models.families.fm.step_sizes import StepSettings
-from scatterfit.models.families.fm.training import (
-    FM_COLUMN_COUNT,
-    compute_curvatures,
-    sample_row_indices,
-)
+from scatterfit.models.families.fm.training import FM_COLUMN_COUNT, compute_curvatures
 from scatterfit.models.families.fm.undo_log import UndoLog, save_values
 from scatterfit.models.network.rounds import RoundPlan, compute_step_scale
-from scatterfit.models.row_weights import compute_relative_weights, count_rows
+from scatterfit.models.row_weights import (
+    compute_relative_weights,
+    count_rows,
+    get_negative_rates,
+    get_row_indices,
+)
 
 MIN_MOMENT_STEP_COUNT = 1000.0
 MAX_MOMENT_STEP_COUNT = 50_000.0
@@ -57,7 +59,10 @@ fewer, a rarely active unit follows the sign of its gradient and drifts: see jou
 class _Workspace(NamedTuple):
     minibatch: Minibatch
     errors: Floats
+    """One row, as `update_layers` expects it."""
     curvatures: Floats
+    totals: NDArray[np.float64]
+    """Its two rows have the weighted losses and the weighted predictions."""
     unsaved: Indices
     """Scratch space for `save_values`."""
     scratch: StepScratch
@@ -66,10 +71,10 @@ class _Workspace(NamedTuple):
 class _Sample(NamedTuple):
     labels: Floats
     weights: Floats
+    negative_rates: Floats
     rows: FlatRows
-    row_indices: Indices
-    """The index in the batch of each sampled row."""
-    first_row_index: int
+    row_indices: NDArray[np.int64]
+    """The index of each row in the task, before sampling."""
 
 
 def train_batch(
@@ -89,22 +94,19 @@ def train_batch(
     labels = view_read_only(batch.labels)
     weights = compute_relative_weights(batch, settings.unit_weight)
     counts = count_rows(labels, None if batch.weights is None else weights)
-    row_indices = np.arange(len(labels), dtype=np.uint32)
-    if settings.negative_rate < 1:
-        row_indices = sample_row_indices(labels, weights, settings, first_row_index)
-        batch = select_rows(batch, row_indices)
-        labels = view_read_only(batch.labels)
-        weights = compute_relative_weights(batch, settings.unit_weight)
     rows, lists = flatten_rows(batch, len(table))
     minibatch = allocate_minibatch(dense.network, rows, plan.batch_size, width)
     workspace = _Workspace(
-        minibatch,
-        np.empty_like(minibatch.logits),
-        np.empty_like(minibatch.logits),
-        np.empty_like(minibatch.hash_buckets),
-        allocate_step_scratch(rows.max_value_count, width),
+        minibatch=minibatch,
+        errors=np.zeros((1, len(dense.derivatives)), np.float32),
+        curvatures=np.empty_like(minibatch.logits),
+        totals=np.empty((2, len(minibatch.logits))),
+        unsaved=np.empty_like(minibatch.hash_buckets),
+        scratch=allocate_step_scratch(rows.max_value_count, width),
     )
-    sample = _Sample(labels, weights, rows, row_indices, first_row_index)
+    negative_rates = view_read_only(get_negative_rates(batch))
+    row_indices = get_row_indices(batch, first_row_index)
+    sample = _Sample(labels, weights, negative_rates, rows, row_indices)
     loss, prediction = _train_rows(
         table, get_kernel_width(width), dense, settings, plan, sample, lists, log, workspace
     )
@@ -113,51 +115,66 @@ def train_batch(
     return msgspec.structs.replace(counts, scaled_loss_sum=loss, scaled_prediction_sum=prediction)
 
 
-@inline_kernel_without_refcounts
+@kernel_without_refcounts
 def _fill_errors(
     settings: StepSettings,
     negative_target: float,
-    labels: Floats,
-    weights: Floats,
+    sample: _Sample,
+    start: int,
+    end: int,
     workspace: _Workspace,
 ) -> tuple[int, int]:
     """Return the scaled sums of the losses and the predictions, or -1 at a non-finite logit."""
-    loss_sum = prediction_sum = 0
-    for row, label in enumerate(labels):
-        logit, weight = workspace.minibatch.logits[row], weights[row]
-        if not np.isfinite(logit):
-            return -1, -1
-        prediction = compute_probability(np.float64(settings.bias + logit))
+    labels, weights = sample.labels[start:end], sample.weights[start:end]
+    negative_rates = sample.negative_rates[start:end]
+    logits, errors = workspace.minibatch.logits, workspace.errors[0]
+    losses, predictions = workspace.totals[0], workspace.totals[1]
+    # The compiler vectorizes these loops only if they are separate.
+    for row in range(len(labels)):
+        predictions[row] = compute_probability(np.float64(settings.bias + logits[row]))
+    for row in range(len(labels)):
+        label, weight, prediction = labels[row], weights[row], predictions[row]
         # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
-        probability = prediction / (prediction + (1 - prediction) * settings.negative_rate)
-        workspace.errors[row] = weight * (probability - (label if label else negative_target))
+        probability = prediction / (prediction + (1 - prediction) * negative_rates[row])
+        errors[row] = weight * (probability - (label if label else negative_target))
         workspace.curvatures[row] = weight * compute_curvatures(probability, label, settings)[0]
-        total_weight = weight / (1.0 if label else settings.negative_rate)
-        loss_sum += int(total_weight * compute_loss(prediction, label) * LOSS_SCALE + 0.5)
-        prediction_sum += int(total_weight * prediction * LOSS_SCALE + 0.5)
+    errors[len(labels) :] = 0
+    for row in range(len(labels)):
+        label, negative_rate = labels[row], np.float64(negative_rates[row])
+        scale = LOSS_SCALE * weights[row] / (1.0 if label else negative_rate)
+        losses[row] = scale * compute_loss(predictions[row], label)
+        predictions[row] *= scale
+    loss_sum = prediction_sum = 0
+    for row in range(len(labels)):
+        if not np.isfinite(logits[row]):
+            return -1, -1
+        loss_sum += int(losses[row] + 0.5)
+        prediction_sum += int(predictions[row] + 0.5)
     return loss_sum, prediction_sum
 
 
-@inline_kernel_without_refcounts
+@kernel_without_refcounts
 def _update_table(
     table: Floats,
     width: int | None,
     settings: StepSettings,
     step_scale: np.float32,
-    rows: FlatRows,
+    sample: _Sample,
     lists: Lists | None,
     first_row: int,
-    weights: Floats,
     derivatives: Floats,
     workspace: _Workspace,
 ) -> None:
-    minibatch, errors, curvatures, _, scratch = workspace
+    rows, minibatch, scratch = sample.rows, workspace.minibatch, workspace.scratch
+    # After these checks, the compiler treats the strides as constants.
+    assert width is not None or table.shape[1] == FM_COLUMN_COUNT
+    assert width is not None or scratch.slopes.shape[1] == FM_WIDTH
     first_offset = get_offset(rows, lists, first_row)
     for index in range(len(derivatives)):
         start = get_offset(rows, lists, first_row + index) - first_offset
         end = get_offset(rows, lists, first_row + index + 1) - first_offset
         row = Row(minibatch.hash_buckets[start:end], rows.field_count, first_row + index)
-        terms = RowTerms(errors[index], curvatures[index], step_scale)
+        terms = RowTerms(workspace.errors[0, index], workspace.curvatures[index], step_scale)
         if width is not None:
             arrays = minibatch.activations[index], minibatch.field_sums[index], derivatives[index]
             update_row(table, settings, row, lists, arrays, terms, scratch)
@@ -165,14 +182,26 @@ def _update_table(
             products = fill_slopes(minibatch, derivatives, index, row, lists, scratch.slopes)
             update_embeddings(table, settings, row.hash_buckets, terms, products, scratch)
         if settings.l2_regularization:
-            penalty = step_scale * weights[first_row + index] * settings.l2_regularization
+            penalty = step_scale * sample.weights[first_row + index] * settings.l2_regularization
             if width is not None:
                 shrink_row(table, width, settings, row.hash_buckets, penalty)
             else:
                 shrink_embeddings(table, settings, row.hash_buckets, penalty)
 
 
-@kernel
+@inline_kernel_without_refcounts
+def _compute_moment_weight(plan: RoundPlan, first_index: int, last_index: int) -> np.float32:
+    """Return the share of a minibatch in the second moments, from the indices of its rows.
+
+    The moments average the same number of input rows at any sampling rate.
+    """
+    max_count = max(MAX_MOMENT_STEP_COUNT / plan.shard_count, 2 * plan.step_count)
+    max_count = min(max(max_count, MIN_MOMENT_STEP_COUNT), MAX_MOMENT_STEP_COUNT)
+    count = min(plan.earlier_step_count + (last_index + 1) / plan.batch_size, max_count)
+    return np.float32(min((last_index + 1 - first_index) / plan.batch_size / count, 1.0))
+
+
+@kernel_without_refcounts
 def _train_rows(
     table: Floats,
     width: int | None,
@@ -185,36 +214,28 @@ def _train_rows(
     workspace: _Workspace,
 ) -> tuple[int, int]:
     """Return the totals of `_fill_errors`."""
-    # After these checks, the compiler treats the strides as constants.
     assert width is not None or table.shape[1] == log.entry_numbers.shape[1] == FM_COLUMN_COUNT
-    assert width is not None or workspace.scratch.slopes.shape[1] == FM_WIDTH
-    labels, weights, rows, row_indices, first_row_index = sample
-    minibatch = workspace.minibatch
+    minibatch, row_indices = workspace.minibatch, sample.row_indices
     saved_width = FM_WIDTH if width is None else width
     loss_sum = prediction_sum = 0
-    moment_step_count = max(MAX_MOMENT_STEP_COUNT / plan.shard_count, 2 * plan.step_count)
-    moment_step_count = min(max(moment_step_count, MIN_MOMENT_STEP_COUNT), MAX_MOMENT_STEP_COUNT)
-    for start in range(0, rows.row_count, plan.batch_size):
-        count, hash_count = run_forward_pass(
-            table, width, dense.network, rows, lists, start, minibatch
-        )
+    for start in range(0, sample.rows.row_count, plan.batch_size):
+        count, hash_count = embed_rows(table, width, sample.rows, lists, start, minibatch)
+        save_values(table, saved_width, log, minibatch.hash_buckets[:hash_count], workspace.unsaved)
         end = start + count
+        activations = minibatch.activations[:count]
+        apply_layers(dense.network, activations, minibatch.logits)
         loss, prediction = _fill_errors(
-            settings, plan.negative_target, labels[start:end], weights[start:end], workspace
+            settings, plan.negative_target, sample, start, end, workspace
         )
         if loss < 0:
             return -1, -1
         loss_sum += loss
         prediction_sum += prediction
-        step_index = (first_row_index + row_indices[start]) / plan.batch_size
-        scale = np.float32(compute_step_scale(plan, step_index))
-        fill_derivatives(dense, minibatch.activations[:count])
-        save_values(table, saved_width, log, minibatch.hash_buckets[:hash_count], workspace.unsaved)
+        fill_derivatives(dense, activations)
+        scale = np.float32(compute_step_scale(plan, row_indices[start] / plan.batch_size))
         derivatives = dense.derivatives[:count]
-        _update_table(
-            table, width, settings, scale, rows, lists, start, weights, derivatives, workspace
-        )
-        fill_gradients(dense, minibatch.activations[:count], workspace.errors)
-        moment_weight = 1 / min(plan.earlier_step_count + step_index + 1, moment_step_count)
-        apply_rmsprop(dense, np.float32(scale * plan.dense_step_size), np.float32(moment_weight))
+        _update_table(table, width, settings, scale, sample, lists, start, derivatives, workspace)
+        moment_weight = _compute_moment_weight(plan, row_indices[start], row_indices[end - 1])
+        step = RmsPropStep(np.float32(scale * plan.dense_step_size), moment_weight)
+        update_layers(dense, activations, workspace.errors, step)
     return loss_sum, prediction_sum
