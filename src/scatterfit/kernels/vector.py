@@ -188,13 +188,24 @@ def _define_get_lane(_context: Any, vector: Any, lane: Any) -> Any:
     return types.float32(vector, lane), generate_code
 
 
+def _emit_sum(builder: Any, total: Any) -> Any:
+    for distance in (4, 2, 1):
+        lanes = [lane ^ distance for lane in range(LANE_COUNT)]
+        total = builder.fadd(total, shuffle_lanes(builder, total, total, lanes))
+    return builder.extract_element(total, cgutils.int32_t(0))
+
+
+def _define_sum_lanes(_context: Any, vector: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return _emit_sum(builder, arguments[0])
+
+    return types.float32(vector), generate_code
+
+
 def _define_sum_rest(_context: Any, vector: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        total = builder.insert_element(arguments[0], ir.FloatType()(0), cgutils.int32_t(0))
-        for distance in (4, 2, 1):
-            lanes = [lane ^ distance for lane in range(LANE_COUNT)]
-            total = builder.fadd(total, shuffle_lanes(builder, total, total, lanes))
-        return builder.extract_element(total, cgutils.int32_t(0))
+        zero = ir.FloatType()(0)
+        return _emit_sum(builder, builder.insert_element(arguments[0], zero, cgutils.int32_t(0)))
 
     return types.float32(vector), generate_code
 
@@ -251,6 +262,8 @@ mask_vector = intrinsic(_define_mask)
 """`mask_vector(vector, condition)` is `vector` with 0 in the lanes where `condition <= 0`."""
 get_lane = intrinsic(_define_get_lane)
 """`get_lane(vector, lane)` returns one lane."""
+sum_lanes = intrinsic(_define_sum_lanes)
+"""`sum_lanes(vector)` returns the pairwise sum of all lanes."""
 sum_rest = intrinsic(_define_sum_rest)
 """`sum_rest(vector)` returns the pairwise sum of lanes 1 to 7."""
 multiply_add = intrinsic(_define_multiply_add)

@@ -70,10 +70,9 @@ def generate_rows(case, random):
 
 
 def assert_similar_change(actual, expected, initial, name):
-    """The tolerance covers the approximate step sizes of the table, and their consequences."""
     change = np.linalg.norm(expected - initial)
     assert change > 0, name
-    assert np.linalg.norm(actual - expected) < 0.004 * change, name
+    assert np.linalg.norm(actual - expected) < 0.001 * change, name
 
 
 @pytest.mark.parametrize("case", CASES)

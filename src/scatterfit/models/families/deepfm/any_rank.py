@@ -70,14 +70,14 @@ def update_row(
         target[width + 3] += terms.curvature * square_sum / np.float32(width - 1)
         linear_size = terms.step_scale / _compute_divisor(target, width, settings.linear)
         factor_size = terms.step_scale / _compute_divisor(target, width + 1, settings.factor)
-        scratch.step_sizes[0, index] = linear_size
-        scratch.step_sizes[1, index] = factor_size
+        scratch.pairs[1, 2 * index] = linear_size
+        scratch.pairs[1, 2 * index + 1] = factor_size
         response += linear_size * slopes[0] * slopes[0] + factor_size * square_sum
     error = compute_implicit_error(terms, logit_change, terms.curvature * response)
     for index, hash_bucket in enumerate(row.hash_buckets):
         target, slopes = table[hash_bucket], scratch.slopes[index]
-        target[0] -= error * scratch.step_sizes[0, index] * slopes[0]
-        step = error * scratch.step_sizes[1, index]
+        target[0] -= error * scratch.pairs[1, 2 * index] * slopes[0]
+        step = error * scratch.pairs[1, 2 * index + 1]
         for column in range(FIRST_FACTOR, width):
             target[column] -= step * slopes[column]
 

@@ -139,15 +139,15 @@ def fill_derivatives(state: DenseState, activations: Floats) -> None:
     derivatives = state.derivatives[: len(activations)]
     for index in range(count_layers(network) - 1, -1, -1):
         start, middle, end = get_unit_bounds(network, index)
+        is_hidden = index < count_layers(network) - 1
         masks[: len(activations)] = 0
         for row in range(len(activations)):
-            for group in range(np.uint64(end - middle) // np.uint64(LANE_COUNT)):
-                column = middle + LANE_COUNT * np.int64(group)
-                values = load_vector(derivatives, row, column)
-                if end < network.unit_offsets[-1]:  # The output has no ReLU.
-                    values = mask_vector(values, load_vector(activations, row, column))
-                    store_vector(derivatives, row, column, values)
-                masks[row, group] = get_nonzero_bits(values)
+            for column in range(0, end - middle, LANE_COUNT):
+                values = load_vector(derivatives, row, middle + column)
+                if is_hidden:
+                    values = mask_vector(values, load_vector(activations, row, middle + column))
+                    store_vector(derivatives, row, middle + column, values)
+                masks[row, np.uint64(column >> 3)] = get_nonzero_bits(values)
         weights = view_matrix(state.transposed_weights, _locate_transposed(network, index))
         multiply_masked(derivatives[:, middle:end], weights, derivatives[:, start:middle], masks)
 

@@ -15,13 +15,11 @@ from scatterfit.kernels.lane_pairs import (
 from scatterfit.kernels.vector import (
     Vector,
     blend_vectors,
-    estimate_inverse_root,
     fill_vector,
-    get_lane,
     load_vector,
     multiply_add,
     store_vector,
-    sum_rest,
+    sum_lanes,
 )
 from scatterfit.models.families.deepfm.logits import Minibatch
 from scatterfit.models.families.deepfm.row_step import RowTerms, StepScratch, compute_implicit_error
@@ -33,11 +31,6 @@ from scatterfit.models.families.fm.step_sizes import StepSettings, StepSize
 
 FACTOR_SHARE = np.float32(1 / (FM_WIDTH - 1))
 """The accumulator of the factors has the mean of their curvatures."""
-
-
-@inline_kernel_without_refcounts
-def _sum_lanes(vector: Vector) -> np.float32:
-    return np.float32(get_lane(vector, 0) + sum_rest(vector))
 
 
 @inline_kernel_without_refcounts
@@ -85,14 +78,48 @@ def fill_slopes(
 
 
 @inline_kernel_without_refcounts
-def _compute_step_sizes(settings: StepSettings, accumulators: Vector) -> Vector:
-    """Return the step sizes of a vector of pairs within 0.2%."""
-    linear, factor = settings.linear, settings.factor
-    scales = fill_pairs(linear.scale, factor.scale)
-    squares = multiply_add(scales, accumulators, fill_pairs(linear.offset, factor.offset))
-    sizes = estimate_inverse_root(squares)
-    # One Newton step is faster than a square root and a division.
-    return sizes * multiply_add(squares * sizes, np.float32(-0.5) * sizes, np.float32(1.5))
+def _add_curvatures(
+    table: Floats, hash_buckets: Indices, curvature: np.float32, scratch: StepScratch
+) -> Vector:
+    """Fill `scratch.pairs`. Return the sum of the slopes times the current parameters."""
+    slopes, indices = scratch.slopes, hash_buckets.flat
+    shares = fill_pairs(ONE, FACTOR_SHARE) * curvature
+    total = fill_vector(ZERO, ZERO)
+    for start in range(0, len(hash_buckets), PAIR_COUNT):
+        rows = indices[start], indices[start + 1], indices[start + 2], indices[start + 3]
+        first, second = load_vector(slopes, start, 0), load_vector(slopes, start + 1, 0)
+        third, fourth = load_vector(slopes, start + 2, 0), load_vector(slopes, start + 3, 0)
+        products = first * load_vector(table, rows[0], 0)
+        products = multiply_add(second, load_vector(table, rows[1], 0), products)
+        products = multiply_add(third, load_vector(table, rows[2], 0), products)
+        total = total + multiply_add(fourth, load_vector(table, rows[3], 0), products)
+        squares = sum_groups(first * first, second * second, third * third, fourth * fourth)
+        accumulators = accumulate_pairs(table, rows, FM_WIDTH, squares * shares)
+        store_vector(scratch.pairs, 0, 2 * start, squares)
+        store_vector(scratch.pairs, 1, 2 * start, accumulators)
+    return total
+
+
+@inline_kernel_without_refcounts
+def _fill_step_sizes(settings: StepSettings, value_count: int, pairs: Floats) -> np.float32:
+    """Replace the accumulators by step sizes. Return their sum times the squared slopes."""
+    scales = fill_pairs(settings.linear.scale, settings.factor.scale)
+    offsets = fill_pairs(settings.linear.offset, settings.factor.offset)
+    responses = fill_vector(ZERO, ZERO)
+    for start in range(0, value_count, PAIR_COUNT):
+        sizes = ONE / np.sqrt(multiply_add(scales, load_vector(pairs, 1, 2 * start), offsets))
+        store_vector(pairs, 1, 2 * start, sizes)
+        responses = multiply_add(sizes, load_vector(pairs, 0, 2 * start), responses)
+    return sum_lanes(responses)
+
+
+@inline_kernel_without_refcounts
+def _add_step(
+    table: Floats, hash_buckets: Indices, slopes: Floats, index: int, sizes: Vector
+) -> None:
+    hash_bucket = hash_buckets.flat[index]
+    values = multiply_add(sizes, load_vector(slopes, index, 0), load_vector(table, hash_bucket, 0))
+    store_vector(table, hash_bucket, 0, values)
 
 
 @inline_kernel_without_refcounts
@@ -107,37 +134,25 @@ def update_embeddings(
     """Add to the round curvatures, and then step along `scratch.slopes`.
 
     `old_products` is the result of `fill_slopes`. Valid hash buckets must follow `hash_buckets`:
-    the last group of pairs reads them, and their slopes of 0 leave them unchanged.
+    the last group of pairs reads them, and their slopes of 0 leave their accumulators unchanged.
     """
-    slopes = scratch.slopes
-    shares = fill_pairs(ONE, FACTOR_SHARE) * terms.curvature
-    changes = ZERO - old_products
-    responses = fill_vector(ZERO, ZERO)
-    for start in range(0, len(hash_buckets), PAIR_COUNT):
-        indices = hash_buckets.flat
-        rows = indices[start], indices[start + 1], indices[start + 2], indices[start + 3]
-        first, second = load_vector(slopes, start, 0), load_vector(slopes, start + 1, 0)
-        third, fourth = load_vector(slopes, start + 2, 0), load_vector(slopes, start + 3, 0)
-        products = first * load_vector(table, rows[0], 0)
-        products = multiply_add(second, load_vector(table, rows[1], 0), products)
-        products = multiply_add(third, load_vector(table, rows[2], 0), products)
-        changes = changes + multiply_add(fourth, load_vector(table, rows[3], 0), products)
-        squares = sum_groups(first * first, second * second, third * third, fourth * fourth)
-        accumulators = accumulate_pairs(table, rows, FM_WIDTH, squares * shares)
-        sizes = _compute_step_sizes(settings, accumulators)
-        responses = multiply_add(sizes, squares, responses)
-        store_vector(slopes, start, 0, first * expand_pair(sizes, 0))
-        store_vector(slopes, start + 1, 0, second * expand_pair(sizes, 1))
-        store_vector(slopes, start + 2, 0, third * expand_pair(sizes, 2))
-        store_vector(slopes, start + 3, 0, fourth * expand_pair(sizes, 3))
-    response = terms.step_scale * terms.curvature * _sum_lanes(responses)
-    step = -terms.step_scale * compute_implicit_error(terms, _sum_lanes(changes), response)
-    for index in range(np.uint32(len(hash_buckets))):
-        hash_bucket = hash_buckets[index]
-        values = load_vector(table, hash_bucket, 0)
-        store_vector(
-            table, hash_bucket, 0, multiply_add(step, load_vector(slopes, index, 0), values)
-        )
+    slopes, pairs = scratch
+    # In one loop, the long dependency chains of these two passes would fill the scheduler.
+    products = _add_curvatures(table, hash_buckets, terms.curvature, scratch)
+    response = _fill_step_sizes(settings, len(hash_buckets), pairs)
+    response *= terms.step_scale * terms.curvature
+    error = compute_implicit_error(terms, sum_lanes(products - old_products), response)
+    step = -terms.step_scale * error
+    grouped_count = len(hash_buckets) & -PAIR_COUNT
+    for start in range(0, grouped_count, PAIR_COUNT):
+        sizes = load_vector(pairs, 1, 2 * start) * step
+        _add_step(table, hash_buckets, slopes, start, expand_pair(sizes, 0))
+        _add_step(table, hash_buckets, slopes, start + 1, expand_pair(sizes, 1))
+        _add_step(table, hash_buckets, slopes, start + 2, expand_pair(sizes, 2))
+        _add_step(table, hash_buckets, slopes, start + 3, expand_pair(sizes, 3))
+    for index in range(grouped_count, len(hash_buckets)):
+        sizes = fill_vector(pairs[1, 2 * index], pairs[1, 2 * index + 1]) * step
+        _add_step(table, hash_buckets, slopes, index, sizes)
 
 
 @inline_kernel_without_refcounts

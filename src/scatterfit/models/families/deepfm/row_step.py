@@ -25,13 +25,14 @@ class RowTerms(NamedTuple):
 class StepScratch(NamedTuple):
     slopes: Floats
     """Per hash bucket of a row, the derivatives of the logit by its parameters."""
-    step_sizes: Floats
-    """For `any_rank.py`, with one row per parameter group and one column per hash bucket."""
+    pairs: Floats
+    """Per hash bucket, one column for each parameter group. Row 0 has the sum of its squared
+    slopes, and row 1 its accumulator and then its step size."""
 
 
 def allocate_step_scratch(max_value_count: int, width: int) -> StepScratch:
     count = max_value_count + LANE_COUNT
-    return StepScratch(allocate_aligned(count, width), np.ones((2, count), np.float32))
+    return StepScratch(allocate_aligned(count, width), allocate_aligned(2, 2 * count))
 
 
 @inline_kernel_without_refcounts
