@@ -4,135 +4,59 @@ Each element is one chain of fused multiply-adds in index order, so neither the 
 the vector width affects it. A CPU without the instruction calls the correctly rounded `fmaf`.
 """
 
-from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any
 
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from scatterfit.kernels.vector import call_llvm, shuffle_lanes
+from scatterfit.kernels.product_tiles import (
+    MASKED_TILE_WIDTH,
+    Arithmetic,
+    Matrix,
+    Tiling,
+    emit_product,
+    has_cpu_feature,
+    unpack_matrices,
+)
+from scatterfit.kernels.vector import call_llvm
 
-
-class _Tiling(NamedTuple):
-    """The sizes of register tiles. Each size covers what the larger ones leave over."""
-
-    lane_count: int
-    widths: tuple[int, ...]
-    heights: tuple[int, ...]
-
-
-_AVX512_TILING = _Tiling(16, (32, 16), (8, 1))
-_DEFAULT_TILING = _Tiling(8, (16,), (6, 4, 1))
-MASKED_TILE_WIDTH = 80
-"""The columns of a tile with one row. 64 rows of that width stay in the L1 cache."""
+_AVX512_TILING = Tiling(16, (32, 16), (8, 1))
+_DEFAULT_TILING = Tiling(8, (16,), (6, 4, 1))
 _MASKED_WIDTHS = tuple(range(MASKED_TILE_WIDTH, 0, -16))
 
 
-class _Matrix(NamedTuple):
-    """LLVM values. The strides count elements."""
-
-    data: Any
-    row_stride: Any
-    column_stride: Any
-
-    def get_pointer(self, builder: Any, row: Any, column: Any, value_type: Any) -> Any:
-        offsets = builder.mul(row, self.row_stride), builder.mul(column, self.column_stride)
-        pointer = builder.gep(self.data, [builder.add(*offsets)], inbounds=True)
-        return builder.bitcast(pointer, value_type.as_pointer())
-
-
-def _emit_loops(builder: Any, count: Any, sizes: tuple[int, ...], step: int) -> Iterator[list[Any]]:
-    """Emit one loop per tile size. Inside each, yield every `step`-th index of its tile."""
-    start = count.type(0)
-    for size in sizes:
-        stop = builder.sub(count, builder.urem(builder.sub(count, start), count.type(size)))
-        with cgutils.for_range_slice(builder, start, stop, count.type(size)) as (first, _):
-            yield [builder.add(first, count.type(offset)) for offset in range(0, size, step)]
-        start = stop
-
-
-def _iterate_all_terms(builder: Any, depth: Any) -> Iterator[Any]:
-    with cgutils.for_range(builder, depth) as loop:
-        yield loop.index
-
-
-def _iterate_masked_terms(builder: Any, masks: _Matrix, row: Any, depth: Any) -> Iterator[Any]:
-    """Emit a loop over the bits of `masks[row]`. Inside it, yield the index of the bit."""
-    with cgutils.for_range_slice(builder, depth.type(0), depth, depth.type(64)) as (start, _):
-        column = builder.lshr(start, start.type(3))
-        word = builder.load(masks.get_pointer(builder, row, column, depth.type), align=1)
-        remaining = cgutils.alloca_once_value(builder, word)
-        # With a counter, the mispredicted exit of the loop is resolved ahead of the arithmetic.
-        with cgutils.for_range(builder, builder.ctpop(word)):
-            bits = builder.load(remaining)
-            builder.store(builder.and_(bits, builder.sub(bits, bits.type(1))), remaining)
-            yield builder.add(start, builder.cttz(bits, cgutils.true_bit))
-
-
-def _emit_tile(
+def _emit_float_product(
+    context: Any,
     builder: Any,
-    matrices: list[_Matrix],
-    vector: Any,
-    rows: list[Any],
-    columns: list[Any],
-    terms: Iterator[Any],
-) -> None:
-    left, right, result = matrices
-    name = f"llvm.fma.v{vector.count}f32"
-    totals = [[cgutils.alloca_once_value(builder, vector(None)) for _ in columns] for _ in rows]
-    for term in terms:
-        first = right.get_pointer(builder, term, columns[0], vector)
-        pointers = [builder.gep(first, [term.type(index)]) for index in range(len(columns))]
-        operands = [builder.load(pointer, align=4) for pointer in pointers]
-        for row, row_totals in zip(rows, totals, strict=True):
-            scalar = builder.load(left.get_pointer(builder, row, term, vector.element))
-            factor = builder.insert_element(vector(None), scalar, cgutils.int32_t(0))
-            factor = shuffle_lanes(builder, factor, factor, [0] * vector.count)
-            for operand, total in zip(operands, row_totals, strict=True):
-                value = call_llvm(builder, name, vector, factor, operand, builder.load(total))
-                builder.store(value, total)
-    for row, row_totals in zip(rows, totals, strict=True):
-        for column, total in zip(columns, row_totals, strict=True):
-            pointer = result.get_pointer(builder, row, column, vector)
-            builder.store(builder.load(total), pointer, align=4)
+    left: Matrix,
+    right: Matrix,
+    result: Matrix,
+    masks: Matrix | None = None,
+) -> Any:
+    tiling = _AVX512_TILING if has_cpu_feature(context, "avx512f") else _DEFAULT_TILING
+    if masks is not None:
+        tiling = tiling._replace(widths=_MASKED_WIDTHS, heights=(1,))
+    vector = ir.VectorType(ir.FloatType(), tiling.lane_count)
 
+    def add_product(factor: Any, operand: Any, total: Any) -> Any:
+        return call_llvm(builder, f"llvm.fma.v{vector.count}f32", vector, factor, operand, total)
 
-def _unpack_matrices(
-    context: Any, builder: Any, signature: Any, arguments: Any, is_left_transposed: bool
-) -> tuple[list[_Matrix], list[Any]]:
-    """Return the arguments and their shapes."""
-    matrices, shapes = [], []
-    for array_type, argument in zip(signature.args, arguments, strict=True):
-        array = context.make_array(array_type)(context, builder, argument)
-        shift = cgutils.intp_t((array_type.dtype.bitwidth // 8).bit_length() - 1)
-        stride = builder.ashr(builder.extract_value(array.strides, 0), shift)
-        matrices.append(_Matrix(array.data, stride, cgutils.intp_t(1)))
-        shapes.append(cgutils.unpack_tuple(builder, array.shape))
-    if is_left_transposed:
-        data, row_stride, column_stride = matrices[0]
-        matrices[0] = _Matrix(data, column_stride, row_stride)
-    return matrices, shapes
+    def store_total(total: Any, row: Any, column: Any) -> None:
+        builder.store(total, result.get_pointer(builder, row, column, vector), align=4)
 
-
-def _get_tiling(context: Any) -> tuple[_Tiling, Any]:
-    """Return the tiling of the target CPU, and its vector type."""
-    has_avx512 = "+avx512f" in context.codegen().magic_tuple()[2]
-    tiling = _AVX512_TILING if has_avx512 else _DEFAULT_TILING
-    return tiling, ir.VectorType(ir.FloatType(), tiling.lane_count)
+    shape = result.row_count, result.column_count
+    arithmetic = Arithmetic(vector, add_product, store_total)
+    emit_product(builder, left, right, shape, tiling, arithmetic, masks)
+    return context.get_dummy_value()
 
 
 def _create_product(is_left_transposed: bool) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        matrices, shapes = _unpack_matrices(context, builder, signature, values, is_left_transposed)
-        _, (depth, _), (row_count, column_count) = shapes
-        tiling, vector = _get_tiling(context)
-        for columns in _emit_loops(builder, column_count, tiling.widths, tiling.lane_count):
-            for rows in _emit_loops(builder, row_count, tiling.heights, 1):
-                terms = _iterate_all_terms(builder, depth)
-                _emit_tile(builder, matrices, vector, rows, columns, terms)
-        return context.get_dummy_value()
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        left, right, result = unpack_matrices(context, builder, signature, arguments)
+        left = left.transpose() if is_left_transposed else left
+        return _emit_float_product(context, builder, left, right, result)
 
     def define_product(_context: Any, left: Any, right: Any, result: Any) -> Any:
         return types.void(left, right, result), generate_code
@@ -141,15 +65,9 @@ def _create_product(is_left_transposed: bool) -> Any:
 
 
 def _define_masked_product(_context: Any, left: Any, right: Any, result: Any, masks: Any) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        matrices, shapes = _unpack_matrices(context, builder, signature, values, False)
-        _, (depth, _), (row_count, column_count), _ = shapes
-        tiling, vector = _get_tiling(context)
-        for columns in _emit_loops(builder, column_count, _MASKED_WIDTHS, tiling.lane_count):
-            for rows in _emit_loops(builder, row_count, (1,), 1):
-                terms = _iterate_masked_terms(builder, matrices[3], rows[0], depth)
-                _emit_tile(builder, matrices[:3], vector, rows, columns, terms)
-        return context.get_dummy_value()
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        matrices = unpack_matrices(context, builder, signature, arguments)
+        return _emit_float_product(context, builder, *matrices)
 
     return types.void(left, right, result, masks), generate_code
 

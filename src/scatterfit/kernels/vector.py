@@ -116,6 +116,13 @@ def _define_sqrt(_context: Any, vector: Any) -> Any:
     return VECTOR_TYPE(vector), generate_code
 
 
+def _define_magnitudes(_context: Any, vector: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return call_llvm(builder, "llvm.fabs.v8f32", LLVM_VECTOR, *arguments)
+
+    return VECTOR_TYPE(vector), generate_code
+
+
 def _define_multiply_add(_context: Any, left: Any, right: Any, addend: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         operands = [_convert_to_vector(builder, value) for value in arguments]
@@ -266,6 +273,8 @@ sum_lanes = intrinsic(_define_sum_lanes)
 """`sum_lanes(vector)` returns the pairwise sum of all lanes."""
 sum_rest = intrinsic(_define_sum_rest)
 """`sum_rest(vector)` returns the pairwise sum of lanes 1 to 7."""
+compute_magnitudes = intrinsic(_define_magnitudes)
+"""`compute_magnitudes(vector)` returns the absolute value of each lane."""
 multiply_add = intrinsic(_define_multiply_add)
 """`multiply_add(left, right, addend)` rounds only once. Two of the operands may be float32."""
 estimate_inverse_root = intrinsic(_define_inverse_root)

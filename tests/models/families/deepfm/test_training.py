@@ -9,7 +9,8 @@ import pytest
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import LOSS_SCALE
 from scatterfit.data.batches import select_rows
-from scatterfit.models.families.deepfm.dense_step import create_dense_state, store_moments
+from scatterfit.models.families.deepfm import packed_layer
+from scatterfit.models.families.deepfm.dense_step import create_dense_state, store_layers
 from scatterfit.models.families.deepfm.layers import export_layers, initialize_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
 from scatterfit.models.families.deepfm.training import train_batch
@@ -69,14 +70,19 @@ def generate_rows(case, random):
     return batch
 
 
-def assert_similar_change(actual, expected, initial, name):
-    change = np.linalg.norm(expected - initial)
-    assert change > 0, name
-    assert np.linalg.norm(actual - expected) < 0.001 * change, name
-
-
+@pytest.mark.parametrize("is_packed", [False, True])
 @pytest.mark.parametrize("case", CASES)
-def test_steps_match_autograd(case):
+def test_steps_match_autograd(case, is_packed, monkeypatch):
+    if not is_packed:
+        monkeypatch.setattr(packed_layer, "MAX_INPUT_WIDTH", 0)
+    # Rounding to int16 switches a few ReLUs whose sums are close to 0.
+    tolerance = 0.03 if is_packed else 0.001
+
+    def assert_similar_change(actual, expected, initial, name):
+        change = np.linalg.norm(expected - initial)
+        assert change > 0, name
+        assert np.linalg.norm(actual - expected) < tolerance * change, name
+
     random = np.random.default_rng(0)
     batch = generate_rows(case, random)
     shape = create_fm_shape(case.rank)
@@ -116,6 +122,7 @@ def test_steps_match_autograd(case):
 
     initial_table = table.copy()
     dense = create_dense_state(network, moments, case.batch_size)
+    assert dense.packed.is_enabled == is_packed
     log = create_undo_log(table, shape)
     statistics = train_batch(dense, settings, plan, table, batch, 0, log, width)
     assert statistics.loss_sum == pytest.approx(oracle.loss_sum, rel=2e-4)
@@ -125,7 +132,8 @@ def test_steps_match_autograd(case):
     assert_similar_change(table[:, :width], oracle.parameters, initial_table[:, :width], "table")
     assert_similar_change(table[:, width + 2 : width + 4], oracle.curvatures, 0, "curvatures")
     np.testing.assert_array_equal(table[:, width : width + 2], oracle.accumulators)
-    actual_moments = export_layers(network._replace(parameters=store_moments(dense)), widths)
+    store_layers(dense)
+    actual_moments = export_layers(network._replace(parameters=dense.second_moments), widths)
     for name, values in export_layers(dense.network, widths).items():
         assert_similar_change(values, oracle.layers[name], layers[name], name)
         assert_similar_change(actual_moments[name], oracle.moments[name], layer_moments[name], name)

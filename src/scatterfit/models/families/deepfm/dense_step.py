@@ -12,7 +12,9 @@ import numpy as np
 from scatterfit.kernels.arithmetic import ONE, ZERO
 from scatterfit.kernels.arrays import Bytes, Floats
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel_without_refcounts
-from scatterfit.kernels.matrix_product import MASKED_TILE_WIDTH, multiply_masked, view_matrix
+from scatterfit.kernels.matrix_product import multiply_masked, view_matrix
+from scatterfit.kernels.packed_product import multiply_packed_masked, pack_factors
+from scatterfit.kernels.product_tiles import MASK_WORD_BIT_COUNT, MASKED_TILE_WIDTH
 from scatterfit.kernels.transposition import gather_four_columns, transpose_matrix
 from scatterfit.kernels.vector import (
     LANE_COUNT,
@@ -34,6 +36,13 @@ from scatterfit.models.families.deepfm.layers import (
     get_unit_bounds,
     locate_layer,
 )
+from scatterfit.models.families.deepfm.logits import apply_layers
+from scatterfit.models.families.deepfm.packed_layer import (
+    PackedLayer,
+    allocate_packed_layer,
+    multiply_inputs,
+    pack_weights,
+)
 from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT
 
 MIN_SECOND_MOMENT = np.float32(1e-10)
@@ -41,7 +50,6 @@ WEIGHT_DECAY = np.float32(0.002)
 """Decoupled, as in AdamW. It bounds the weights of a long run or of a chain of warm starts."""
 UNIT_BLOCK_SIZE = 4
 """The units whose gradients are computed and then applied together, within the L1 cache."""
-MASK_WORD_BIT_COUNT = 64
 
 
 class DenseState(NamedTuple):
@@ -49,7 +57,7 @@ class DenseState(NamedTuple):
 
     network: Network
     second_moments: Floats
-    """Those of the weights are valid only after `store_moments`."""
+    """The weights in both are up to date only after `store_layers`."""
     transposed_weights: Floats
     transposed_moments: Floats
     """`_locate_transposed` finds the matrix of a layer in either."""
@@ -63,6 +71,7 @@ class DenseState(NamedTuple):
     """The nonzero `unit_errors`."""
     gradients: Floats
     """One tile of the gradient of the minibatch's loss."""
+    packed: PackedLayer
 
 
 class RmsPropStep(NamedTuple):
@@ -86,11 +95,13 @@ def create_dense_state(network: Network, second_moments: Floats, batch_size: int
         row_masks=np.zeros((row_count, (max_width + MASK_WORD_BIT_COUNT) // 8), np.uint8),
         unit_errors=allocate_aligned(max_width, row_count),
         unit_masks=np.zeros((max_width, row_count // 8), np.uint8),
-        gradients=allocate_aligned(UNIT_BLOCK_SIZE, MASKED_TILE_WIDTH),
+        gradients=allocate_aligned(UNIT_BLOCK_SIZE, 2 * MASKED_TILE_WIDTH),
+        packed=allocate_packed_layer(network, row_count),
     )
     state.derivatives[:, network.unit_offsets[-2]] = ONE
     _load_layers(state.network, state.network.parameters, state.transposed_weights)
     _load_layers(state.network, state.second_moments, state.transposed_moments)
+    _refresh_weights(state)
     return state
 
 
@@ -120,22 +131,41 @@ def _load_layers(network: Network, values: Floats, transposed: Floats) -> None:
 
 
 @kernel_without_refcounts
-def _store_layers(network: Network, transposed: Floats, values: Floats) -> None:
-    for index in range(count_layers(network)):
+def _store_layers(network: Network, first_index: int, transposed: Floats, values: Floats) -> None:
+    for index in range(first_index, count_layers(network)):
         source = view_matrix(transposed, _locate_transposed(network, index))
         transpose_matrix(source, view_matrix(values, locate_layer(network, index))[:-1])
 
 
-def store_moments(state: DenseState) -> Floats:
-    """Return the second moments in the layout of the parameters."""
-    _store_layers(state.network, state.transposed_moments, state.second_moments)
-    return state.second_moments
+def store_layers(state: DenseState) -> None:
+    """Bring `state.network` and `state.second_moments` up to date."""
+    _store_layers(state.network, 0, state.transposed_weights, state.network.parameters)
+    _store_layers(state.network, 0, state.transposed_moments, state.second_moments)
+
+
+@kernel_without_refcounts
+def _refresh_weights(state: DenseState) -> None:
+    """Derive what the next forward pass reads from the transposed weights."""
+    network, is_packed = state.network, state.packed.is_enabled
+    if is_packed:
+        weights = view_matrix(state.transposed_weights, _locate_transposed(network, 0))
+        pack_weights(state.packed, weights[:, : network.unit_offsets[1]])
+    _store_layers(network, int(is_packed), state.transposed_weights, network.parameters)
+
+
+@kernel_without_refcounts
+def run_forward_pass(state: DenseState, activations: Floats, logits: Floats) -> None:
+    """Like `apply_layers`."""
+    if state.packed.is_enabled:
+        _, middle, end = get_unit_bounds(state.network, 0)
+        multiply_inputs(state.packed, activations[:, :middle], activations[:, middle:end])
+    apply_layers(state.network, activations, logits, state.packed.is_enabled)
 
 
 @kernel_without_refcounts
 def fill_derivatives(state: DenseState, activations: Floats) -> None:
     """Propagate the logit, and not the loss, since the embeddings' curvatures need that."""
-    network, masks = state.network, state.row_masks
+    network, masks, packed = state.network, state.row_masks, state.packed
     derivatives = state.derivatives[: len(activations)]
     for index in range(count_layers(network) - 1, -1, -1):
         start, middle, end = get_unit_bounds(network, index)
@@ -148,8 +178,14 @@ def fill_derivatives(state: DenseState, activations: Floats) -> None:
                     values = mask_vector(values, load_vector(activations, row, middle + column))
                     store_vector(derivatives, row, middle + column, values)
                 masks[row, np.uint64(column >> 3)] = get_nonzero_bits(values)
-        weights = view_matrix(state.transposed_weights, _locate_transposed(network, index))
-        multiply_masked(derivatives[:, middle:end], weights, derivatives[:, start:middle], masks)
+        outputs, results = derivatives[:, middle:end], derivatives[:, start:middle]
+        if index == 0 and packed.is_enabled:
+            factors, scales = packed.factors, packed.factor_scales
+            pack_factors(outputs, packed.weight_scales, factors, scales)
+            multiply_packed_masked(factors, packed.weights, results, masks, scales)
+        else:
+            weights = view_matrix(state.transposed_weights, _locate_transposed(network, index))
+            multiply_masked(outputs, weights, results, masks)
 
 
 @kernel_without_refcounts
@@ -163,7 +199,7 @@ def update_layers(
         _fill_unit_errors(state, len(activations), middle, end, errors)
         _update_biases(state, index, len(activations), errors, step)
         _update_weights(state, index, activations[:, start:middle], step)
-    _store_layers(network, state.transposed_weights, network.parameters)
+    _refresh_weights(state)
 
 
 @inline_kernel_without_refcounts
@@ -205,12 +241,23 @@ def _update_biases(
 def _update_weights(state: DenseState, index: int, inputs: Floats, step: RmsPropStep) -> None:
     weights = view_matrix(state.transposed_weights, _locate_transposed(state.network, index))
     moments = view_matrix(state.transposed_moments, _locate_transposed(state.network, index))
-    for first_column in range(0, inputs.shape[1], MASKED_TILE_WIDTH):
-        tile = inputs[:, first_column : first_column + MASKED_TILE_WIDTH]
+    packed = state.packed
+    is_packed = index == 0 and packed.is_enabled
+    if is_packed:
+        errors = state.unit_errors[: len(weights), : (len(inputs) + LANE_COUNT - 1) & -LANE_COUNT]
+        pack_factors(errors, packed.input_scales, packed.factors, packed.factor_scales)
+    tile_width = 2 * MASKED_TILE_WIDTH if is_packed else MASKED_TILE_WIDTH
+    for first_column in range(0, inputs.shape[1], tile_width):
+        tile = inputs[:, first_column : first_column + tile_width]
+        packed_tile = packed.inputs[: len(inputs), first_column // 2 :]
         gradients = state.gradients[:, : tile.shape[1]]
         for first_unit in range(0, len(weights), UNIT_BLOCK_SIZE):
-            errors, masks = state.unit_errors[first_unit:], state.unit_masks[first_unit:]
-            multiply_masked(errors, tile, gradients, masks)
+            masks = state.unit_masks[first_unit:]
+            if is_packed:
+                factors, scales = packed.factors[first_unit:], packed.factor_scales[:, first_unit:]
+                multiply_packed_masked(factors, packed_tile, gradients, masks, scales)
+            else:
+                multiply_masked(state.unit_errors[first_unit:], tile, gradients, masks)
             for column in range(0, tile.shape[1], LANE_COUNT):
                 for offset in range(UNIT_BLOCK_SIZE):
                     gradient = load_vector(gradients, offset, column)

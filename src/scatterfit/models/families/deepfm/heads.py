@@ -13,7 +13,7 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import HEAD_SCALE, HeadSums, Statistics, sum_statistics
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats
-from scatterfit.models.families.deepfm.dense_step import create_dense_state, store_moments
+from scatterfit.models.families.deepfm.dense_step import create_dense_state, store_layers
 from scatterfit.models.families.deepfm.layers import Network, copy_aligned
 from scatterfit.models.families.deepfm.training import train_batch
 from scatterfit.models.families.fm.step_sizes import StepSettings, derive_step_settings
@@ -97,12 +97,13 @@ class HeadTask:
     def encode_sections(self, row_count: int) -> list[list[Buffer]]:
         """`row_count` is the shard's weight in the merge."""
         head, dense = self._head, self._dense
+        store_layers(dense)
         return [
             head.spec.parameter_exchange.encode_sections(
                 head.network.parameters, dense.network.parameters, row_count
             ),
             head.spec.moment_exchange.encode_sections(
-                head.second_moments, store_moments(dense), row_count
+                head.second_moments, dense.second_moments, row_count
             ),
         ]
 

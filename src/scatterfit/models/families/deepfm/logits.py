@@ -152,13 +152,19 @@ def _embed_row(
 
 
 @kernel_without_refcounts
-def apply_layers(network: Network, activations: Floats, logits: Floats) -> None:
-    """Complete `activations` from their inputs, and add the network's output to `logits`."""
+def apply_layers(
+    network: Network, activations: Floats, logits: Floats, has_first_product: bool
+) -> None:
+    """Complete `activations` from their inputs, and add the network's output to `logits`.
+
+    With `has_first_product`, they already have the first layer's sums without its biases.
+    """
     for index in range(count_layers(network)):
         layer = view_matrix(network.parameters, locate_layer(network, index))
         start, middle, end = get_unit_bounds(network, index)
         outputs = activations[:, middle:end]
-        multiply_matrices(activations[:, start:middle], layer[:-1], outputs)
+        if index or not has_first_product:
+            multiply_matrices(activations[:, start:middle], layer[:-1], outputs)
         is_hidden = index < count_layers(network) - 1
         for column in range(0, outputs.shape[1], LANE_COUNT):
             biases = load_vector(layer, len(layer) - 1, column)
@@ -181,6 +187,6 @@ def add_logits(
 ) -> None:
     for first_row in range(0, rows.row_count, PREDICTED_BLOCK_ROW_COUNT):
         row_count, _ = embed_rows(table, width, rows, lists, first_row, minibatch)
-        apply_layers(network, minibatch.activations[:row_count], minibatch.logits)
+        apply_layers(network, minibatch.activations[:row_count], minibatch.logits, np.bool_(False))
         for row in range(row_count):
             logits[first_row + row] += minibatch.logits[row]

@@ -21,6 +21,7 @@ from scatterfit.models.families.deepfm.dense_step import (
     DenseState,
     RmsPropStep,
     fill_derivatives,
+    run_forward_pass,
     update_layers,
 )
 from scatterfit.models.families.deepfm.embedding_step import (
@@ -31,7 +32,6 @@ from scatterfit.models.families.deepfm.embedding_step import (
 from scatterfit.models.families.deepfm.logits import (
     Minibatch,
     allocate_minibatch,
-    apply_layers,
     embed_rows,
     get_kernel_width,
 )
@@ -223,7 +223,7 @@ def _train_rows(
         save_values(table, saved_width, log, minibatch.hash_buckets[:hash_count], workspace.unsaved)
         end = start + count
         activations = minibatch.activations[:count]
-        apply_layers(dense.network, activations, minibatch.logits)
+        run_forward_pass(dense, activations, minibatch.logits)
         loss, prediction = _fill_errors(
             settings, plan.negative_target, sample, start, end, workspace
         )
