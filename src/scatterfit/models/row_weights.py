@@ -28,11 +28,3 @@ def count_rows(labels: Floats, relative_weights: Floats | None) -> Statistics:
         weight_excess=int(excesses.sum()),
         positive_excess=int(excesses[is_positive].sum()),
     )
-
-
-def get_negative_rates(batch: RowBatch) -> Floats:
-    return np.ones(batch.row_count, np.float32)
-
-
-def get_row_indices(batch: RowBatch, earlier_row_count: int):
-    return np.arange(earlier_row_count, earlier_row_count + batch.row_count)
