@@ -62,7 +62,10 @@ class DenseState(NamedTuple):
     transposed_moments: Floats
     """`_locate_transposed` finds the matrix of a layer in either."""
     derivatives: Floats
-    """Per row, the derivative of the logit by each unit's value before its ReLU."""
+    """Per row, the derivative of the logit by each input, and by each unit's value."""
+    sum_derivatives: Floats
+    """The same by each unit's sum, before its ReLU. Masking in place would compile to masked
+    stores, which are slow on AMD CPUs."""
     row_masks: Bytes
     """Per row, the nonzero derivatives of one layer."""
     unit_errors: Floats
@@ -92,13 +95,14 @@ def create_dense_state(network: Network, second_moments: Floats, batch_size: int
         transposed_weights=allocate_aligned(transposed_size),
         transposed_moments=allocate_aligned(transposed_size),
         derivatives=allocate_unit_rows(network, row_count),
+        sum_derivatives=allocate_unit_rows(network, row_count),
         row_masks=np.zeros((row_count, (max_width + MASK_WORD_BIT_COUNT) // 8), np.uint8),
         unit_errors=allocate_aligned(max_width, row_count),
         unit_masks=np.zeros((max_width, row_count // 8), np.uint8),
         gradients=allocate_aligned(UNIT_BLOCK_SIZE, 2 * MASKED_TILE_WIDTH),
         packed=allocate_packed_layer(network, row_count),
     )
-    state.derivatives[:, network.unit_offsets[-2]] = ONE
+    state.sum_derivatives[:, network.unit_offsets[-2]] = ONE
     _load_layers(state.network, state.network.parameters, state.transposed_weights)
     _load_layers(state.network, state.second_moments, state.transposed_moments)
     _refresh_weights(state)
@@ -169,16 +173,15 @@ def fill_derivatives(state: DenseState, activations: Floats) -> None:
     derivatives = state.derivatives[: len(activations)]
     for index in range(count_layers(network) - 1, -1, -1):
         start, middle, end = get_unit_bounds(network, index)
-        is_hidden = index < count_layers(network) - 1
+        outputs = state.sum_derivatives[: len(activations), middle:end]
+        results = derivatives[:, start:middle]
         masks[: len(activations)] = 0
-        for row in range(len(activations)):
-            for column in range(0, end - middle, LANE_COUNT):
-                values = load_vector(derivatives, row, middle + column)
-                if is_hidden:
-                    values = mask_vector(values, load_vector(activations, row, middle + column))
-                    store_vector(derivatives, row, middle + column, values)
-                masks[row, np.uint64(column >> 3)] = get_nonzero_bits(values)
-        outputs, results = derivatives[:, middle:end], derivatives[:, start:middle]
+        if index == count_layers(network) - 1:
+            masks[: len(activations), 0] = 1  # The logit is the first output, and has no ReLU.
+        else:
+            _mask_derivatives(
+                derivatives[:, middle:end], activations[:, middle:end], outputs, masks
+            )
         if index == 0 and packed.is_enabled:
             factors, scales = packed.factors, packed.factor_scales
             pack_factors(outputs, packed.weight_scales, factors, scales)
@@ -186,6 +189,16 @@ def fill_derivatives(state: DenseState, activations: Floats) -> None:
         else:
             weights = view_matrix(state.transposed_weights, _locate_transposed(network, index))
             multiply_masked(outputs, weights, results, masks)
+
+
+@inline_kernel_without_refcounts
+def _mask_derivatives(derivatives: Floats, units: Floats, results: Floats, masks: Bytes) -> None:
+    for row in range(len(results)):
+        for column in range(0, results.shape[1], LANE_COUNT):
+            values = load_vector(derivatives, row, column)
+            values = mask_vector(values, load_vector(units, row, column))
+            store_vector(results, row, column, values)
+            masks[row, np.uint64(column >> 3)] = get_nonzero_bits(values)
 
 
 @kernel_without_refcounts
@@ -211,7 +224,7 @@ def _fill_unit_errors(
     for row in range(0, row_count, LANE_COUNT):
         row_errors = load_vector(errors, 0, row)
         for unit in range(0, end_unit - first_unit, 4):
-            columns = gather_four_columns(state.derivatives, row, first_unit + unit)
+            columns = gather_four_columns(state.sum_derivatives, row, first_unit + unit)
             for offset, derivatives in enumerate(columns):
                 values = derivatives * row_errors
                 store_vector(unit_errors, unit + offset, row, values)
@@ -229,9 +242,9 @@ def _update_biases(
     for unit in range(0, layer.shape[1], 2 * LANE_COUNT):
         first = second = fill_vector(ZERO, ZERO)
         for row in range(row_count):
-            values = load_vector(state.derivatives, row, first_unit + unit)
+            values = load_vector(state.sum_derivatives, row, first_unit + unit)
             first = multiply_add(values, errors[0, row], first)
-            values = load_vector(state.derivatives, row, first_unit + unit + LANE_COUNT)
+            values = load_vector(state.sum_derivatives, row, first_unit + unit + LANE_COUNT)
             second = multiply_add(values, errors[0, row], second)
         _apply_rmsprop(layer, moments, len(layer) - 1, unit, first, step)
         _apply_rmsprop(layer, moments, len(layer) - 1, unit + LANE_COUNT, second, step)

@@ -12,6 +12,12 @@ from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import LOSS_SCALE, Statistics
+from scatterfit.data.row_weights import (
+    compute_relative_weights,
+    count_rows,
+    get_negative_rates,
+    get_row_indices,
+)
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import compute_loss, compute_probability
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
@@ -43,12 +49,6 @@ from scatterfit.models.families.fm.step_sizes import StepSettings
 from scatterfit.models.families.fm.training import FM_COLUMN_COUNT, compute_curvatures
 from scatterfit.models.families.fm.undo_log import UndoLog, save_values
 from scatterfit.models.network.rounds import RoundPlan, compute_step_scale
-from scatterfit.models.row_weights import (
-    compute_relative_weights,
-    count_rows,
-    get_negative_rates,
-    get_row_indices,
-)
 
 MIN_MOMENT_STEP_COUNT = 1000.0
 MAX_MOMENT_STEP_COUNT = 50_000.0
