@@ -4,10 +4,10 @@
     python -m benchmarks.deepfm.task_time --type deepfm --workload wide
 
 The rows are those of a stream of 1 billion impressions, and the table has 1 billion parameters.
-`fortnight` has the stream's 20 fields. `wide` has 89, of which 86 are those fields and their crosses,
-and 3 are lists of about five elements. A pilot run on other rows first trains the model, since the
-time depends on the share of active units. The script uses only the interface of a model, so it also
-runs with the package of an earlier release. The digest must not depend on the CPU.
+`fortnight` has the stream's 20 fields. `wide` adds 66 crosses and 3 lists of about five elements.
+A pilot run on other rows first trains the model, since the time depends on the share of active
+units. The script uses only the interface of a model, so it also runs with the package of an
+earlier release. The digest must not depend on the CPU.
 """
 
 import argparse

@@ -75,13 +75,14 @@ def generate_rows(case, random):
 def test_steps_match_autograd(case, is_packed, monkeypatch):
     if not is_packed:
         monkeypatch.setattr(packed_layer, "MAX_INPUT_WIDTH", 0)
-    # Rounding to int16 switches a few ReLUs whose sums are close to 0.
-    tolerance = 0.03 if is_packed else 0.001
 
     def assert_similar_change(actual, expected, initial, name):
-        change = np.linalg.norm(expected - initial)
-        assert change > 0, name
-        assert np.linalg.norm(actual - expected) < tolerance * change, name
+        errors, changes = abs(actual - expected), abs(expected - initial)
+        assert changes.any(), name
+        # Rounding to int16 switches a few ReLUs whose sums are close to 0, and only those differ.
+        tolerance = 0.1 if is_packed else 0.001
+        assert np.linalg.norm(errors) < tolerance * np.linalg.norm(changes), name
+        assert np.median(errors) <= 0.01 * np.median(changes), name
 
     random = np.random.default_rng(0)
     batch = generate_rows(case, random)
