@@ -32,9 +32,8 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     version = SlowVersion()
     threads = []
     job = Mock(warm_start_run="base", training=Mock(shard_count=300))
-    run = SimpleNamespace(
-        client=None, get_inputs=MagicMock(), spec=SimpleNamespace(job=job, round_count=1)
-    )
+    spec = SimpleNamespace(job=job, round_count=1, scoring=None)
+    run = SimpleNamespace(client=None, get_inputs=MagicMock(), spec=spec, topology=Mock())
     run.get_inputs().train.summary.base_shard_count = 300
 
     async def exit_during_load(runtime, *_):
@@ -55,7 +54,7 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     monkeypatch.setattr(warm_start, "open_model", AsyncMock(return_value=run))
     monkeypatch.setattr(warm_start, "read_model", lambda model, read, _: read(model))
     monkeypatch.setattr(warm_start, "open_version", AsyncMock(return_value=version))
-    uvloop.run(handler.serve_event(Mock(), context=None))
+    uvloop.run(handler.serve_event(Mock(invocation=Mock(is_warm_up=False)), context=None))
     threads[0].join(timeout=30)
     assert not threads[0].is_alive()
 
