@@ -110,7 +110,7 @@ def _fill_step_sizes(settings: StepSettings, value_count: int, pairs: Floats) ->
         sizes = ONE / np.sqrt(multiply_add(scales, load_vector(pairs, 1, 2 * start), offsets))
         store_vector(pairs, 1, 2 * start, sizes)
         responses = multiply_add(sizes, load_vector(pairs, 0, 2 * start), responses)
-    return sum_lanes(responses)
+    return np.float32(sum_lanes(responses))
 
 
 @inline_kernel_without_refcounts

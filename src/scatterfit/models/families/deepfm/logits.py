@@ -153,7 +153,7 @@ def _embed_row(
 
 @kernel_without_refcounts
 def apply_layers(
-    network: Network, activations: Floats, logits: Floats, has_first_product: bool
+    network: Network, activations: Floats, logits: Floats, has_first_product: bool | np.bool_
 ) -> None:
     """Complete `activations` from their inputs, and add the network's output to `logits`.
 
