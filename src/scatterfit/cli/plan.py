@@ -100,7 +100,7 @@ def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
     return [
         ("rows", f"{plan.row_count:,}"),
         ("order", plan.row_order),
-        ("tuned", plan.tuned.describe() if plan.tuned else None),
+        ("tuned", plan.tuned.describe(bool(plan.warm_start_run)) if plan.tuned else None),
         ("parameters", f"{plan.parameter_count:,}" if plan.parameter_count else None),
         ("shards", str(plan.shard_count)),
         ("rounds", str(plan.round_count)),

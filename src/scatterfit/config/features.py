@@ -129,6 +129,8 @@ class SegmentColumn(msgspec.Struct, frozen=True):
     """The text of each hash. None is the missing value."""
     aliases: tuple[tuple[int, int], ...] = ()
     """The hash of each further spelling of a value, with the index of that value."""
+    field_index: int | None = None
+    """If set, the values are ranges of this numeric field, and `aliases` has all its bins."""
 
 
 class HoldoutKey(msgspec.Struct, frozen=True):
@@ -166,6 +168,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     """By the job key of an expression, the type of each input column. Empty in version 2."""
     profiles: tuple[FieldProfile, ...] = ()
     """One per field, or none. Like `segments`, they have no effect on any hash."""
+    positive_fingerprints: bytes = b""
+    """Of some positive training rows, as little-endian uint64, by which `evaluate` knows them."""
     segments: tuple[SegmentColumn, ...] = ()
     has_spelled_segments: bool = False
     """Whether a segment column is hashed as spelled. Earlier releases hashed canonical text."""

@@ -24,6 +24,7 @@ def get_feature_keys(config: DataConfig) -> dict[str, Any]:
     keys["features"] = replace(
         get_features(config),
         profiles=(),
+        positive_fingerprints=b"",
         segments=(),
         has_spelled_segments=False,
         fractions={},

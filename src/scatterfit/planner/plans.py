@@ -35,6 +35,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The order in which training reads the rows, and the reason."""
     tuned: TunedSettings | None
     """The `crosses` and the keys of `[training]` that tuning has chosen, if it applies."""
+    warm_start_run: str | None = None
+    """The run that this one would continue, and from which it inherits `tuned`."""
     wall_seconds: float
     """The time from submission to the evaluated model."""
     total_seconds: float = 0.0
@@ -84,6 +86,7 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         row_count=inputs.summary.row_count,
         row_order=inputs.order.describe(),
         tuned=training.tuned,
+        warm_start_run=job.warm_start_run,
         wall_seconds=round(prediction.wall_seconds, 2),
         total_seconds=round(prediction.total_seconds, 2),
         invocation_count=prediction.usage.invocation_count,

@@ -15,6 +15,7 @@ from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.labels import HeadEvaluation, LabelCounts, LabelResult, OpenRows
 from scatterfit.core.metrics import Metrics
+from scatterfit.core.notes import log_note
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.segments import SegmentMetrics
@@ -34,6 +35,7 @@ from scatterfit.protocol.run import Run
 from scatterfit.protocol.scoring import ROW_COUNT_KEY
 
 MAX_SPEC_DELAY_SECONDS = 10.0
+MAX_SILENT_CALIBRATION_FACTOR = 2
 
 State = Literal["running", "succeeded", "stalled", "failed", "cancelled", "damaged"]
 """Only listings use `damaged`, for a run whose records cannot be read."""
@@ -150,6 +152,18 @@ def summarize_history(
         progressive_losses=(*[None] * discarded_count, *losses),
         exit_status=exit_status,
     )
+
+
+def note_miscalibration(result: RunResult) -> None:
+    """Log each label whose predictions are far from the holdout's rate."""
+    for name, label in (result.labels or {}).items():
+        calibration = label.metrics.calibration
+        if calibration and max(calibration, 1 / calibration) > MAX_SILENT_CALIBRATION_FACTOR:
+            log_note(
+                f"the mean prediction of {name!r} is {calibration:.3g} times the holdout's rate. "
+                "If the training rows or the holdout are downsampled, set data.weight to the "
+                "inverse of each row's sampling rate"
+            )
 
 
 def add_labels(

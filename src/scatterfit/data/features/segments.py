@@ -3,18 +3,27 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.config.features import SegmentColumn
+from scatterfit.config.features import Field, SegmentColumn
 from scatterfit.core.rows import RowBatch, SegmentSpelling
+from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.lists import SHARED_HASH_KEY
-from scatterfit.data.features.profiles import hash_text
+from scatterfit.data.features.profiles import hash_flag, hash_text
 
 MAX_SEGMENT_COUNT = 20
 """The values of one column with metrics of their own. All other values form one more segment."""
+MAX_UNBINNED_VALUE_COUNT = 64
+"""A numeric feature with more distinct values gets ranges, since each value has few rows."""
+RANGE_COUNT = 10
+
+_MAGNITUDES = np.outer(2.0 ** np.arange(-64, 64), [1, 1.25, 1.5, 1.75]).ravel()
+_LOGARITHMIC_EDGES = np.concatenate([-_MAGNITUDES[::-1], [0, 0], _MAGNITUDES])
+"""Between the two zeros lies the bin of 0 itself."""
 
 Names = Mapping[SegmentSpelling, str | None]
 
@@ -26,8 +35,19 @@ class _Segment(NamedTuple):
     row_count: int
 
 
-def choose_segments(names: Sequence[str], sample: Sequence[RowBatch]) -> tuple[SegmentColumn, ...]:
-    """Return the most frequent values of the columns `names` in batches with `segment_names`."""
+def choose_segments(
+    names: Sequence[str], sample: Sequence[RowBatch], fields: Sequence[Field] = ()
+) -> tuple[SegmentColumn, ...]:
+    """Return the most frequent values of the columns `names` in batches with `segment_names`.
+
+    `fields` are those of the first columns of the batches' `hashes`.
+    """
+    # The last bin of a timestamp is divided by the hour, so its bins are no ranges.
+    numeric_indices = {
+        field.name: index
+        for index, field in enumerate(fields)
+        if field.kind == "numeric" and not field.cycle_hour_count
+    }
     all_texts: dict[SegmentSpelling, str | None] = {}
     for batch in reversed(sample):
         all_texts |= batch.segment_names or {}
@@ -35,6 +55,11 @@ def choose_segments(names: Sequence[str], sample: Sequence[RowBatch]) -> tuple[S
     hashes = np.concatenate([np.empty((0, len(names)), np.uint32), *arrays])
     columns = []
     for index, (name, column) in enumerate(zip(names, hashes.T, strict=True)):
+        field_index = numeric_indices.get(name)
+        if field_index is not None and len(np.unique(column)) > MAX_UNBINNED_VALUE_COUNT:
+            bin_hashes = np.concatenate([batch.hashes[:, field_index] for batch in sample])
+            columns.append(_choose_ranges(fields[field_index], field_index, bin_hashes))
+            continue
         texts = {key: text for key, text in all_texts.items() if key.column_index == index}
         segments = sorted(_iterate_segments(texts, column), key=lambda s: (-s.row_count, s.hashes))
         chosen = sorted(segments[:MAX_SEGMENT_COUNT], key=lambda segment: segment.hashes)
@@ -42,6 +67,23 @@ def choose_segments(names: Sequence[str], sample: Sequence[RowBatch]) -> tuple[S
         aliases = tuple((alias, i) for i, item in enumerate(chosen) for alias in item.hashes[1:])
         columns.append(SegmentColumn(name, first_hashes, tuple(s.text for s in chosen), aliases))
     return tuple(columns)
+
+
+def _choose_ranges(field: Field, field_index: int, sample: NDArray[np.uint32]) -> SegmentColumn:
+    """Join adjacent bins of `field` into ranges with similar shares of the hashes in `sample`."""
+    edges = np.array(field.boundaries or _LOGARITHMIC_EDGES)
+    centers = np.concatenate([[-np.inf], (edges[:-1] + edges[1:]) / 2, [np.inf]])
+    bin_hashes = hash_numeric_field(field, centers)
+    ordered = np.sort(sample)
+    counts = ordered.searchsorted(bin_hashes, "right") - ordered.searchsorted(bin_hashes)
+    # A range ends with each bin that completes a quantile, unless no rows follow.
+    quantiles = counts.cumsum() * RANGE_COUNT // max(counts.sum(), 1)
+    ends = np.flatnonzero((np.diff(quantiles, prepend=0) > 0) & (quantiles < RANGE_COUNT))
+    bounds = [f"{edge:.7g}" for edge in (-np.inf, *edges[ends], np.inf)]
+    values = (*(f"{start} to {end}" for start, end in pairwise(bounds)), None)
+    indices = dict(zip(bin_hashes.tolist(), ends.searchsorted(range(len(counts))).tolist(), strict=True))
+    indices[hash_flag(field, None)] = len(values) - 1
+    return SegmentColumn(field.name, (), values, tuple(indices.items()), field_index)
 
 
 def _iterate_segments(texts: Names, hashes: NDArray[np.uint32]) -> Iterator[_Segment]:
@@ -86,12 +128,15 @@ def assign_segments(
             continue
         indices = np.empty(batch.segment_hashes.shape, np.uint8)
         for index, column in enumerate(columns):
-            indices[:, index] = _find_indices(batch.segment_hashes[:, index], column)
+            hashes = batch.segment_hashes[:, index]
+            if column.field_index is not None:
+                hashes = batch.hashes[:, column.field_index]
+            indices[:, index] = _find_indices(hashes, column)
         yield replace(batch, segment_indices=indices)
 
 
 def _find_indices(hashes: NDArray[np.uint32], column: SegmentColumn) -> NDArray[np.uint8]:
     pairs = sorted([*((key, index) for index, key in enumerate(column.hashes)), *column.aliases])
     known = np.array([key for key, _ in pairs], np.uint32)
-    indices = np.array([*(index for _, index in pairs), len(column.hashes)], np.uint8)
+    indices = np.array([*(index for _, index in pairs), len(column.values)], np.uint8)
     return indices[np.where(np.isin(hashes, known), known.searchsorted(hashes), len(known))]

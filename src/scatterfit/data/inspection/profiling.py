@@ -10,6 +10,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector, note_constant_fields
 from scatterfit.data.features.profiles import inherit_profiles, profile_fields
 from scatterfit.data.features.segments import choose_segments
+from scatterfit.data.features.trained_rows import sample_positive_rows
 from scatterfit.data.inspection.row_overlap import measure_overlap
 from scatterfit.data.row_sampling import draw_row_indices
 
@@ -25,8 +26,13 @@ def add_profiles(
     profiles = profile_fields(features, sample)
     if any(profile.distinct_count <= 1 for profile in profiles):
         profiles = profile_fields(features, rows)  # A rare second value may be in the other rows.
-    segments = choose_segments(train.config.segments, [holdout_rows] if holdout_rows else [])
-    features = replace(features, profiles=profiles, segments=segments)
+    holdout_sample = [holdout_rows] if holdout_rows else []
+    features = replace(
+        features,
+        profiles=profiles,
+        positive_fingerprints=sample_positive_rows(sample, features),
+        segments=choose_segments(train.config.segments, holdout_sample, features.fields),
+    )
     features = inherit_profiles(features, get_features(base)) if base else features
     note_constant_fields(features, train.is_exact)
     if holdout_rows:

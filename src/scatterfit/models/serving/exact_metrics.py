@@ -8,11 +8,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.config.features import SegmentColumn
 from scatterfit.core.labels import OPEN, POSITIVE, OpenRows
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.segments import assign_segments, choose_segments
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.families.pytorch.tasks import TASKS
@@ -78,10 +80,12 @@ def evaluate_rows(
 ) -> EvaluationResult:
     """Return the metrics of `model` on one or more labelled batches."""
     parts: list[RowBatch] = []
+    all_fields = enumerate(get_features(model.description.data).fields)
+    fields = {i: f for i, f in all_fields if f.kind == "numeric" and f.name in segment_names}
 
     def record_labels() -> Iterator[RowBatch]:
         for batch in batches:
-            parts.append(_remove_features(batch))
+            parts.append(_remove_features(batch, list(fields)))
             if batch.row_count:
                 yield batch
 
@@ -96,7 +100,8 @@ def evaluate_rows(
         positive_count = int(np.count_nonzero(head.labels > 0))
         labels[name] = LabelMetrics(len(head.labels), positive_count, _compute_metrics(head, task))
         if index == 0:
-            segments = tuple(_iterate_segments(rows, segment_names, head, is_used, task))
+            columns = choose_segments(segment_names, [rows], list(fields.values()))
+            segments = tuple(_iterate_segments(rows, columns, head, is_used, task))
     open_count = sum(item.row_count for item in rows.observations if isinstance(item, OpenRows))
     flagged_count = 0 if rows.label_flags is None else (rows.label_flags[:, 0] & OPEN > 0).sum()
     return EvaluationResult(
@@ -110,10 +115,10 @@ def evaluate_rows(
     )
 
 
-def _remove_features(batch: RowBatch) -> RowBatch:
+def _remove_features(batch: RowBatch, kept_indices: list[int]) -> RowBatch:
     return RowBatch(
         batch.labels.copy(),
-        np.empty((batch.row_count, 0), np.uint32),
+        batch.hashes[:, kept_indices],
         skipped_row_count=batch.skipped_row_count,
         excluded_row_count=batch.excluded_row_count,
         weights=batch.weights,
@@ -139,12 +144,11 @@ def _select_head(
 
 def _iterate_segments(
     rows: RowBatch,
-    names: Sequence[str],
+    columns: Sequence[SegmentColumn],
     head: _ScoredRows,
     is_used: slice | NDArray[np.bool_],
     task: str,
 ) -> Iterator[SegmentMetrics]:
-    columns = choose_segments(names, [rows])
     all_indices = next(assign_segments([rows], columns)).segment_indices
     if all_indices is None:
         return

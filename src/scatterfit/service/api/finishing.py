@@ -27,6 +27,7 @@ from scatterfit.service.runs.liveness import (
 from scatterfit.service.runs.score_output import abort_part_uploads, finish_output
 from scatterfit.service.status import (
     RunResult,
+    note_miscalibration,
 )
 
 OUTAGE_EXIT_MARGIN_SECONDS = 22.0
@@ -76,6 +77,7 @@ async def finish_run(
                     fleet = await connection.platform.fetch_fleet_report(run.spec.run_id)
                     result = await add_platform_failures(run, result, fleet)
         on_progress(result)
+        note_miscalibration(result)
         exits = scope.start(wait_for_workers(connection.platform, run, deadline))
         if result.state == "succeeded" and run.spec.job.registry is not None:
             await exits

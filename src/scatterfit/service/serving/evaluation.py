@@ -18,6 +18,7 @@ from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
+from scatterfit.data.features.trained_rows import note_trained_rows
 from scatterfit.data.formats.frames.conversion import TABLE_NAME, write_frame
 from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.formats.interface import RowRequest
@@ -258,7 +259,8 @@ def _iterate_batches(
     yield create_empty_batch(get_columns(config, options))
     groups = groupby(files, partial(_select_serving_values, config, source))
     batches = chain.from_iterable(starmap(read_files, groups))
-    yield from ShiftDetector(get_features(config)).observe_batches(batches)
+    features = get_features(config)
+    yield from ShiftDetector(features).observe_batches(note_trained_rows(batches, features))
 
 
 def _select_serving_values(
