@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from scatterfit.config.platform import (
+    MAX_LIFETIME_SECONDS,
     Credentials,
     FunctionConfig,
     StoreConfig,
@@ -28,7 +29,7 @@ CONCURRENCY = 32
 MAX_ATTEMPT_COUNT = 6
 RETRY_SECONDS = 0.05
 THROTTLED_RETRY_SECONDS = 1.0
-MAX_RESPONSE_SECONDS = 920
+MAX_RESPONSE_SECONDS = MAX_LIFETIME_SECONDS + 20
 KEEP_ALIVE_SECONDS = 60
 """A NAT gateway drops a silent connection long before a synchronous invocation responds."""
 MAX_REJECTION_SECONDS = 6.0
@@ -99,7 +100,8 @@ class LambdaLauncher:
 
         threading.Thread(target=wait_for_response, daemon=True).start()
         response = await responses.get()
-        if response.is_rejected and time.monotonic() - start_time < MAX_REJECTION_SECONDS:
+        is_prompt = time.monotonic() - start_time < MAX_REJECTION_SECONDS
+        if response.is_rejected and is_prompt and not invocation.is_warm_up:
             with suppress(FunctionError) if response.may_have_started else nullcontext():
                 await self.invoke(invocation)  # Unlike a request, an event can wait for the quota.
         return response.failure
