@@ -357,3 +357,17 @@ def test_first_gate_copies_the_recent_models_that_were_rolled_back(restored_numb
             assert list(map(bytes, (await read_version(model, 1)).slices)) == [b"parameters"] * 4
 
     asyncio.run(check_copies())
+
+
+def test_verdict_has_the_time_at_which_the_gate_ends():
+    async def compare_slowly(run, incumbent):
+        await asyncio.sleep(0.05)
+        return await compare_stored_metrics(run, incumbent)
+
+    async def promote_second_night():
+        store = MemoryStore()
+        await promote_night(store, 1)
+        run = await create_finished_run(store, "second", 2, 0.4)
+        return await promote_run(run, compare_slowly, 1000.0)
+
+    assert asyncio.run(promote_second_night()).time > 1000.04

@@ -45,6 +45,7 @@ from scatterfit.service.status import (
     RunResult,
     add_labels,
     add_total_seconds,
+    note_miscalibration,
     summarize_history,
 )
 from scatterfit.service.submission.client_storage import ClientStorage
@@ -202,6 +203,7 @@ def train_reference(
         if has_store_output or has_store_input(job) or may_warm_start(job):
             connection = stack.enter_context(open_connection(platform, job))
         result = run_coroutine(_compute_reference(job, connection, output_directory, on_progress))
+    note_miscalibration(result)
     return add_total_seconds(result, start_time)
 
 
