@@ -81,9 +81,8 @@ def _choose_ranges(field: Field, field_index: int, sample: NDArray[np.uint32]) -
     ends = np.flatnonzero((np.diff(quantiles, prepend=0) > 0) & (quantiles < RANGE_COUNT))
     bounds = [f"{edge:.7g}" for edge in (-np.inf, *edges[ends], np.inf)]
     values = (*(f"{start} to {end}" for start, end in pairwise(bounds)), None)
-    indices = dict(
-        zip(bin_hashes.tolist(), ends.searchsorted(range(len(counts))).tolist(), strict=True)
-    )
+    range_indices = ends.searchsorted(np.arange(len(counts)))
+    indices = dict(zip(bin_hashes.tolist(), range_indices.tolist(), strict=True))
     indices[hash_flag(field, None)] = len(values) - 1
     return SegmentColumn(field.name, (), values, tuple(indices.items()), field_index)
 

@@ -270,6 +270,7 @@ async def _compute_reference(
         intercept=reference.intercept,
         segment_metrics=reference.segment_metrics,
         settings=describe_settings(job),
+        warm_start_run=job.warm_start_run,
         holdout_skipped_row_count=reference.holdout_skipped_row_count,
     )
     return add_labels(
