@@ -10,6 +10,7 @@ from scatterfit.core.buffers import Buffer, encode_part_sizes, join_parts, split
 from scatterfit.core.memory import trim_heap
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
+from scatterfit.data.order.revision import InputRevision
 from scatterfit.preparation.keyed_exchange import KeyedExchange, PartBuffer, check_input_size
 from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
 from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes
@@ -27,6 +28,15 @@ MAX_READ_GAP_SECONDS = 1.0
 SCAN_MARGIN_BYTES = 32 << 20
 MAX_CACHED_SIZE = 1 << 16
 """If a source retains no more bytes than this, its answer need not download them."""
+
+
+def _extend_revision(
+    earlier: InputRevision | None, own: InputRevision | None
+) -> InputRevision | None:
+    """A manifest repeats what earlier stages have counted, so a reader needs only the last one."""
+    if own is None:
+        return earlier
+    return own.add_join_counts(earlier) if own.join is None else own
 
 
 class KeyedExchangeRound(Round):
@@ -179,7 +189,7 @@ class KeyedExchangeRound(Round):
             0,
             answer_digests=tuple(header.object_digest for header in headers),
             contribution_hash=coverage.contribution_hash,
-            revision=revision,
+            revision=_extend_revision(self._parent.revision if self._parent else None, revision),
         )
         await operations.write_manifest(manifest)
 
