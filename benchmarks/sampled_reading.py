@@ -38,20 +38,26 @@ from scatterfit.service.submission.freezing import freeze_inputs
 from scatterfit.synthetic.streams.example_job import JOB_TEXT
 from scatterfit.synthetic.streams.files import list_stream_files, write_stream_file
 from scatterfit.synthetic.streams.tables import generate_labelled_table, list_holdout_indices
-from scatterfit.synthetic.streams.workload import StreamWorkload
+from scatterfit.synthetic.streams.workload import HOUR_MS, StreamWorkload
 
 WORKLOAD = StreamWorkload(row_count=5_000_000_000)
-FIRST_HOUR = "dt=2025-03-03/hour=00"
 LABELLED_ROW_COUNT = 4_000_000
-FULL_SIZE_SAMPLE_STRIDE = 12_500
+
+
+def list_written_files():
+    """Return the first hour with its events. Later events of each stream close its windows."""
+    files = []
+    for file in list_stream_files(WORKLOAD):
+        hour = file.arrival_times.start // HOUR_MS
+        if hour == 0 or (file.stream != "impressions" and hour in (1, 2, 3, 9 * 24)):
+            files.append(file)
+    return files
 
 
 def write_inputs(directory):
-    files = list_stream_files(WORKLOAD)
-    end_time = 3_600_000
-    files = [f for f in files if f.arrival_times.stop <= (1 if f.stream == "impressions" else 4) * end_time]
     with ThreadPoolExecutor(4) as executor:
-        list(executor.map(partial(write_stream_file, WORKLOAD, directory=directory / "train"), files))
+        write_file = partial(write_stream_file, WORKLOAD, directory=directory / "train")
+        list(executor.map(write_file, list_written_files()))
     holdout = generate_labelled_table(WORKLOAD, list_holdout_indices(WORKLOAD, 100_000))
     (directory / "holdout").mkdir()
     pq.write_table(holdout.drop_columns("impression_id"), directory / "holdout/part.parquet")
@@ -59,7 +65,9 @@ def write_inputs(directory):
     table = generate_labelled_table(WORKLOAD, np.arange(LABELLED_ROW_COUNT))
     pq.write_table(table, directory / "labelled.parquet", row_group_size=250_000)
     table = table.drop_columns(["event_time"])
-    pyarrow.csv.write_csv(table, directory / "labelled.csv", pyarrow.csv.WriteOptions(quoting_style="none"))
+    pyarrow.csv.write_csv(
+        table, directory / "labelled.csv", pyarrow.csv.WriteOptions(quoting_style="none")
+    )
     with (directory / "labelled.jsonl").open("wb") as file:
         for batch in table[: LABELLED_ROW_COUNT // 2].to_batches(100_000):
             file.write(msgspec.json.Encoder().encode_lines(batch.to_pylist()))
@@ -86,17 +94,16 @@ def time_reading(arguments):
     train = msgspec.structs.replace(train, is_resident=False, has_row_counts=arguments.chain)
     summary = msgspec.structs.replace(train.summary, row_count=WORKLOAD.row_count)
     plan = plan_set_aside(train.config, job.training, summary, 0.01, bool(inputs.holdout))
+    plan = msgspec.structs.replace(plan, shard_count=16)  # As the samples of the full-size job.
 
     def read_tasks():
         reader = TrainingReader(train, job.training, plan, source)
         digest, row_count = xxhash.xxh64(), 0
         start_time = time.process_time()
-        batches = []
         for round_index in (1, 2):
             splitter = RowSplitter(plan, train.config, 0, (), round_index)
             for batch in splitter.split_batches(reader.read_round(round_index, 0, True)):
                 row_count += batch.row_count
-                batches.append(batch.hashes[::64].copy())
             digest.update(splitter.encode_rows())
         return time.process_time() - start_time, row_count, digest.hexdigest()
 

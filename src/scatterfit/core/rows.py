@@ -258,6 +258,11 @@ class RowBatch:
     """Shape (row_count, 2), if requested: the hash of `data.row_id`, or 0 if that is missing."""
     time_ranks: "NDArray[np.int64] | None" = None
     """Shape (row_count,), if requested: integers in the order of `times` before their rounding."""
+    hash_columns: "NDArray[np.uint32] | None" = None
+    """Only within a reader that has set `RowRequest.accepts_hash_columns`: the transposed hashes
+    of these and other rows, in C order. `hashes` then has no columns: see `assemble_hashes`."""
+    column_indices: "NDArray[np.uint32] | None" = None
+    """Shape (row_count,): each row's index in `hash_columns`."""
     segment_names: dict[SegmentSpelling, str | None] | None = None
     """The text of frequent `segment_hashes`, if it was requested."""
     value_samples: tuple[ValueSample, ...] = ()

@@ -31,6 +31,7 @@ _ROW_ARRAY_NAMES = (
     "row_indices",
     "row_keys",
     "time_ranks",
+    "column_indices",
 )
 """The arrays of a batch whose first axis is the row."""
 
@@ -60,14 +61,37 @@ def create_empty_batch(columns: Columns) -> RowBatch:
     )
 
 
+def assemble_hashes(batch: RowBatch) -> RowBatch:
+    """Return `batch` with `hashes` instead of `hash_columns`."""
+    if batch.hash_columns is None or batch.column_indices is None:
+        return batch
+    from scatterfit.data.hash_columns import assemble_rows  # Loads Numba.
+
+    hashes = assemble_rows(batch.hash_columns, batch.column_indices)
+    return replace(batch, hashes=hashes, hash_columns=None, column_indices=None)
+
+
+def select_fields(batch: RowBatch, field_indices: Sequence[int]) -> NDArray[np.uint32]:
+    """Return the hashes of some scalar fields, by row and field in C order."""
+    if batch.hash_columns is None or not field_indices:
+        return batch.hashes.take(np.array(field_indices, np.intp), axis=1)
+    columns = batch.hash_columns.take(field_indices, axis=0)
+    return assemble_hashes(replace(batch, hash_columns=columns)).hashes
+
+
 def compute_field_hashes(batch: RowBatch) -> NDArray[np.uint32]:
     """Return `hashes` with a further column for each list field: the sum of the list's hashes."""
+    return append_list_sums(assemble_hashes(batch).hashes, batch)
+
+
+def append_list_sums(hashes: NDArray[np.uint32], batch: RowBatch) -> NDArray[np.uint32]:
+    """Like `compute_field_hashes`, with any `hashes` as the first columns."""
     if batch.list_lengths is None or batch.list_hashes is None:
-        return batch.hashes
+        return hashes
     totals = np.zeros(len(batch.list_hashes) + 1, np.uint32)
     np.cumsum(batch.list_hashes, out=totals[1:], dtype=np.uint32)
     ends = np.cumsum(batch.list_lengths).reshape(batch.list_lengths.shape)
-    return np.column_stack((batch.hashes, totals[ends] - totals[ends - batch.list_lengths]))
+    return np.column_stack((hashes, totals[ends] - totals[ends - batch.list_lengths]))
 
 
 def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0) -> RowBatch:
@@ -84,6 +108,7 @@ def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0)
     }
     if batch.list_hashes is not None:
         selected["list_hashes"] = batch.list_hashes[_select_list_values(batch, rows)]
+    selected["hash_columns"] = batch.hash_columns
     selected["segment_names"] = batch.segment_names
     selected["value_samples"] = batch.value_samples
     return RowBatch(**selected, skipped_row_count=skipped_row_count, label_index=batch.label_index)
@@ -117,6 +142,7 @@ def concatenate_batches(batches: Sequence[RowBatch]) -> RowBatch:
         return batches[0]
     # A batch without rows lacks the arrays that are added after parsing, such as `split_hashes`.
     parts = [batch for batch in batches if batch.row_count] or batches[:1]
+    parts = list(map(assemble_hashes, parts))
     arrays: dict[str, Any] = {
         name: np.concatenate([getattr(batch, name) for batch in parts])
         for name in (*_ROW_ARRAY_NAMES, "list_hashes")

@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, HoldoutKey
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.batches import compute_field_hashes
+from scatterfit.data.batches import append_list_sums
+from scatterfit.data.hash_columns import sum_columns
 from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.decorators import kernel
 
@@ -20,8 +21,13 @@ def compute_fingerprints(
     batch: RowBatch, features: FeatureSpec, hash_keys: Collection[int] | None = None
 ) -> Fingerprints:
     """Hash each row's fields with `hash_keys`, by default all. The label is not hashed."""
-    hashes = np.require(compute_field_hashes(batch), requirements=("C", "W"))
-    return _hash_rows(hashes, _compute_multipliers(features, hash_keys))
+    multipliers = _compute_multipliers(features, hash_keys)
+    sums = np.zeros(batch.row_count, np.uint64)
+    if batch.hash_columns is not None and batch.column_indices is not None:
+        sums = sum_columns(batch.hash_columns, batch.column_indices, multipliers)
+        multipliers = multipliers[len(batch.hash_columns) :]
+    hashes = np.require(append_list_sums(batch.hashes, batch), requirements=("C", "W"))
+    return _hash_rows(hashes, multipliers, sums)
 
 
 def compute_key_fingerprints(
@@ -43,7 +49,8 @@ def hash_numeric_values(
     assert batch.numeric_values is not None
     values = batch.numeric_values + np.float32(0)  # Zero and NaN each get one bit pattern.
     values[np.isnan(values)] = np.nan
-    return _hash_rows(values.view(np.uint32), _compute_multipliers(features, set(value_keys)))
+    multipliers = _compute_multipliers(features, set(value_keys))
+    return _hash_rows(values.view(np.uint32), multipliers, np.zeros(len(values), np.uint64))
 
 
 def _compute_multipliers(
@@ -74,11 +81,13 @@ def select_lowest(
 
 
 @kernel
-def _hash_rows(hashes: NDArray[np.uint32], multipliers: NDArray[np.uint32]) -> Fingerprints:
-    fingerprints = np.empty(len(hashes), np.uint64)
+def _hash_rows(
+    hashes: NDArray[np.uint32], multipliers: NDArray[np.uint32], sums: Fingerprints
+) -> Fingerprints:
+    """`sums` has the terms of other fields, and becomes the result."""
     for row in range(len(hashes)):
-        total = np.uint64(0)
+        total = sums[row]
         for index in range(hashes.shape[1]):
             total += np.uint64(hashes[row, index]) * np.uint64(multipliers[index])
-        fingerprints[row] = mix_bits(total)
-    return fingerprints
+        sums[row] = mix_bits(total)
+    return sums

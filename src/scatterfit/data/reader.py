@@ -245,7 +245,9 @@ class RowReader:
         self._is_sampled = is_sampled
         if is_sampled and not dataset.is_resident:
             columns = request.columns._replace(has_positions=True)
-            request = request._replace(columns=columns, is_sampled=True)
+            request = request._replace(
+                columns=columns, is_sampled=True, accepts_hash_columns=not dataset.order.is_mixed
+            )
         self._columns = request.columns
         self.dataset = dataset
         self._plan = ReadPlan(dataset, shard_count)

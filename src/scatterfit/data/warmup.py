@@ -29,14 +29,17 @@ def compile_other_kernels() -> None:
     from scatterfit.data.features.fractions import observe_fractions
     from scatterfit.data.features.invalid_values import describe_invalid_text
     from scatterfit.data.features.profiles import create_string_column
+    from scatterfit.data.features.spelling_codes import list_keys
     from scatterfit.data.features.spellings import SpellingObserver
     from scatterfit.data.formats.delimited.boundaries import RowSearch
     from scatterfit.data.formats.jsonl.json_lines import JsonDecoder
     from scatterfit.data.formats.parquet import parquet_kernels
+    from scatterfit.data.formats.parquet.page_runs import look_up_pages
+    from scatterfit.data import hash_columns
     from scatterfit.data.formats.tables import TableConverter
+    from scatterfit.data.profile.period_labels import compile_period_kernels
     from scatterfit.data.holdout.split import SplitHasher
     from scatterfit.data.negatives.sampler import NegativeSampler
-    from scatterfit.kernels.transposition import transpose_matrix
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     RowSearch(create_criteo_schema(2), 0, True, 0).advance_to(0, b"")
@@ -45,6 +48,7 @@ def compile_other_kernels() -> None:
         SplitHasher(replace(_COLUMNS.features, holdout_key=key)).add_hashes(rows)
     training = ResolvedTraining(shard_count=1, round_count=1)
     NegativeSampler(training, InputSummary(2, 1, 1, 0.5)).sample_batch(rows)
+    compile_period_kernels()
     json_parser = TextParser(replace(create_criteo_schema(2), fields=(0, 0)), _COLUMNS)
     decoder = JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser, lists_keys=True)
     decoder.decode_text(b'{"a": {"b": 1}}', 1, True, 0)
@@ -64,12 +68,19 @@ def compile_other_kernels() -> None:
     state = np.zeros(4, np.int64)
     codes = parquet_kernels.NO_CODES
     parquet_kernels.look_up_rows(page, page, True, indices, state, indices, codes, codes)
+    look_up_pages(page, False, False, page, indices, indices, codes, codes)
     parquet_kernels.split_strings(page, 0)
     parquet_kernels.measure_snappy_elements(page, 0)
-    transpose_matrix(*np.zeros((2, 1, 1), np.float32))
+    columns = np.zeros((2, 2), np.uint32)
+    for row_indices in np.array([[0, 1], [1, 0]], np.uint32):
+        hash_columns.assemble_rows(columns, row_indices)
+    hash_columns.sum_columns(columns, indices, columns[0])
+    hash_columns.count_matches(columns, indices, columns)
     observe_fractions("", *create_string_column(b"2.10"))
     observer = SpellingObserver(replace(features, watched_notations={"": 0}), "", ())
     observer.observe_strings("", *create_string_column(b"007"))
+    for hashes in (columns.T, np.zeros((2, 3), np.uint32).T[:2]):  # Parquet's layouts, with and without padding.
+        list_keys(np.zeros((2, 2), np.uint16), hashes, np.zeros(0, np.int64))
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
     column_kernels.hash_bins(

@@ -60,6 +60,18 @@ store_word = _define_store(_WORD)
 """`store_byte(address, value)` writes 1 byte, and `store_word(address, value)` writes 8."""
 
 
+@intrinsic
+def copy_bytes(_typing_context, target, source, size):
+    """Copy `size` bytes between two addresses whose ranges do not overlap."""
+
+    def generate_code(context, builder, _signature, arguments):
+        pointers = [builder.inttoptr(address, cgutils.voidptr_t) for address in arguments[:2]]
+        cgutils.raw_memcpy(builder, *pointers, arguments[2], 1)
+        return context.get_dummy_value()
+
+    return types.void(types.int64, types.int64, types.int64), generate_code
+
+
 @intrinsic(prefer_literal=True)
 def allocate_stack(_typing_context, size):
     """Return the address of a constant number of bytes, valid until the calling kernel returns."""

@@ -61,7 +61,7 @@ def convert_numbers(
     array = array if is_number else array.cast(pa.float64())
     numbers = view_numbers(array).astype(np.float64)
     if array.null_count:
-        numbers[_get_null_mask(array)] = np.nan
+        numbers[get_null_mask(array)] = np.nan
     return numbers, None
 
 
@@ -88,7 +88,7 @@ def hash_categories(hash_key: int, array: pa.Array, mask: int = 0) -> HashedValu
         return _hash_text(hash_key, array, mask & VERSION_MASK if is_typed else mask)
     hashes = _hash_integers(hash_key, view_numbers(array).astype(np.int64), kind != pa.uint64())
     if array.null_count:
-        hashes[_get_null_mask(array)] = hash_text(hash_key, b"")
+        hashes[get_null_mask(array)] = hash_text(hash_key, b"")
     return hashes, None
 
 
@@ -102,7 +102,7 @@ def view_numbers(array: pa.Array) -> NDArray[Any]:
     ]
 
 
-def _get_null_mask(array: pa.Array) -> NDArray[np.bool_]:
+def get_null_mask(array: pa.Array) -> NDArray[np.bool_]:
     """Return whether each value is null, for an array that has a validity bitmap."""
     bits = np.frombuffer(array.buffers()[0], np.uint8)
     is_valid = np.unpackbits(bits, count=array.offset + len(array), bitorder="little")
@@ -303,7 +303,7 @@ def get_strings(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
     offset_count = array.offset + len(array) + 1
     offsets = np.frombuffer(offset_buffer, _OFFSET_TYPES[array.type], offset_count)[array.offset :]
     # Arrow allows arbitrary bytes in the slot of a null.
-    if array.null_count and (_get_null_mask(array) & (offsets[1:] > offsets[:-1])).any():
+    if array.null_count and (get_null_mask(array) & (offsets[1:] > offsets[:-1])).any():
         return get_strings(array.cast(pa.large_binary()).fill_null(b""))
     data = np.frombuffer(data_buffer or b"", np.uint8)[offsets[0] : offsets[-1]]
     return offsets - np.int64(offsets[0]), np.concatenate((data, _PADDING))

@@ -13,6 +13,7 @@ from scatterfit.data.arrow.columns import (
     STRING_TYPES,
     ColumnTypeError,
     convert_numbers,
+    get_null_mask,
     get_strings,
     replace_views,
     view_numbers,
@@ -113,9 +114,11 @@ def _convert_timestamps(array: pa.Array) -> Times:
         array = array.dictionary.take(array.indices)
     counts = view_numbers(array.view(pa.int64()))
     unit = array.type.unit
-    times: Times = (counts // 1000 if unit == "ns" else counts) * _UNIT_MICROSECONDS.get(unit, 1.0)
+    times: Times = (counts // 1000 if unit == "ns" else counts).astype(np.float64)
+    if unit in _UNIT_MICROSECONDS:
+        times *= _UNIT_MICROSECONDS[unit]
     if array.null_count:
-        times[view_numbers(array.is_null().cast(pa.uint8())).view(np.bool_)] = np.nan
+        times[get_null_mask(array)] = np.nan
     return times
 
 

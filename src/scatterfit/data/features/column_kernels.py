@@ -28,10 +28,21 @@ from scatterfit.data.features.value_kernels import (
     truncate_word,
 )
 from scatterfit.kernels.decorators import inline_kernel, kernel
-from scatterfit.kernels.intrinsics import allocate_stack, count_trailing_zeros, load_byte, load_word
+from scatterfit.kernels.intrinsics import (
+    allocate_stack,
+    count_trailing_zeros,
+    load_byte,
+    load_word,
+    store_byte,
+    store_word,
+)
 
-_MINUS, _POINT, _ZERO = b"-.0"
-_MAX_INTEGER_SIZE = 20
+_MINUS, _POINT = b"-."
+_DIGIT_BUFFER_SIZE = 24
+"""Three words, which hold the 20 digits or the sign and 19 digits of any integer."""
+_ZERO_DIGITS = uint64(0x3030303030303030)
+_FOUR_DIGITS = np.frombuffer(b"%04d" * 10_000 % tuple(range(10_000)), np.uint32) ^ 0x30303030
+"""For each number below 10,000, its digits as bytes. A lookup is faster than the divisions."""
 _BLOCK_ROW_COUNT = 1024
 _LETTER_BITS = uint64(0x4040404040404040)
 _HEXADECIMAL_PREFIX = uint64(int.from_bytes(b"0X", "little"))
@@ -160,20 +171,17 @@ def check_time_units(values: NDArray[np.float64], unit: int) -> NDArray[np.bool_
 
 
 @inline_kernel
-def _hash_short_integer(hash_key: int, value: uint64) -> uint64:
-    """Hash the decimal form of a value below 10**8, which is computed in one word.
-
-    Each step divides all lanes of the word by a multiplication, and splits each lane in two.
-    """
+def _spell_digits(value: uint64) -> uint64:
+    """Return the 8 decimal digits of a value below 10**8, as bytes from 0 to 9 in text order."""
     high = value // uint64(10_000)
-    word = high | (value - high * uint64(10_000)) << uint64(32)
-    high = (word * uint64(10486) >> uint64(20)) & uint64(0x0000007F0000007F)
-    word = high | (word - high * uint64(100)) << uint64(16)
-    high = (word * uint64(103) >> uint64(10)) & uint64(0x000F000F000F000F)
-    word = high | (word - high * uint64(10)) << uint64(8)
-    zero_count = count_trailing_zeros(word | uint64(1 << 56)) >> 3
-    text = (word | uint64(0x3030303030303030)) >> uint64(8 * zero_count)
-    return hash_first_word(hash_key, 8 - zero_count, text) >> uint64(32)
+    low = value - high * uint64(10_000)
+    return uint64(_FOUR_DIGITS[high]) | uint64(_FOUR_DIGITS[low]) << uint64(32)
+
+
+@inline_kernel
+def _count_leading_zero_digits(digits: uint64) -> int:
+    """The last digit is never leading."""
+    return int(count_trailing_zeros(digits | uint64(1 << 56)) >> 3)
 
 
 @kernel
@@ -181,24 +189,29 @@ def hash_integers(
     field_index: int, values: NDArray[np.int64], is_signed: bool, digits: NDArray[np.uint8]
 ) -> NDArray[np.uint32]:
     """Return the hashes of the decimal forms of `values`. `digits` is 32 bytes of scratch space."""
-    base = int(np.int64(digits.ctypes.data))
+    end = int(np.int64(digits.ctypes.data)) + _DIGIT_BUFFER_SIZE
     hashes = np.empty(len(values), np.uint32)
-    for row in range(len(values)):  # This loop vectorizes, and the next one corrects long values.
-        hashes[row] = _hash_short_integer(field_index, uint64(np.uint32(values[row])))
     for row in range(len(values)):
-        if uint64(values[row]) < uint64(10**8):
+        if uint64(values[row]) < uint64(10**8):  # The text fits in one word.
+            word = _spell_digits(uint64(values[row]))
+            zero_count = _count_leading_zero_digits(word)
+            text = (word | _ZERO_DIGITS) >> uint64(8 * zero_count)
+            hashes[row] = hash_first_word(field_index, 8 - zero_count, text) >> uint64(32)
             continue
         is_negative = is_signed and values[row] < 0
         magnitude = uint64(0) - uint64(values[row]) if is_negative else uint64(values[row])
-        start = _MAX_INTEGER_SIZE
+        start = end
+        word = uint64(0)
         while magnitude:
-            start -= 1
-            digits[uint64(start)] = magnitude % uint64(10) + uint64(_ZERO)
-            magnitude //= uint64(10)
+            start -= 8
+            word = _spell_digits(magnitude % uint64(10**8))
+            store_word(start, np.int64(word | _ZERO_DIGITS))
+            magnitude //= uint64(10**8)
+        start += _count_leading_zero_digits(word)
         if is_negative:
             start -= 1
-            digits[start] = _MINUS
-        hashes[row] = hash_token(field_index, base + start, base + _MAX_INTEGER_SIZE)
+            store_byte(start, _MINUS)
+        hashes[row] = hash_token(field_index, start, end)
     return hashes
 
 

@@ -101,6 +101,8 @@ class RowRequest(NamedTuple):
     share it are opened before any is read, and each is read once, as a whole."""
     is_sampled: bool = False
     """Whether `Columns.has_positions` is for negative sampling, which follows the join."""
+    accepts_hash_columns: bool = False
+    """Whether a columnar format may yield `RowBatch.hash_columns` instead of `hashes`."""
 
 
 class Cursor(Protocol):

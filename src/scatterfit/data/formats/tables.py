@@ -76,12 +76,18 @@ class PlainColumns(NamedTuple):
     """Like `RowBatch.hashes`. `TableConverter` overwrites the other fields."""
     codes: Codes
     """By field and row, or empty if no spellings are watched."""
+    hash_columns: Hashes | None = None
+    """If set, `hashes` is a view of its first columns, and the batches get this instead."""
 
     def select_rows(self, indices: Indices) -> "PlainColumns":
         """`indices` are ascending and distinct."""
         if len(indices) == len(self.hashes):
             return self
-        return PlainColumns(self.hashes.take(indices, axis=0), self.codes.take(indices, axis=1))
+        codes = self.codes.take(indices, axis=1)
+        if self.hash_columns is None:
+            return PlainColumns(self.hashes.take(indices, axis=0), codes)
+        columns = self.hash_columns.take(indices, axis=1)
+        return PlainColumns(columns.T, codes, columns)
 
 
 class TableConverter:
@@ -174,11 +180,10 @@ class TableConverter:
             for rows in split_rows(arrays, row_count, self._context.features):
                 indices = source_rows[rows]
                 part = {name: array[rows] for name, array in arrays.items()}
-                hashes = None
-                if plain is not None:
-                    hashes, codes = plain.select_rows(indices)
-                    observed += self._spellings.observe_codes(codes, hashes)
-                converted, invalid = self._hash_rows(part, indices, hashes)
+                known = None if plain is None else plain.select_rows(indices)
+                if known is not None:
+                    observed += self._spellings.observe_codes(known.codes, known.hashes)
+                converted, invalid = self._hash_rows(part, indices, known)
                 failures += (failure._replace(rows=indices[failure.rows]) for failure in invalid)
                 end = int(source_rows[rows.stop])
                 skipped_count = _count_malformed_rows(failures, offset, end, max_skipped_count)
@@ -312,13 +317,20 @@ class TableConverter:
         return arrays, source_rows
 
     def _hash_rows(
-        self, arrays: Arrays, indices: Indices, hashes: Hashes | None
+        self, arrays: Arrays, indices: Indices, known: PlainColumns | None
     ) -> tuple[RowBatch, list[RowFailure]]:
         """Return the valid rows, and the malformed ones."""
         row_count = len(indices)
         arrays = self._widen_categories(arrays)
         hasher = RowHasher(arrays, row_count, self._context)
-        batch = hasher.hash_rows(hashes)
+        batch = hasher.hash_rows(None if known is None else known.hashes)
+        if known is not None and known.hash_columns is not None:
+            batch = replace(
+                batch,
+                hashes=np.empty((row_count, 0), np.uint32),
+                hash_columns=known.hash_columns,
+                column_indices=np.arange(row_count, dtype=np.uint32),
+            )
         if self._context.columns.has_positions:
             batch = replace(batch, positions=indices)
         if self._context.columns.has_row_keys:

@@ -17,7 +17,12 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.set_aside import SetAsidePlan, get_max_fingerprint_count
 from scatterfit.core.statistics import Statistics
-from scatterfit.data.batches import concatenate_batches, count_dropped_rows, select_rows
+from scatterfit.data.batches import (
+    assemble_hashes,
+    concatenate_batches,
+    count_dropped_rows,
+    select_rows,
+)
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.holdout.overlap import EncodedSample, OverlapSample
 from scatterfit.data.holdout.split import select_held_out
@@ -171,7 +176,7 @@ def unpack_batch(data: bytes, label_index: int = 0) -> RowBatch:
 
 def _append_rows(batches: list[RowBatch], batch: RowBatch, rows: NDArray[np.int64]) -> None:
     if len(rows):
-        batches.append(select_rows(batch, rows))
+        batches.append(assemble_hashes(select_rows(batch, rows)))
 
 
 def _encode_batch(batch: RowBatch | None) -> _EncodedBatch:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.core.statistics import LOSS_SCALE, MAX_RELATIVE_WEIGHT
-from scatterfit.data.batches import concatenate_batches, select_rows
+from scatterfit.data.batches import assemble_hashes, concatenate_batches, select_rows
 from scatterfit.data.labels.flags import select_head
 
 
@@ -85,7 +85,7 @@ class HeadSampler:
             rows = np.flatnonzero(distances < factors)
             batch = dataclasses.replace(batch, weights=batch.weights / factors)
         if len(rows):
-            self._parts.append(select_rows(batch, rows))
+            self._parts.append(assemble_hashes(select_rows(batch, rows)))
         return rows
 
     def _choose_rows(self, start: int, end: int) -> NDArray[np.int64]:

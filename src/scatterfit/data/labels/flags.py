@@ -21,7 +21,9 @@ def add_label_flags(
 ) -> RowBatch:
     """Return `batch` with the bits of `flags`, one value per row, set for one label."""
     label_flags = _copy_flags(batch, label_count)
-    label_flags[:, label_index] |= flags.astype(np.uint8)
+    label_flags[:, label_index] |= flags.astype(np.uint8, copy=False)
+    if label_index:
+        return replace(batch, label_flags=label_flags)
     return _replace_flags(batch, label_flags)
 
 
@@ -48,7 +50,9 @@ def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -
         condition = flags[:, names.index(condition_name)].copy()
         column = flags[:, index].copy() & (condition | ~np.uint8(POSITIVE))
         flags[:, index] = column | np.uint8(UNMET) * (condition & (POSITIVE | OPEN) != POSITIVE)
-    batch = _drop_unused_rows(_replace_flags(batch, flags), flags)
+    is_conditional = names[0] in config.conditional_labels
+    batch = _replace_flags(batch, flags) if is_conditional else replace(batch, label_flags=flags)
+    batch = _drop_unused_rows(batch, flags)
     return batch if len(names) > 1 else replace(batch, label_flags=None)
 
 
@@ -74,6 +78,13 @@ def select_head(batch: RowBatch, label_index: int) -> RowBatch:
         indices = batch.row_indices[:, label_index, None].copy()
         batch = replace(batch, negative_rates=rates, row_indices=indices)
     return replace(batch, labels=_convert_labels(column), label_flags=None, label_index=label_index)
+
+
+def get_head_flags(batch: RowBatch, label_index: int) -> Flags:
+    """Return one label's flags as a contiguous array, also of a batch with a single label."""
+    if batch.label_flags is None:
+        return (batch.labels > 0).view(np.uint8)
+    return batch.label_flags[:, label_index].copy()
 
 
 def count_labels(flags: Flags) -> tuple[LabelCounts, ...]:

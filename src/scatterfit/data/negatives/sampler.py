@@ -16,14 +16,17 @@ from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.labels import POSITIVE, UNSAMPLED
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import HEAD_SCALE, LOSS_SCALE, HeadSums, Statistics, sum_statistics
-from scatterfit.data.batches import count_dropped_rows, select_rows
+from scatterfit.data.batches import assemble_hashes, count_dropped_rows, select_fields, select_rows
 from scatterfit.data.negatives.rates import compute_negative_rates, list_rate_fields
 from scatterfit.data.row_weights import compute_relative_weights, count_rows, scale_weights
 from scatterfit.kernels.arithmetic import hash_key
 from scatterfit.kernels.arrays import Bytes, Floats, Indices
-from scatterfit.kernels.decorators import kernel
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
 
 Integers = NDArray[np.int64]
+
+_DRAW_SALT = np.uint64(0xC2B2AE3D27D4EB4F)
+"""Without it, seed 0 would repeat the draws of whatever else has hashed the rows' indices."""
 
 
 class NegativeSampler:
@@ -58,7 +61,7 @@ class NegativeSampler:
         if positions is None:
             positions = self._row_count + np.arange(batch.row_count)
         self._row_count += batch.row_count
-        rate_hashes = batch.hashes[:, list(list_rate_fields(self._training))]
+        rate_hashes = select_fields(batch, list_rate_fields(self._training))
         rates = compute_negative_rates(self._training, self._summary, rate_hashes)
         flags = batch.label_flags
         if flags is None:
@@ -69,7 +72,7 @@ class NegativeSampler:
         self._count_unsampled_rows(batch, flags, kept_rows)
         rows = select_rows(dataclasses.replace(batch, positions=None, label_flags=None), kept_rows)
         return dataclasses.replace(
-            count_dropped_rows(rows, batch),
+            count_dropped_rows(assemble_hashes(rows), batch),
             label_flags=None if batch.label_flags is None else flags.take(kept_rows, axis=0),
             negative_rates=rates.take(kept_rows, axis=0, mode="clip"),
             row_indices=row_indices,
@@ -118,22 +121,40 @@ def _draw_rows(
     """
     row_count, label_count = flags.shape
     assert label_count == rates.shape[1] == len(head_row_counts)
-    drawn_flags = np.empty_like(flags)
-    row_indices = np.empty((row_count, label_count), np.uint32)
+    key = hash_key(salt, _DRAW_SALT)
+    draws = np.empty(row_count, np.float64)
+    for row in range(row_count):
+        draws[row] = np.uint32(hash_key(np.uint64(positions[row]), key) >> np.uint64(32)) * 2.0**-32
+    drawn_flags = flags.copy()
+    is_kept = np.zeros(row_count, np.bool_)
+    for label_index in range(label_count):
+        _mark_unsampled_rows(draws, rates[:, label_index], drawn_flags[:, label_index], is_kept)
     kept_rows = np.empty(row_count, np.int64)
-    key = hash_key(salt, np.uint64(0))
     kept_count = 0
     for row in range(row_count):
-        draw = (hash_key(np.uint64(positions[row]), key) >> np.uint64(32)) / 2.0**32
-        rate_row = min(row, len(rates) - 1)
-        is_kept = False
-        for label_index in range(label_count):
-            flag = flags[row, label_index]
-            is_unsampled = (flag == 0) & (draw >= rates[rate_row, label_index])
-            drawn_flags[row, label_index] = flag | UNSAMPLED * is_unsampled
-            row_indices[kept_count, label_index] = head_row_counts[label_index]
-            head_row_counts[label_index] += flag <= POSITIVE
-            is_kept |= (flag <= POSITIVE) & ~is_unsampled
-        kept_rows[kept_count] = row
-        kept_count += is_kept
-    return drawn_flags, row_indices[:kept_count].copy(), kept_rows[:kept_count]
+        kept_rows[np.uint64(kept_count)] = row
+        kept_count += is_kept[row]
+    row_indices = np.empty((kept_count, label_count), np.uint32)
+    head_indices = np.empty(row_count, np.uint32)
+    for label_index in range(label_count):
+        head_row_count = head_row_counts[label_index]
+        for row in range(row_count):
+            head_indices[row] = head_row_count
+            head_row_count += flags[row, label_index] <= POSITIVE
+        head_row_counts[label_index] = head_row_count
+        for index in range(kept_count):
+            row_indices[index, label_index] = head_indices[np.uint64(kept_rows[index])]
+    return drawn_flags, row_indices, kept_rows[:kept_count]
+
+
+@inline_kernel_without_refcounts
+def _mark_unsampled_rows(
+    draws: NDArray[np.float64], rates: Floats, flags: Bytes, is_kept: NDArray[np.bool_]
+) -> None:
+    """Update the `flags` of one head, and add the rows that it trains on to `is_kept`."""
+    rate_stride = np.uint64(len(rates) > 1)
+    for row in range(len(flags)):
+        is_unsampled = (flags[row] == 0) & (draws[row] >= rates[np.uint64(row) * rate_stride])
+        flag = flags[row] | UNSAMPLED * is_unsampled
+        flags[row] = flag
+        is_kept[row] |= flag <= POSITIVE

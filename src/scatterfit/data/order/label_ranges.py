@@ -17,7 +17,7 @@ from scatterfit.core.dropped_rows import LABEL_RUN
 from scatterfit.core.input_files import FileRange
 from scatterfit.core.label_counts import compute_unweighted_rate
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.batches import compute_field_hashes, create_empty_batch
+from scatterfit.data.batches import compute_field_hashes, create_empty_batch, select_fields
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.formats.interface import Cursor
 from scatterfit.data.order.plan import split_range
@@ -168,6 +168,8 @@ class CountingCursor:
 
 def hash_times(rows: RowBatch, time_indices: Sequence[int]) -> NDArray[np.uint32]:
     """Return one hash of the fields with `time_indices` for each row."""
+    if rows.list_lengths is None:
+        return np.asarray(select_fields(rows, time_indices).sum(1, np.uint32))
     return np.asarray(compute_field_hashes(rows)[:, list(time_indices)].sum(1, np.uint32))
 
 

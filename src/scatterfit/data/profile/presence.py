@@ -11,6 +11,7 @@ from scatterfit.config.features import FeatureSpec, Field
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profiles import Hashes, hash_flag, list_missing_hashes
+from scatterfit.data.hash_columns import count_matches
 from scatterfit.data.labels.flags import select_head
 from scatterfit.data.labels.maturity import get_leading_index
 from scatterfit.data.profile.interface import ProfiledTask, ProfileMember
@@ -81,15 +82,22 @@ class PresenceCounter:
         self._first_hashes = np.array([hashes[0] if hashes else 0 for hashes in lists], np.uint32)
         pairs = [(index, value) for index, hashes in enumerate(lists) for value in hashes[1:]]
         self._pairs = np.array(pairs, np.uint32).reshape(-1, 2)
+        self._all_pairs = np.array([*enumerate(self._first_hashes), *pairs], np.uint32).reshape(
+            -1, 2
+        )
         self._counts = np.zeros(len(features.fields), np.int64)
         self._member_counts = np.zeros(len(features.cross_only_names), np.int64)
 
     def add_rows(self, batch: RowBatch) -> None:
         """An empty list is a missing value."""
-        scalar_count = batch.hashes.shape[1]
+        scalar_count = len(self._first_hashes)
         self._counts[:scalar_count] += batch.row_count
-        hashes = np.require(batch.hashes, requirements=("C", "W"))
-        _subtract_missing(hashes, self._first_hashes, self._pairs, self._counts)
+        if batch.hash_columns is not None and batch.column_indices is not None:
+            arguments = (batch.hash_columns, batch.column_indices, self._all_pairs)
+            self._counts[:scalar_count] -= count_matches(*arguments)
+        else:
+            hashes = np.require(batch.hashes, requirements=("C", "W"))
+            _subtract_missing(hashes, self._first_hashes, self._pairs, self._counts)
         if batch.list_lengths is not None:
             self._counts[scalar_count:] += np.count_nonzero(batch.list_lengths, axis=0)
         if batch.has_members is not None:

@@ -18,6 +18,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.parquet_projection import Projection, create_projection
 from scatterfit.data.arrow.usage import list_plain_names
+from scatterfit.data.batches import assemble_hashes
 from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.formats.parquet.decoding import (
@@ -137,6 +138,7 @@ class ParquetCursor:
         )
         self._config = config
         self._reads_heads = request.reads_heads
+        self._accepts_hash_columns = request.accepts_hash_columns
         self._allowed_skip_count = config.max_skipped_row_count
         self._scheduled_count = bisect_right(self._offsets, self._locate_row(start)) - 1
         """The row groups that have been skipped or added to `_spans`."""
@@ -176,6 +178,7 @@ class ParquetCursor:
                 try:
                     for rows in converter.iterate_rows(batch, self._allowed_skip_count, plain):
                         self._allowed_skip_count -= rows.skipped_row_count
+                        rows = rows if self._accepts_hash_columns else assemble_hashes(rows)
                         yield rows if rows.positions is None else self._locate_rows(rows, first)
                 except MalformedRowError as error:
                     position = (
@@ -227,11 +230,13 @@ class ParquetCursor:
         if not batch.row_count:
             return batch
         rows = batch.positions + first
-        ranks = slice(
-            bisect_right(self._offsets, rows[0]) - 1, bisect_right(self._offsets, rows[-1])
-        )
-        counts = np.diff(rows.searchsorted(self._offsets[ranks]), append=len(rows))
-        rows += self._stored_shifts[ranks].repeat(counts)
+        first_rank, last_rank = (bisect_right(self._offsets, rows[end]) - 1 for end in (0, -1))
+        if first_rank == last_rank:
+            rows += self._stored_shifts[first_rank]
+        else:
+            ranks = slice(first_rank, last_rank + 1)
+            counts = np.diff(rows.searchsorted(self._offsets[ranks]), append=len(rows))
+            rows += self._stored_shifts[ranks].repeat(counts)
         return dataclasses.replace(batch, positions=rows)
 
     def _decode_rows(self, first: int, last: int) -> DecodedRows:

@@ -41,7 +41,6 @@ from scatterfit.data.formats.tables import PlainColumns
 from scatterfit.data.schema import MAX_LIST_LENGTH, MAX_ROW_SIZE
 from scatterfit.data.sources.reading import FileReader, map_ahead
 from scatterfit.errors import InvalidInputError
-from scatterfit.kernels.transposition import transpose_matrix
 
 MAX_STRING_BATCH_SIZE = 8 << 20
 """A batch ends when its decoded strings reach this size."""
@@ -61,6 +60,8 @@ _HELD_CHUNK_FACTOR = 1.25
 _USUAL_COLUMN_SIZE = 96 << 20
 """The memory that any job on Parquet is planned with covers this much of all columns."""
 _MAX_STREAMED_BUFFER_SIZE = 256 << 10
+USUAL_PAGE_ROW_COUNT = 20_000
+"""Arrow and parquet-java end a page after this many rows. A batch that ends there splits none."""
 _STEP_GROWTH_FACTOR = 16
 _MAX_FIXED_BIT_WIDTH = 256
 _PLAIN_TYPES = {"NONE", "STRING", "INT", "DATE", "TIME", "TIMESTAMP"}
@@ -155,6 +156,12 @@ class SpanDecoder:
             self._batch = batch
         row_count = min(last, self._row_count, self._batch_start + len(self._batch)) - first
         row_count = min(row_count, self._batch_size)
+        excess_count = (first + row_count) % USUAL_PAGE_ROW_COUNT
+        if (
+            row_count == self._batch_size < self._row_count - first
+            and excess_count <= row_count / 2
+        ):
+            row_count -= excess_count
         self._advance_decoders(first - self._row_index, row_count)
         for name, decoder in self._decoders.items():
             if name not in self._plain_fields:
@@ -200,9 +207,7 @@ class SpanDecoder:
         for name, field in self._plain_fields.items():
             index = field.field_index
             self._decoders[name].hash_rows(field, columns[index, :row_count], codes[index])
-        hashes = np.empty((row_count, self._field_count), np.uint32)
-        transpose_matrix(columns.view(np.float32), hashes.view(np.float32))
-        return PlainColumns(hashes, codes if is_watched else codes[:0])
+        return PlainColumns(columns.T[:row_count], codes if is_watched else codes[:0], columns)
 
 
 def sum_large_pages(reader: FileReader, footer: Footer, leaves: Sequence[Leaf]) -> int:

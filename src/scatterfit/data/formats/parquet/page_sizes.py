@@ -7,8 +7,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from scatterfit.core.memory import MIN_CHECKED_SIZE, check_free_memory, has_free_memory
-from scatterfit.data.formats.parquet.pages import DICTIONARY_PAGE, get_byte_range
-from scatterfit.data.formats.parquet.parquet_kernels import FIELD_COUNT, parse_header
+from scatterfit.data.formats.parquet.pages import get_byte_range
+from scatterfit.data.formats.parquet.parquet_kernels import (
+    DICTIONARY_PAGE,
+    FIELD_COUNT,
+    parse_header,
+)
 from scatterfit.data.formats.parquet.streams import view_page_bytes
 from scatterfit.data.sources.reading import FileReader
 

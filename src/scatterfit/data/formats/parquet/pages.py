@@ -28,7 +28,20 @@ from scatterfit.data.features.spelling_codes import Codes
 from scatterfit.data.features.spellings import extract_codes
 from scatterfit.data.formats.parquet import parquet_kernels
 from scatterfit.data.formats.parquet.large_pages import Entries, Page, PageSplitter
-from scatterfit.data.formats.parquet.parquet_kernels import ABSENT, FIELD_COUNT, NO_CODES
+from scatterfit.data.formats.parquet.page_runs import MAX_PAGE_SIZE, look_up_pages
+from scatterfit.data.formats.parquet.parquet_kernels import (
+    ABSENT,
+    ALL_PRESENT,
+    DATA_PAGE,
+    DATA_PAGE_V2,
+    DICTIONARY_PAGE,
+    FIELD_COUNT,
+    NO_CODES,
+    PLAIN,
+    PLAIN_DICTIONARY,
+    RLE,
+    RLE_DICTIONARY,
+)
 from scatterfit.data.formats.parquet.streams import (
     ByteStream,
     decompress_blocks,
@@ -46,14 +59,10 @@ MAX_UNSPLIT_PAGE_SIZE = 2 << 20
 """A larger data page is downloaded, decompressed and decoded in parts."""
 
 _MAX_HEADER_SIZE = 16 << 20
-_DATA_PAGE, DICTIONARY_PAGE, _DATA_PAGE_V2 = 0, 2, 3
-_CHILD_IDS = {_DATA_PAGE: 5, DICTIONARY_PAGE: 7, _DATA_PAGE_V2: 8}
-_PLAIN, _PLAIN_DICTIONARY, _RLE, _RLE_DICTIONARY = 0, 2, 3, 8
+_CHILD_IDS = {DATA_PAGE: 5, DICTIONARY_PAGE: 7, DATA_PAGE_V2: 8}
 _ENCODINGS = {"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE"}
 _VALUE_SIZES = {"INT32": 4, "INT64": 8, "FLOAT": 4, "DOUBLE": 8}
 _CODECS = {"UNCOMPRESSED", "SNAPPY", "ZSTD", "GZIP", "BROTLI"}
-_ALL_PRESENT = np.frombuffer(b"\xfe\xff\xff\xff\x0f\x01", np.uint8)
-"""The definition levels of a required column: one run of 2**31 - 1 ones."""
 
 
 def get_entry_type(kind: pa.DataType, chunk: pq.ColumnChunkMetaData) -> pa.DataType | None:
@@ -131,7 +140,7 @@ class PageDecoder:
         self._codec = chunk.compression
         self._unread = get_byte_range(chunk)
         self._buffer_size = buffer_size or len(self._unread)
-        self._buffer = _ALL_PRESENT[:0]
+        self._buffer = ALL_PRESENT[:0]
         """The first bytes of `_unread`."""
         self._unread_row_count = chunk.num_values
         self._max_page_size = max(chunk.total_uncompressed_size, MAX_UNCHECKED_CHUNK_SIZE)
@@ -139,6 +148,8 @@ class PageDecoder:
         self._parts: Iterator[Page] = iter(())
         """The rest of a large page."""
         self._dictionary = Entries(self._buffer, 0)
+        self._has_usual_pages = False
+        """Whether `look_up_pages` may continue: after a dictionary, and outside a large page."""
 
     def skip_rows(self, row_count: int) -> None:
         """Of the pages that are skipped as a whole, only the headers are decoded."""
@@ -153,15 +164,15 @@ class PageDecoder:
         """Fill `hashes`, and for a watched field `codes`, or raise `InvalidEntryError`."""
         start = 0
         while start < len(hashes):
-            while not self._pages:
+            if self._pages:
+                table, code_table = self._get_hashes(self._pages[0].entries, field, codes[start:])
+                start += self._look_up_rows(table, hashes[start:], code_table, codes[start:])
+                continue
+            if self._has_usual_pages:
+                table, code_table = self._get_hashes(self._dictionary, field, codes[start:])
+                start += self._look_up_pages(table, hashes[start:], code_table, codes[start:])
+            if start < len(hashes):
                 self._read_page(0)
-            entries = self._pages[0].entries
-            if entries.converted is None:
-                entries.converted = self._hash_entries(entries, field)
-            table, code_table = entries.converted
-            if field.is_watched and code_table is NO_CODES:
-                codes[start:] = 0
-            start += self._look_up_rows(table, hashes[start:], code_table, codes[start:])
 
     def has_loaded_rows(self, row_count: int) -> bool:
         """Return whether the next `row_count` rows need no further page."""
@@ -214,6 +225,32 @@ class PageDecoder:
             self._pages.popleft()
         return len(output)
 
+    def _look_up_pages(
+        self, table: Indices, output: Indices, code_table: Codes, codes: Codes
+    ) -> int:
+        """Like `_look_up_rows`, for the unread pages that `look_up_pages` accepts."""
+        buffer = view_page_bytes(np.empty(MAX_PAGE_SIZE, np.uint8).data)
+        output = output[: self._unread_row_count]
+        is_snappy = self._codec == "SNAPPY"
+        row_count, size = look_up_pages(
+            self._buffer, is_snappy, self._is_optional, buffer, table, output, code_table, codes
+        )
+        self._unread_row_count -= row_count
+        self._buffer = self._buffer[size:]
+        self._unread = self._unread[size:]
+        return row_count
+
+    def _get_hashes(
+        self, entries: Entries, field: PlainField, codes: Codes
+    ) -> tuple[Indices, Codes]:
+        """Return the tables of `look_up_rows`. If that will not fill `codes`, they become 0."""
+        if entries.converted is None:
+            entries.converted = self._hash_entries(entries, field)
+        table, code_table = entries.converted
+        if field.is_watched and code_table is NO_CODES:
+            codes[:] = 0
+        return table, code_table
+
     def _hash_entries(self, entries: Entries, plain_field: PlainField) -> tuple[Indices, Codes]:
         _, field, version, mask, is_watched = plain_field
         if field.kind == "categorical" and not mask & VERSION_1 and not self._value_size:
@@ -261,7 +298,7 @@ class PageDecoder:
         is_valid = 0 < header_size <= end <= len(self._unread) and 0 <= size <= self._max_page_size
         is_valid &= page_type not in _CHILD_IDS or header[_CHILD_IDS[page_type]] != ABSENT
         self._check(is_valid, "an invalid or missing page header")
-        row_count = details[1] if page_type in (_DATA_PAGE, _DATA_PAGE_V2) else 0
+        row_count = details[1] if page_type in (DATA_PAGE, DATA_PAGE_V2) else 0
         self._check(0 <= row_count <= self._unread_row_count, "more values than the footer says")
         self._unread_row_count -= row_count
         if page_type == DICTIONARY_PAGE or row_count > max_skipped_count:
@@ -290,13 +327,13 @@ class PageDecoder:
         count, encoding, level_encoding = details[1:4]
         level_size = level_start = 0
         is_compressed = 1
-        if page_type == _DATA_PAGE_V2:
+        if page_type == DATA_PAGE_V2:
             encoding, level_size, level_start, is_compressed = details[4:8]
         level_end = level_start + level_size
-        has_level_prefix = page_type == _DATA_PAGE and self._is_optional
-        is_valid = level_encoding == _RLE or not has_level_prefix
+        has_level_prefix = page_type == DATA_PAGE and self._is_optional
+        is_valid = level_encoding == RLE or not has_level_prefix
         self._check(is_valid and 0 <= level_start <= level_end <= max_level_end, "invalid levels")
-        is_valid = encoding in (_PLAIN, _PLAIN_DICTIONARY, _RLE_DICTIONARY)
+        is_valid = encoding in (PLAIN, PLAIN_DICTIONARY, RLE_DICTIONARY)
         self._check(is_valid, "a page whose encoding the footer does not list")
         codec = self._codec if is_compressed else "UNCOMPRESSED"
         return _Details(count, encoding, codec, level_start, level_end, has_level_prefix)
@@ -313,16 +350,18 @@ class PageDecoder:
             values = values[level_end:]
         entries = Entries(values, min(count, len(values) // (self._value_size or 4)))
         if page_type == DICTIONARY_PAGE:
-            is_valid = encoding != _RLE_DICTIONARY and entries.count == count >= 0
+            is_valid = encoding != RLE_DICTIONARY and entries.count == count >= 0
             self._check(is_valid and not self._dictionary.count, "an invalid dictionary page")
             self._dictionary.values, self._dictionary.count = values, count
             self._dictionary.converted = None
+            self._has_usual_pages = self._codec in ("UNCOMPRESSED", "SNAPPY")
             return
-        levels = levels if self._is_optional else _ALL_PRESENT
-        entries = entries if encoding == _PLAIN else self._dictionary
+        levels = levels if self._is_optional else ALL_PRESENT
+        entries = entries if encoding == PLAIN else self._dictionary
         self._pages.append(Page(count, levels, values, entries, np.zeros(4, np.int64)))
 
     def _split_page(self, page_type: int, fields: list[int], body: range, size: int) -> None:
+        self._has_usual_pages = False
         details = self._parse_details(page_type, fields, min(len(body), size))
         count, encoding, codec, level_start, level_end, has_level_prefix = details
         blocks = decompress_blocks(self._reader, body[level_end:], codec, size - level_end)
@@ -331,9 +370,9 @@ class PageDecoder:
             level_end = int.from_bytes(stream.read(4), "little")
             self._check(level_end < size, "invalid levels")
         levels = view_page_bytes(bytes(stream.read(level_end)[level_start:]))
-        levels = levels if self._is_optional else _ALL_PRESENT
+        levels = levels if self._is_optional else ALL_PRESENT
         splitter = PageSplitter(self._chunk.path_in_schema, stream, size, levels, count)
-        if encoding == _PLAIN:
+        if encoding == PLAIN:
             self._parts = splitter.split_plain_values(self._value_size)
         else:
             self._parts = splitter.split_indices(self._dictionary)

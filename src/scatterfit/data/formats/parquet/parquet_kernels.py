@@ -1,5 +1,7 @@
 """Kernels that decode Parquet pages. They accept any bytes."""
 
+from typing import Any
+
 import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
@@ -14,6 +16,10 @@ FIELD_COUNT = 9
 """Thrift fields with a larger id are skipped."""
 ABSENT = 1 << 62
 NO_CODES = np.empty(0, np.uint16)
+DATA_PAGE, DICTIONARY_PAGE, DATA_PAGE_V2 = 0, 2, 3
+PLAIN, PLAIN_DICTIONARY, RLE, RLE_DICTIONARY = 0, 2, 3, 8
+ALL_PRESENT = np.frombuffer(b"\xfe\xff\xff\xff\x0f\x01", np.uint8)
+"""The definition levels of a required column: one run of 2**31 - 1 ones."""
 _STOP, _TRUE, _FALSE, _I16, _I64, _BINARY, _STRUCT = 0, 1, 2, 4, 6, 8, 12
 _BLOCK_ROW_COUNT = 2048
 
@@ -131,6 +137,26 @@ def _decode_runs(
     return True
 
 
+@inline_kernel_without_refcounts
+def _skip_present_rows(levels: Bytes, state: NDArray[np.int64], count: int) -> bool:
+    """Advance `state` if the next `count` definition levels are within one run of ones."""
+    base = int(np.int64(levels.ctypes.data))
+    end = base + len(levels)
+    header, address = _read_varint(base + state[0], end)
+    remaining_count = ((header & 0xFFFFFFFF) >> 1) - state[1]
+    if header & 1 or address >= end or remaining_count < count or load_byte(address) != 1:
+        return False
+    state[0] = address + 1 - base if remaining_count == count else state[0]
+    state[1] = 0 if remaining_count == count else state[1] + count
+    return True
+
+
+@inline_kernel_without_refcounts
+def _gather_entries(table: NDArray[Any], entries: Indices, output: NDArray[Any]) -> None:
+    for row in range(len(output)):
+        output[row] = table[entries[row]]
+
+
 @kernel
 def look_up_rows(
     levels: Bytes,
@@ -157,11 +183,13 @@ def look_up_rows(
         prefetch_row(code_table, index if len(code_table) else 0)
     for start in range(0, len(output), _BLOCK_ROW_COUNT):
         block = output[start : start + _BLOCK_ROW_COUNT]
-        if not _decode_runs(levels, 1, state[:2], is_present, len(block)):
-            return False
-        count = np.uint32(0)
-        for row in range(len(block)):
-            count = np.uint32(count + is_present[row])
+        count = np.uint32(len(block))
+        if not _skip_present_rows(levels, state, len(block)):
+            if not _decode_runs(levels, 1, state[:2], is_present, len(block)):
+                return False
+            count = np.uint32(0)
+            for row in range(len(block)):
+                count = np.uint32(count + is_present[row])
         if is_plain:
             first = state[2]
             for index in range(count):
@@ -180,11 +208,9 @@ def look_up_rows(
         if count and maximum >= len(table) - 1:
             return False
         if count == len(block):
-            for row in range(len(block)):
-                entry = uint64(entries[row]) + uint64(1)
-                block[row] = table[entry]
-                if len(code_table):
-                    codes[uint64(start + row)] = code_table[entry]
+            _gather_entries(table[1:], entries, block)
+            if len(code_table):
+                _gather_entries(code_table[1:], entries, codes[start : start + len(block)])
             continue
         position = uint64(0)
         for row in range(len(block)):
