@@ -21,19 +21,19 @@ from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.batches import select_rows
 from scatterfit.models.factory import create_model
-from scatterfit.models.families.deepfm.learner import ROWS_PER_KERNEL_CALL
+from scatterfit.models.families.deepfm.learner import MAX_BLOCK_ROW_COUNT
 from scatterfit.models.interface.composite import InterceptLearner
 from scatterfit.models.interface.defaults import resolve_model
 
 HASH_BUCKET_COUNT = 5_600_000
 ROW_COUNT = 2**20
-TORCH_ROW_COUNT = 2**16
+TORCH_ROW_COUNT = 2**17
 
 
 def iterate_timed_blocks(rows: RowBatch, durations: list[float]) -> Iterator[RowBatch]:
     """Append the consumer's CPU seconds per row of each block to `durations`."""
-    for start in range(0, rows.row_count, ROWS_PER_KERNEL_CALL):
-        block = select_rows(rows, slice(start, start + ROWS_PER_KERNEL_CALL))
+    for start in range(0, rows.row_count, MAX_BLOCK_ROW_COUNT):
+        block = select_rows(rows, slice(start, start + MAX_BLOCK_ROW_COUNT))
         start_time = time.thread_time()
         yield block
         durations.append((time.thread_time() - start_time) / block.row_count)
@@ -77,7 +77,7 @@ def time_pytorch(widths: list[int], batch_size: int, rows: RowBatch) -> np.ndarr
         step_sizes = -0.03 * accumulators.index_select(0, flat).rsqrt()
         table.scatter_add_(0, flat[:, None].expand(-1, 8), embeddings.grad * step_sizes[:, None])
         times.append(time.thread_time())
-    return np.diff(times[:: ROWS_PER_KERNEL_CALL // batch_size]) / ROWS_PER_KERNEL_CALL
+    return np.diff(times[:: MAX_BLOCK_ROW_COUNT // batch_size]) / MAX_BLOCK_ROW_COUNT
 
 
 def main() -> None:

@@ -4,124 +4,59 @@ Each element is one chain of fused multiply-adds in index order, so neither the 
 the vector width affects it. A CPU without the instruction calls the correctly rounded `fmaf`.
 """
 
-from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any
 
-import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from scatterfit.kernels.arrays import Floats, Indices
-from scatterfit.kernels.decorators import kernel
-from scatterfit.kernels.vector import shuffle_lanes
+from scatterfit.kernels.product_tiles import (
+    MASKED_TILE_WIDTH,
+    Arithmetic,
+    Matrix,
+    Tiling,
+    emit_product,
+    has_cpu_feature,
+    unpack_matrices,
+)
+from scatterfit.kernels.vector import call_llvm
+
+_AVX512_TILING = Tiling(16, (32, 16), (8, 1))
+_DEFAULT_TILING = Tiling(8, (16,), (6, 4, 1))
+_MASKED_WIDTHS = tuple(range(MASKED_TILE_WIDTH, 0, -16))
 
 
-class _Tiling(NamedTuple):
-    """The sizes of register tiles. Each size covers what the larger ones leave over."""
-
-    lane_count: int
-    widths: tuple[int, ...]
-    heights: tuple[int, ...]
-
-
-_AVX512_TILING = _Tiling(16, (32, 16), (8, 1))
-_DEFAULT_TILING = _Tiling(8, (16,), (6, 4, 1))
-_SPARSE_WIDTHS = (80, 48, 16)
-"""Of a tile with one row. 64 rows of 80 columns stay in the L1 cache."""
-
-
-class _Matrix(NamedTuple):
-    """LLVM values. The strides count elements."""
-
-    data: Any
-    row_stride: Any
-    column_stride: Any
-
-    def get_pointer(self, builder: Any, row: Any, column: Any, value_type: Any) -> Any:
-        offsets = builder.mul(row, self.row_stride), builder.mul(column, self.column_stride)
-        pointer = builder.gep(self.data, [builder.add(*offsets)], inbounds=True)
-        return builder.bitcast(pointer, value_type.as_pointer())
-
-
-def _emit_loops(builder: Any, count: Any, sizes: tuple[int, ...], step: int) -> Iterator[list[Any]]:
-    """Emit one loop per tile size. Inside each, yield every `step`-th index of its tile."""
-    start = count.type(0)
-    for size in sizes:
-        stop = builder.sub(count, builder.urem(builder.sub(count, start), count.type(size)))
-        with cgutils.for_range_slice(builder, start, stop, count.type(size)) as (first, _):
-            yield [builder.add(first, count.type(offset)) for offset in range(0, size, step)]
-        start = stop
-
-
-def _emit_tile(
+def _emit_float_product(
+    context: Any,
     builder: Any,
-    matrices: list[_Matrix],
-    vector: Any,
-    rows: list[Any],
-    columns: list[Any],
-    depth: Any,
-    terms: _Matrix | None = None,
-) -> None:
-    """With `terms`, the only row sums the first `depth` terms that its row of `terms` lists."""
-    left, right, result = matrices
-    multiply_add = cgutils.get_or_insert_function(
-        builder.module, ir.FunctionType(vector, [vector] * 3), f"llvm.fma.v{vector.count}f32"
-    )
-    totals = [[cgutils.alloca_once_value(builder, vector(None)) for _ in columns] for _ in rows]
-    with cgutils.for_range(builder, depth) as loop:
-        term = loop.index
-        if terms is not None:
-            pointer = terms.get_pointer(builder, rows[0], term, cgutils.int32_t)
-            term = builder.zext(builder.load(pointer), term.type)
-        pointers = [right.get_pointer(builder, term, column, vector) for column in columns]
-        operands = [builder.load(pointer, align=4) for pointer in pointers]
-        for row, row_totals in zip(rows, totals, strict=True):
-            scalar = builder.load(left.get_pointer(builder, row, term, vector.element))
-            factor = builder.insert_element(vector(None), scalar, cgutils.int32_t(0))
-            factor = shuffle_lanes(builder, factor, factor, [0] * vector.count)
-            for operand, total in zip(operands, row_totals, strict=True):
-                value = builder.call(multiply_add, [factor, operand, builder.load(total)])
-                builder.store(value, total)
-    for row, row_totals in zip(rows, totals, strict=True):
-        for column, total in zip(columns, row_totals, strict=True):
-            pointer = result.get_pointer(builder, row, column, vector)
-            builder.store(builder.load(total), pointer, align=4)
+    left: Matrix,
+    right: Matrix,
+    result: Matrix,
+    masks: Matrix | None = None,
+) -> Any:
+    tiling = _AVX512_TILING if has_cpu_feature(context, "avx512f") else _DEFAULT_TILING
+    if masks is not None:
+        tiling = tiling._replace(widths=_MASKED_WIDTHS, heights=(1,))
+    vector = ir.VectorType(ir.FloatType(), tiling.lane_count)
 
+    def add_product(factor: Any, operand: Any, total: Any) -> Any:
+        return call_llvm(builder, f"llvm.fma.v{vector.count}f32", vector, factor, operand, total)
 
-def _unpack_matrices(
-    context: Any, builder: Any, signature: Any, arguments: Any, is_left_transposed: bool
-) -> tuple[list[_Matrix], list[Any]]:
-    """Return the arguments, whose elements have 4 bytes, and their shapes."""
-    matrices, shapes = [], []
-    for array_type, argument in zip(signature.args, arguments, strict=True):
-        array = context.make_array(array_type)(context, builder, argument)
-        stride = builder.ashr(builder.extract_value(array.strides, 0), cgutils.intp_t(2))
-        matrices.append(_Matrix(array.data, stride, cgutils.intp_t(1)))
-        shapes.append(cgutils.unpack_tuple(builder, array.shape))
-    if is_left_transposed:
-        data, row_stride, column_stride = matrices[0]
-        matrices[0] = _Matrix(data, column_stride, row_stride)
-    return matrices, shapes
+    def store_total(total: Any, row: Any, column: Any) -> None:
+        builder.store(total, result.get_pointer(builder, row, column, vector), align=4)
 
-
-def _get_tiling(context: Any) -> tuple[_Tiling, Any]:
-    """Return the tiling of the target CPU, and its vector type."""
-    has_avx512 = "+avx512f" in context.codegen().magic_tuple()[2]
-    tiling = _AVX512_TILING if has_avx512 else _DEFAULT_TILING
-    return tiling, ir.VectorType(ir.FloatType(), tiling.lane_count)
+    shape = result.row_count, result.column_count
+    arithmetic = Arithmetic(vector, add_product, store_total)
+    emit_product(builder, left, right, shape, tiling, arithmetic, masks)
+    return context.get_dummy_value()
 
 
 def _create_product(is_left_transposed: bool) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        matrices, shapes = _unpack_matrices(context, builder, signature, values, is_left_transposed)
-        _, (depth, _), (row_count, column_count) = shapes
-        tiling, vector = _get_tiling(context)
-        for columns in _emit_loops(builder, column_count, tiling.widths, tiling.lane_count):
-            for rows in _emit_loops(builder, row_count, tiling.heights, 1):
-                _emit_tile(builder, matrices, vector, rows, columns, depth)
-        return context.get_dummy_value()
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        left, right, result = unpack_matrices(context, builder, signature, arguments)
+        left = left.transpose() if is_left_transposed else left
+        return _emit_float_product(context, builder, left, right, result)
 
     def define_product(_context: Any, left: Any, right: Any, result: Any) -> Any:
         return types.void(left, right, result), generate_code
@@ -129,39 +64,37 @@ def _create_product(is_left_transposed: bool) -> Any:
     return intrinsic(define_product)
 
 
-def _create_sparse_product(is_left_transposed: bool) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        matrices, shapes = _unpack_matrices(context, builder, signature, values, is_left_transposed)
-        terms = matrices.pop()
-        _, (depth, _), (row_count, column_count), _ = shapes
-        tiling, vector = _get_tiling(context)
-        for columns in _emit_loops(builder, column_count, _SPARSE_WIDTHS, tiling.lane_count):
-            for rows in _emit_loops(builder, row_count, (1,), 1):
-                count = builder.load(terms.get_pointer(builder, rows[0], depth, cgutils.int32_t))
-                count = builder.zext(count, depth.type)
-                _emit_tile(builder, matrices, vector, rows, columns, count, terms)
-        return context.get_dummy_value()
+def _define_masked_product(_context: Any, left: Any, right: Any, result: Any, masks: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        matrices = unpack_matrices(context, builder, signature, arguments)
+        return _emit_float_product(context, builder, *matrices)
 
-    def define_product(_context: Any, left: Any, right: Any, result: Any, terms: Any) -> Any:
-        return types.void(left, right, result, terms), generate_code
-
-    return intrinsic(define_product)
+    return types.void(left, right, result, masks), generate_code
 
 
-@kernel
-def list_nonzero_terms(matrix: Floats, terms: Indices) -> None:
-    """Fill each row of `terms` with the columns in which that row of `matrix` is not 0.
+def _define_view(_context: Any, values: Any, location: Any) -> Any:
+    matrix_type = values.copy(ndim=2)
 
-    Their count goes into the column after those of `matrix`.
-    """
-    for row in range(len(matrix)):
-        count = np.uint64(0)
-        for column in range(matrix.shape[1]):
-            terms[row, count] = column
-            count += np.uint64(matrix[row, column] != 0)
-        terms[row, matrix.shape[1]] = count
+    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        source = context.make_array(values)(context, builder, arguments[0])
+        start, *shape = cgutils.unpack_tuple(builder, arguments[1])
+        item_size = cgutils.intp_t(values.dtype.bitwidth // 8)
+        matrix = context.make_array(matrix_type)(context, builder)
+        strides = [builder.mul(shape[1], item_size), item_size]
+        data = builder.gep(source.data, [start])
+        context.populate_array(
+            matrix, data=data, shape=shape, strides=strides, itemsize=item_size, meminfo=None
+        )
+        return matrix._getvalue()
+
+    return matrix_type(values, types.UniTuple(types.intp, 3)), generate_code
 
 
+view_matrix = intrinsic(_define_view)
+"""In a kernel, `view_matrix(values, (start, row_count, column_count))` views a part of a vector.
+
+Unlike `reshape`, it calls no function. The result does not keep `values` alive.
+"""
 multiply_matrices = _create_product(is_left_transposed=False)
 """In a kernel, `multiply_matrices(left, right, result)` assigns `left @ right` to `result`.
 
@@ -169,10 +102,9 @@ All are float32 matrices with contiguous rows. The column count of `result` is a
 """
 multiply_transposed = _create_product(is_left_transposed=True)
 """Like `multiply_matrices`, for `left.T @ right`."""
-multiply_sparse = _create_sparse_product(is_left_transposed=False)
-"""Like `multiply_matrices`, with the `list_nonzero_terms` of `left` as a fourth argument.
+multiply_masked = intrinsic(_define_masked_product)
+"""Like `multiply_matrices`, with only the terms that the fourth argument `masks` selects.
 
-Skipping the other terms does not change a result, provided that `right` is finite.
+That is a uint8 matrix with one bit for each element of `left`, in little-endian order. Its rows are
+padded with zeros to whole 64-bit words.
 """
-multiply_sparse_transposed = _create_sparse_product(is_left_transposed=True)
-"""Like `multiply_transposed`, with the terms of `left.T`."""
