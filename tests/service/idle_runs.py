@@ -87,7 +87,7 @@ async def commit_result(run, log_loss=0.4, row_count=1000, profile=None, positiv
 async def start_idle_run(store=None, run_id="run", submit_time=0.0, buckets=("bucket",), **tables):
     """Return a run of 4 shards and 1 round, launched at time 0, whose workers never start."""
     workers = {"count": 4, "memory_mb": 1024}
-    training = {"shard_count": 4, "round_count": 1, "epoch_count": 1}
+    training = {"shard_count": 4, "round_count": 1, "epoch_count": 1, "negative_sampling_rate": 1}
     tables = {"workers": workers, "training": training, **tables}
     job = load_job({"data": {"train": "a", "holdout": "b"}, **tables})
     summary = InputSummary(field_count=1, numeric_count=0, row_count=1000, positive_rate=0.2)

@@ -24,6 +24,7 @@ def compile_other_kernels() -> None:
     from scatterfit.config.features import FeatureSpec, HoldoutKey
     from scatterfit.config.model import ResolvedTraining
     from scatterfit.core.rows import InputSummary
+    from scatterfit.data import hash_columns
     from scatterfit.data.arrow.columns import hash_categories
     from scatterfit.data.features import column_kernels, lists
     from scatterfit.data.features.fractions import observe_fractions
@@ -35,11 +36,10 @@ def compile_other_kernels() -> None:
     from scatterfit.data.formats.jsonl.json_lines import JsonDecoder
     from scatterfit.data.formats.parquet import parquet_kernels
     from scatterfit.data.formats.parquet.page_runs import look_up_pages
-    from scatterfit.data import hash_columns
     from scatterfit.data.formats.tables import TableConverter
-    from scatterfit.data.profile.period_labels import compile_period_kernels
     from scatterfit.data.holdout.split import SplitHasher
     from scatterfit.data.negatives.sampler import NegativeSampler
+    from scatterfit.data.profile.period_labels import compile_period_kernels
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     RowSearch(create_criteo_schema(2), 0, True, 0).advance_to(0, b"")
@@ -79,7 +79,10 @@ def compile_other_kernels() -> None:
     observe_fractions("", *create_string_column(b"2.10"))
     observer = SpellingObserver(replace(features, watched_notations={"": 0}), "", ())
     observer.observe_strings("", *create_string_column(b"007"))
-    for hashes in (columns.T, np.zeros((2, 3), np.uint32).T[:2]):  # Parquet's layouts, with and without padding.
+    for hashes in (
+        columns.T,
+        np.zeros((2, 3), np.uint32).T[:2],
+    ):  # Parquet's layouts, with and without padding.
         list_keys(np.zeros((2, 2), np.uint16), hashes, np.zeros(0, np.int64))
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)

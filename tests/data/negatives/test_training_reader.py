@@ -72,7 +72,9 @@ def compute_draws(file_positions, epoch_index=0):
     offsets = [index * 0x278DDE6E5FD29F05 % 2**62 for index in range(len(file_positions))]
     positions = np.concatenate([p + o for p, o in zip(file_positions, offsets, strict=True)])
     increment = np.uint64(0x9E3779B97F4A7C15)
-    key = mix_bits(np.array([SEED << 32 | epoch_index], np.uint64) * increment + np.uint64(0xC2B2AE3D27D4EB4F))
+    key = mix_bits(
+        np.array([SEED << 32 | epoch_index], np.uint64) * increment + np.uint64(0xC2B2AE3D27D4EB4F)
+    )
     return (mix_bits(positions.astype(np.uint64) * increment + key) >> np.uint64(32)) / 2**32
 
 
