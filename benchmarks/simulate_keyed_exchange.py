@@ -20,12 +20,12 @@ from simulation.world import World, simulate
 
 BYTE_SCALE = 512
 # The sizes and the times per record of `benchmarks.join_workers`.
-RECORD_SIZE = 14.1
-REPLY_BYTES_PER_ROW = 0.25
+RECORD_SIZE = 13.3
+REPLY_BYTES_PER_ROW = 0.15
 INPUT_BYTES_PER_ROW = 38
 """The stored key and time."""
-PARSE_SECONDS_PER_ROW = 0.25e-6
-SPLIT_SECONDS_PER_ROW = 0.05e-6
+PARSE_SECONDS_PER_ROW = 0.22e-6
+SPLIT_SECONDS_PER_ROW = 0.055e-6
 OWNER_SECONDS_PER_ROW = 0.05e-6
 
 
@@ -57,6 +57,7 @@ class SizedExchange:
 
 def simulate_exchange(options):
     task_row_count = options.row_count / options.shard_count
+    task_size = RECORD_SIZE * task_row_count
     sizes = {Step.KEYS: SLOT_MARGIN * RECORD_SIZE, Step.REPLIES: REPLY_BYTES_PER_ROW}
     sizes = {step: int(size * task_row_count / BYTE_SCALE) for step, size in sizes.items()}
 
@@ -79,10 +80,10 @@ def simulate_exchange(options):
         seed=options.seed,
         model="sized",
         workload=workload,
-        shard_count=options.worker_count,
+        shard_count=2,
+        exchange_fleet=(options.worker_count, options.memory_mb),
         exchange_shard_count=options.shard_count,
         round_count=1,
-        memory_mb=options.memory_mb,
         bucket_count=8,
         input_bucket_count=8,
         constants={"scatterfit.protocol.outputs.MIN_SLOT_SIZE": 1024 // BYTE_SCALE},
@@ -90,6 +91,7 @@ def simulate_exchange(options):
     with (
         patch("simulation.clients.create_spec", create_sized_spec),
         patch.object(DuplicateSearchRound, "create_exchange", create_exchange),
+        patch.object(DuplicateSearchRound, "estimate_task_size", lambda _: task_size),
         patch.object(World, "run_to_end", run_to_first_commit),
     ):
         return simulate(scenario)
@@ -103,9 +105,9 @@ def run_to_first_commit(world):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--row-count", type=float, default=5.17e9, help="with the events")
-    parser.add_argument("--worker-count", type=int, default=64)
-    parser.add_argument("--shard-count", type=int, default=320)
-    parser.add_argument("--memory-mb", type=int, default=1769)
+    parser.add_argument("--worker-count", type=int, default=100)
+    parser.add_argument("--shard-count", type=int, default=200)
+    parser.add_argument("--memory-mb", type=int, default=1024)
     parser.add_argument("--seed", type=int, default=0)
     world = simulate_exchange(parser.parse_args())
     time, usage, request_counts = world.commit_snapshots[0]

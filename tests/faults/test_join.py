@@ -3,6 +3,7 @@
 import pytest
 
 import scatterfit
+from scatterfit.cli.display import format_result
 from simulation.streams import StreamSettings, create_data_table, generate_streams
 from tests.preparation.join.joining import LABEL_NAMES, join_in_duckdb, write_streams
 
@@ -31,6 +32,11 @@ def test_any_fleet_gives_the_reference_digest_and_the_counts_of_duckdb(
     database = join_in_duckdb(generate_streams(settings), conversion_condition="clicked")
     assert result.row_count == len(database.sql("FROM joined"))
     assert result.duplicate_row_count == settings.row_count - result.row_count
+    assert result.frequent_row_ids == expected.frequent_row_ids
+    (frequent_id,) = result.frequent_row_ids
+    query = "SELECT count(id) FROM records GROUP BY id ORDER BY 1 DESC"
+    assert (frequent_id.record_count,) == database.sql(query).fetchone()
+    assert f"have the data.row_id {frequent_id.text!r}" in format_result(result)
     for name, label in result.labels.items():
         assert label.positive_count == len(database.sql(f"FROM joined WHERE {name}"))
         unmatched_events = database.sql(f"FROM {name}_events WHERE NOT is_matched")

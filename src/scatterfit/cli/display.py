@@ -157,6 +157,7 @@ def format_result(result: RunResult) -> str:
         ("skipped rows", _describe_skipped_rows(result)),
         ("immature rows", f"{immature_count:,}" if immature_count else None),
         ("duplicate rows", f"{duplicate_count:,}" if duplicate_count else None),
+        *(("note", row_id.describe_effect()) for row_id in result.frequent_row_ids or ()),
         ("filtered rows", f"{result.filtered_row_count:,}" if result.filtered_row_count else None),
     ]
     if result.metrics is not None:

@@ -24,7 +24,19 @@ class FrequentId(msgspec.Struct, frozen=True):
     text: str | None
     """None for a missing id."""
     record_count: int
+    """The records that have it."""
     total_record_count: int
+    """All records that the join has read as rows."""
+
+    def describe_effect(self) -> str:
+        share = self.record_count / self.total_record_count
+        subject = f"{self.record_count:,} records ({share:.0%})"
+        if self.text is None:
+            return f"{subject} have no data.row_id, so each is a row that no event can label"
+        return (
+            f"{subject} have the data.row_id {self.text!r}, so all but one were dropped as "
+            "duplicates. If it is a placeholder, derive the id with nullif or filter its rows"
+        )
 
 
 class JoinCounts(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -28,7 +28,9 @@ from scatterfit.data.sources.content import (
     WHOLE_FILE_SIZE,
     Content,
     open_content,
+    open_parquet_content,
     read_head,
+    read_tail,
     stream_content,
 )
 from scatterfit.data.sources.reading import FileReader, ReadAhead
@@ -71,6 +73,7 @@ class RangeReader:
         self._source = source
         self._layout = layout or Layout()
         self._read_cached_head = lru_cache(CACHED_HEAD_COUNT)(partial(read_head, source=source))
+        self._read_cached_tail = lru_cache(CACHED_HEAD_COUNT)(partial(read_tail, source=source))
 
     def open_cursor(self, file_range: FileRange) -> Cursor:
         """Return a cursor at the start of `file_range`, which has begun to download it."""
@@ -83,6 +86,8 @@ class RangeReader:
             content = open_content(
                 FileReader(file, self._source, self._source.read_file(file, 0, file.size))
             )
+        elif file.name.endswith(".parquet") and file.size > WHOLE_FILE_SIZE:
+            content = open_parquet_content(self._read_cached_tail(file), self._source)
         elif file_range.size < file.size > WHOLE_FILE_SIZE:
             content = open_content(self._read_cached_head(file))
         else:

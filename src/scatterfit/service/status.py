@@ -13,6 +13,7 @@ from scatterfit.config.model import ResolvedTraining, TunedSettings
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.core.intercept import InterceptFit
+from scatterfit.core.join_counts import FrequentId
 from scatterfit.core.labels import HeadEvaluation, LabelCounts, LabelResult, OpenRows
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.notes import log_note
@@ -73,6 +74,9 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     """The rows of `data.train` that `data.filter` dropped in the committed rounds."""
     duplicate_row_count: int = 0
     """The records that `data.row_id` dropped, once the run has succeeded."""
+    frequent_row_ids: tuple[FrequentId, ...] | None = None
+    """Set if a missing `data.row_id`, or one value of it, has a large share of the records. Each
+    has its `text`, which is null for the missing id, `record_count` and `total_record_count`."""
     metrics: Metrics | None = None
     """The quality of the final model on the holdout, for the first label."""
     labels: dict[str, LabelResult] | None = None
@@ -198,6 +202,7 @@ def add_labels(
         row_count=result.row_count + open_rows.row_count,
         positive_count=counts[0].positive_count,
         duplicate_row_count=join.duplicate_row_count if join else 0,
+        frequent_row_ids=(join.frequent_ids or None) if join else None,
         labels=labels,
     )
 

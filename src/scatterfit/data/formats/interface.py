@@ -14,13 +14,12 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.sources.content import Content
+from scatterfit.data.sources.content import Content, ParquetContent
 
+_PARQUET_MODULE = "scatterfit.data.formats.parquet.cursor"
 FORMATS = {
     # Text can start with PAR1 or PARE too, but not followed by a page header or a binary length.
-    "scatterfit.data.formats.parquet.cursor": re.compile(
-        b"PAR1[^\t -~]|PAR[1E](?s:.{0,3})[\0\x15]"
-    ),
+    _PARQUET_MODULE: re.compile(b"PAR1[^\t -~]|PAR[1E](?s:.{0,3})[\0\x15]"),
     "scatterfit.data.formats.text.cursor": re.compile(b""),
 }
 """Each format's module, and the pattern of its first bytes. The first match applies. A module has
@@ -128,8 +127,7 @@ def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> 
     is_inspected = config.row_id in config.derived and request.columns.features.is_provisional
     if config.row_id and not (request.columns.has_row_keys or is_inspected):
         request = request._replace(config=replace(config, row_id=None))
-    head = content.read_head(_SIGNATURE_SIZE)
-    module_name = next(name for name, signature in FORMATS.items() if signature.match(head))
+    module_name = _find_format_module(content)
 
     def open_format(file_request: RowRequest) -> Cursor:
         cursor: Cursor = import_module(module_name).open_cursor(content, file_request, start, end)
@@ -138,6 +136,13 @@ def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> 
     if request.config.time is None and not request.columns.has_times:
         return open_format(request)
     return _open_timed_cursor(content.file, request, open_format)
+
+
+def _find_format_module(content: Content) -> str:
+    if isinstance(content, ParquetContent):
+        return _PARQUET_MODULE
+    head = content.read_head(_SIGNATURE_SIZE)
+    return next(name for name, signature in FORMATS.items() if signature.match(head))
 
 
 def _open_timed_cursor(

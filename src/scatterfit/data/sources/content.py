@@ -22,6 +22,8 @@ from scatterfit.data.sources.reading import CONCURRENCY, FileReader
 
 FIRST_READ_SIZE = 128 << 10
 """The first request for a file, from which its format follows."""
+TAIL_SIZE = 64 << 10
+"""The first request for a Parquet footer of unknown size."""
 HEAD_SIZE = 1 << 20
 """The uncompressed bytes at the start of a file that determine its schema."""
 WHOLE_FILE_SIZE = 2 << 20
@@ -142,6 +144,10 @@ class PlainContent:
         return bytes(self.reader.read_range(0, size))
 
 
+class ParquetContent(PlainContent):
+    """A file whose name and last bytes show that it is Parquet. `reader` holds those bytes."""
+
+
 class SequentialContent:
     """A compressed file or a pipe, which can be decoded only from its start."""
 
@@ -241,6 +247,22 @@ def open_content(reader: FileReader) -> Content:
     stored = StoredBlocks(reader, len(head))
     blocks = chain([head], stored.iterate_data(len(head)))
     return SequentialContent(file, blocks, stored, get_large_window_size(head))
+
+
+def read_tail(file: InputFile, source: FileSource) -> FileReader:
+    """Return a reader that holds the last bytes of `file`, after one request."""
+    start = max(0, file.size - TAIL_SIZE)
+    return FileReader(file, source, source.read_file(file, start, file.size), start)
+
+
+def open_parquet_content(tail: FileReader, source: FileSource) -> Content:
+    """Return the content of a file named `*.parquet`, given the result of `read_tail`.
+
+    Its head is requested only if its end contradicts that name.
+    """
+    if tail.read_range(tail.file.size - 4, tail.file.size) == b"PAR1":
+        return ParquetContent(tail)
+    return open_content(read_head(tail.file, source))
 
 
 def stream_content(file: InputFile, source: FileSource, end: int) -> Content:

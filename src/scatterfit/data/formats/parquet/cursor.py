@@ -53,8 +53,10 @@ from scatterfit.errors import InvalidInputError
 
 MAX_SPAN_SIZE = 64 << 20
 """A row group with more bytes in the job's columns is streamed page by page."""
-MAX_GAP_SIZE = 256 << 10
-"""Unneeded bytes between two columns are downloaded if that saves a request."""
+SMALL_GAP_SIZE = 256 << 10
+MAX_GAP_SIZE = 1 << 20
+"""Unneeded bytes between two columns are downloaded if that saves a request, which costs as much
+as this many. Gaps beyond `SMALL_GAP_SIZE` may at most double the memory of the columns."""
 MAX_IN_MEMORY_SIZE = 512 << 20
 
 _MIN_BUFFER_SIZE = 64 << 10
@@ -322,9 +324,11 @@ def _get_head_range(chunk: pq.ColumnChunkMetaData) -> range:
 
 
 def _coalesce_ranges(ranges: Sequence[range]) -> list[range]:
+    mean_size = sum(map(len, ranges)) // max(1, len(ranges))
+    max_gap_size = min(max(mean_size, SMALL_GAP_SIZE), MAX_GAP_SIZE)
     merged: list[range] = []
     for byte_range in sorted(filter(None, ranges), key=lambda byte_range: byte_range.start):
-        if merged and byte_range.start - merged[-1].stop <= MAX_GAP_SIZE:
+        if merged and byte_range.start - merged[-1].stop <= max_gap_size:
             merged[-1] = range(merged[-1].start, max(merged[-1].stop, byte_range.stop))
         else:
             merged.append(byte_range)
