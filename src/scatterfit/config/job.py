@@ -58,9 +58,9 @@ class WorkersConfig(ConfigSection, frozen=True, kw_only=True):
     """The resources of a run. They never change the model's bits."""
 
     count: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None
-    """The number of concurrent invocations. More than `shard_count` are never started."""
+    """The most concurrent workers of any stage. The training has at most `shard_count`."""
     memory_mb: Annotated[int, msgspec.Meta(ge=128, le=10240)] | None = None
-    """The memory of an invocation. 1,769 MB come with one vCPU."""
+    """The memory of a worker that trains, and the most of any other. 1,769 MB are one vCPU."""
     lifetime_seconds: Annotated[int, msgspec.Meta(ge=1, le=MAX_LIFETIME_SECONDS)] = (
         DEFAULT_LIFETIME_SECONDS
     )
