@@ -35,7 +35,12 @@ from scatterfit.models.families.fm.working_table import TableSpec, WorkingTable
 from scatterfit.models.minibatches import iterate_minibatches
 from scatterfit.models.network.rounds import RoundPlan
 
-ROWS_PER_KERNEL_CALL = 8192
+MIN_BLOCK_ROW_COUNT = 8192
+MAX_BLOCK_ROW_COUNT = 32768
+"""The rows of one call of the kernel. The Python code around it runs with cold caches."""
+MAX_BLOCK_HASH_COUNT = 2**20
+MAX_BLOCK_PRODUCT_COUNT = 2**29
+"""These bound the memory of a larger block, and the time until it reports progress."""
 
 
 @dataclass(frozen=True)
@@ -78,7 +83,7 @@ class DeepFmLearner:
         def train_head(table: Floats, rows: RowBatch, _: int, log: UndoLog) -> Statistics:
             return tasks[rows.label_index].train_rows(table, rows, log)
 
-        block_size = ROWS_PER_KERNEL_CALL // plan.batch_size * plan.batch_size
+        block_size = _choose_block_row_count(spec) // plan.batch_size * plan.batch_size
         blocks = iterate_minibatches(collect_unsampled_totals(batches, unsampled), block_size)
         if len(tasks) > 1:
             blocks = _count_blocks(blocks, spec.unit_weight, row_totals)
@@ -133,6 +138,15 @@ class DeepFmLearner:
             history, training, float(steps.bias), float(steps.high_weight), subject
         )
         return HeadTask(head, history, steps)
+
+
+def _choose_block_row_count(spec: DeepFmSpec) -> int:
+    row_count = min(
+        MAX_BLOCK_ROW_COUNT,
+        int(MAX_BLOCK_HASH_COUNT / max(spec.heads[0].summary.mean_value_count, 1)),
+        MAX_BLOCK_PRODUCT_COUNT // len(spec.initial_network.parameters),
+    )
+    return max(row_count, MIN_BLOCK_ROW_COUNT)
 
 
 def _count_blocks(
