@@ -54,6 +54,24 @@ def run_job(job, platform, join_workers):
         return scatterfit.plan(job, platform=platform), scatterfit.train(job, platform=platform)
 
 
+def format_fleets(plan, usage):
+    """A warm-up belongs to the launch that has invoked it, but has the next fleet's size."""
+    lines = []
+    for launch_epoch, fleet in enumerate(plan.fleets):
+        records = [
+            record
+            for record in usage.invocations
+            if (record.launch_epoch, record.memory_mb) == (launch_epoch, fleet.memory_mb)
+        ]
+        peak_mb = max(record.peak_rss_bytes for record in records) >> 20
+        cpu_seconds = sum(record.cpu_seconds for record in records)
+        lines.append(
+            f"  {fleet.stage}: {fleet.peak_memory_mb}/{peak_mb} MB, {fleet.seconds:.1f} s "
+            f"predicted, {cpu_seconds:.1f} CPU s measured"
+        )
+    return "\n".join(lines)
+
+
 def format_timeline(run_id, platform, worker_count):
     """Return the times around the join's commit, and each activity's seconds per trainer."""
 
@@ -98,8 +116,11 @@ def main():
             job = create_job(directory, Path(name, "store"), platform.store.buckets, options.set)
             plan, result = run_job(job, platform, parse_join_workers(text))
             usage = get_run_usage(platform, result.run_id)
-            print(text, result.state, result.model_digest, f"{plan.round_count} rounds", plan.update)
+            print(
+                text, result.state, result.model_digest, f"{plan.round_count} rounds", plan.update
+            )
             print(" ", format_comparison(plan, result, usage))
+            print(format_fleets(plan, usage))
             print(format_timeline(result.run_id, platform, plan.worker_count))
         steps = (f"{name} {seconds:.1f}" for name, seconds in plan.step_seconds.items())
         print(f"  predicted: {', '.join(steps)}", flush=True)

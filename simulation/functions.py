@@ -102,6 +102,7 @@ class FunctionPlatform:
             if invocation and not invocation.is_warm_up and self._warm_counts[runtime.memory_mb]:
                 self._warm_counts[runtime.memory_mb] -= 1
                 runtime.has_kernels.set()
+                runtime.has_invoker = True
             else:
                 runtime.handler_start_time += self._random.uniform(
                     *self._world.scenario.cold_start_seconds

@@ -102,7 +102,7 @@ class SimulatedRuntime(Process):
         self.unreachable_bucket: str | None = None
         self._serial_lock = asyncio.Lock()
         self._invoker_lock = asyncio.Lock()
-        self._has_invoker = not is_function
+        self.has_invoker = not is_function
         self.has_kernels = asyncio.Event()
 
     def create_client(self) -> StoreClient:
@@ -141,9 +141,9 @@ class SimulatedRuntime(Process):
 
     async def invoke(self, invocation: Invocation) -> None:
         async with self._invoker_lock:
-            if not self._has_invoker:
+            if not self.has_invoker:
                 await self.processor.consume(INVOKER_IMPORT_SECONDS)
-                self._has_invoker = True
+                self.has_invoker = True
         await self.world.functions.invoke(self, invocation)
 
     async def load_model(self, run: Run, stage: Stage) -> Model:

@@ -1,11 +1,14 @@
 """Records that lose the copy that workers poll, or both copies."""
 
+import asyncio
 from contextlib import suppress
 from dataclasses import replace
 
 import pytest
 
 from scatterfit.errors import CorruptObjectError, InvalidJobError
+from scatterfit.fleet.watchdog import restart_or_stall
+from scatterfit.protocol.control import find_latest_control
 from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.service.runs.lifecycle import cancel_run
 from tests.simulation.test_repair import ONE_LEVEL, SimulatedRun
@@ -75,3 +78,19 @@ def test_committed_version_is_readable_without_an_intact_spec():
     expected_slices = run.read_slices(4)
     run.damage("delete", "run/spec.json", "backups/run")
     assert run.read_slices(4) == expected_slices
+
+
+def test_restart_whose_record_has_only_its_backup_postpones_a_stall_by_its_grace_alone():
+    run = SimulatedRun(ONE_LEVEL)
+    run.wait_for_key("backups/commit-0001")
+    run.kill_workers()
+    run.world.functions.is_stopped = True
+
+    async def restart_fleet(agent, opened):
+        await opened.find_latest_commit()
+        await restart_or_stall(agent, opened, await find_latest_control(opened), agent.invoke)
+
+    run.operate(restart_fleet)
+    run.damage("delete", "control/0001.json")
+    run.wait_for(lambda _: asyncio.sleep(ONE_LEVEL.limits.stall_timeout_seconds + 30))
+    assert run.get_status().is_overdue

@@ -106,6 +106,12 @@ def test_warm_ups_remove_the_cold_start_between_the_fleets(monkeypatch):
     assert warm_seconds < shared_seconds + 0.7 < measure_gap() - 0.7
 
 
+def test_the_next_fleet_has_a_root_that_learns_of_a_death_at_once():
+    world = simulate_and_check(SCENARIO, Fault("kill", "0002/0/contribution-0002"))
+    dead = next(worker for worker in list_workers(world, 1) if worker.report is None)
+    assert get_write_time(world, "liveness/1/2/claim-1") < dead.end_time + 0.5
+
+
 def test_fleets_of_one_function_need_no_warm_ups():
     world = simulate_and_check(SCENARIO, exchange_fleet=(12, 3008))
     assert not list_workers(world, 1, is_warm_up=True)

@@ -38,8 +38,13 @@ async def invoke_workers(
 
 
 async def launch_fleet(
-    launcher: WorkerLauncher, run: Run, control: Control, invoke: Invoke | None = None
+    launcher: WorkerLauncher,
+    run: Run,
+    control: Control,
+    invoke: Invoke | None = None,
+    needs_root: bool = False,
 ) -> None:
+    """With `needs_root`, worker 0 also starts a small fleet, and so learns of its deaths."""
     template = Invocation(
         run_id=run.spec.run_id,
         fleet=replace(control.fleet, worker_count=control.launched_count),
@@ -49,7 +54,11 @@ async def launch_fleet(
         worker_index=0,
         budget_usd=control.get_budget_usd(),
     )
-    await invoke_workers(invoke or launcher.invoke, template, range(control.launched_count))
+    invoke = invoke or launcher.invoke
+    if needs_root and control.launched_count <= MAX_DIRECT_INVOCATION_COUNT:
+        await invoke(replace(template, descendant_count=control.launched_count - 1))
+    else:
+        await invoke_workers(invoke, template, range(control.launched_count))
 
 
 async def relaunch_fleet(
@@ -58,6 +67,7 @@ async def relaunch_fleet(
     previous: Control,
     reason: str,
     invoke: Invoke | None = None,
+    needs_root: bool = False,
     **changes: object,
 ) -> Control:
     """Replace all workers, unless a rival changes the run first. Return the next record.
@@ -84,7 +94,7 @@ async def relaunch_fleet(
         launched_count=get_launched_count(run, previous.fleet, remaining_usd),
     )
     if control.author == launcher.launcher_id:
-        await launch_fleet(launcher, run, control, invoke)
+        await launch_fleet(launcher, run, control, invoke, needs_root)
     return control
 
 

@@ -115,7 +115,7 @@ class FleetModel:
         """From a commit until the next fleet has claimed its indices. See worker/next_fleet.py."""
         environment = self.environment
         count = self.fleet.worker_count
-        level_count = 1 + (count > MAX_DIRECT_INVOCATION_COUNT)
+        level_count = 1 + (count > 1)
         seconds = level_count * self.estimate_cpu_time(WARM_START_SECONDS)
         # The usage, the control record, the spec, the commits, the control log and the claim.
         seconds += (

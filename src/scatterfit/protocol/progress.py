@@ -87,16 +87,17 @@ async def read_object_age(run: Run, location: Location) -> float:
     return 0.0 if info is None else max(0.0, now - info.modified_time - 1)  # S3 keeps seconds.
 
 
+async def _head_either_copy(run: Run, copies: RecordCopies) -> ObjectInfo | None:
+    return await run.client.head(copies.primary) or await run.client.head(copies.backup)
+
+
 async def read_round_start_time(run: Run, control: Control) -> float:
     """Return the time of the latest commit, submission or resume. A restart does not count."""
     stated_times = {run.keys.get_control_copies(control.start_epoch): control.time}
     if commit := await run.get_parent_commit(run.get_unconfirmed_round_index()):
         stated_times[run.get_manifest_copies(commit.round_index)] = commit.manifest.commit_time
 
-    async def read_info(copies: RecordCopies) -> ObjectInfo | None:
-        return await run.client.head(copies.primary) or await run.client.head(copies.backup)
-
-    infos = await gather(map(read_info, stated_times))
+    infos = await gather(_head_either_copy(run, copies) for copies in stated_times)
     # A record with no visible copy has only the time that its writer states.
     pairs = zip(stated_times.values(), infos, strict=True)
     return max(time if info is None else info.modified_time for time, info in pairs)
@@ -180,7 +181,7 @@ async def read_stall_time(run: Run, control: Control, now: float, margin_seconds
     # Retries count last, so that the grace of a computation does not add to theirs.
     stall_time = max([stall_time, *retry_times])
     if stall_time <= now and control.get_restart_count(run.get_unconfirmed_round_index()) == 1:
-        launch = await run.client.head(run.keys.get_control(control.launch_epoch))
+        launch = await _head_either_copy(run, run.keys.get_control_copies(control.launch_epoch))
         launch_time = now if launch is None else launch.modified_time
         stall_time = max(stall_time, launch_time + RETRY_GRACE_SECONDS)
     return stall_time

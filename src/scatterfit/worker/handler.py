@@ -68,7 +68,9 @@ async def serve_event(event: Event, context: Any, start_seconds: float = 0.0) ->
     assert event.invocation is not None
     with ThreadBridge() as bridge:
         runtime = LambdaRuntime(event, context, bridge)
-        runtime.start_imports(has_descendants=bool(event.invocation.descendant_count))
+        invocation = event.invocation
+        # Any warm-up's environment may get the root of its fleet.
+        runtime.start_imports(bool(invocation.descendant_count) or invocation.is_warm_up)
         try:
             is_slow_host = _host_history.reject_successor(event.invocation)
             result = await run_worker(runtime, event.invocation, start_seconds, is_slow_host)

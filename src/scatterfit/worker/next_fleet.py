@@ -83,7 +83,8 @@ async def start_next_fleet(worker: WorkerContext) -> NoReturn:
     try:
         while _is_own_launch(worker, control):
             reason = f"round {worker.run.get_open_round_index()} has a fleet of its own"
-            control = await relaunch_fleet(runtime, worker.run, control, reason)
+            # This worker exits, and a platform reports a death only to the invoker.
+            control = await relaunch_fleet(runtime, worker.run, control, reason, needs_root=True)
         if control.author == runtime.launcher_id:
             await _delete_intermediate_outputs(worker)
         elif worker.claim_manager.own_index == BACKUP_LAUNCHER_INDEX:
@@ -108,16 +109,15 @@ async def _wait_for_launch(worker: WorkerContext, control: Control) -> Control:
 
 
 async def _repeat_lost_launch(worker: WorkerContext, control: Control) -> None:
-    """Invoke the fleet of `control` if none of it starts. A duplicate finds a claim, and exits."""
+    """Invoke the fleet of `control` again unless its last worker starts. A duplicate exits."""
     run = worker.run
     # Behind a full quota, this worker would only delay the fleet and lengthen its queue.
     if control.state != "running" or await run.client.head(run.keys.get_failure("quota")):
         return
-    indices = {0, control.launched_count - 1}
-    claims = [run.keys.get_claim(control.launch_epoch, index, attempt=0) for index in indices]
+    claim = run.keys.get_claim(control.launch_epoch, control.launched_count - 1, attempt=0)
     with suppress(TimeoutError):
         async with asyncio.timeout(CLAIM_TIMEOUT_SECONDS):
-            while not any(await gather(map(run.client.head, claims))):
+            while await run.client.head(claim) is None:
                 await asyncio.sleep(POLL_SECONDS)
             return
     if await find_latest_control(run, control) == control:

@@ -202,7 +202,7 @@ class Supervisor:
 
     async def _relaunch(self, run: Run, reason: str, **changes: object) -> None:
         self._accept(
-            await relaunch_fleet(self._runtime, run, self.control, reason, None, **changes)
+            await relaunch_fleet(self._runtime, run, self.control, reason, None, False, **changes)
         )
 
     async def _append(self, **changes: object) -> None:
