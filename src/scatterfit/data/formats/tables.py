@@ -43,7 +43,7 @@ from scatterfit.data.arrow.row_hashing import (
 from scatterfit.data.arrow.row_times import convert_times, drop_excluded_rows, rank_times
 from scatterfit.data.arrow.segment_names import spell_segments
 from scatterfit.data.arrow.value_samples import sample_values
-from scatterfit.data.batches import concatenate_batches, select_rows
+from scatterfit.data.batches import concatenate_batches, count_dropped_rows, select_rows
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.features.spelling_codes import Codes
 from scatterfit.data.features.spellings import SpellingObserver
@@ -76,12 +76,18 @@ class PlainColumns(NamedTuple):
     """Like `RowBatch.hashes`. `TableConverter` overwrites the other fields."""
     codes: Codes
     """By field and row, or empty if no spellings are watched."""
+    hash_columns: Hashes | None = None
+    """If set, `hashes` is a view of its first columns, and the batches get this instead."""
 
     def select_rows(self, indices: Indices) -> "PlainColumns":
         """`indices` are ascending and distinct."""
         if len(indices) == len(self.hashes):
             return self
-        return PlainColumns(self.hashes.take(indices, axis=0), self.codes.take(indices, axis=1))
+        codes = self.codes.take(indices, axis=1)
+        if self.hash_columns is None:
+            return PlainColumns(self.hashes.take(indices, axis=0), codes)
+        columns = self.hash_columns.take(indices, axis=1)
+        return PlainColumns(columns.T, codes, columns)
 
 
 class TableConverter:
@@ -174,15 +180,15 @@ class TableConverter:
             for rows in split_rows(arrays, row_count, self._context.features):
                 indices = source_rows[rows]
                 part = {name: array[rows] for name, array in arrays.items()}
-                hashes = None
-                if plain is not None:
-                    hashes, codes = plain.select_rows(indices)
-                    observed += self._spellings.observe_codes(codes, hashes)
-                converted, invalid = self._hash_rows(part, indices, hashes)
+                known = None if plain is None else plain.select_rows(indices)
+                if known is not None:
+                    observed += self._spellings.observe_codes(known.codes, known.hashes)
+                converted, invalid = self._hash_rows(part, indices, known)
                 failures += (failure._replace(rows=indices[failure.rows]) for failure in invalid)
                 end = int(source_rows[rows.stop])
                 skipped_count = _count_malformed_rows(failures, offset, end, max_skipped_count)
                 max_skipped_count -= skipped_count
+                observed += converted.observations
                 observed += observe_categories(part, features, converted.value_samples)
                 observed += observe_spellings(part, features, self._spellings)
                 if names := features.kept_names:
@@ -312,17 +318,24 @@ class TableConverter:
         return arrays, source_rows
 
     def _hash_rows(
-        self, arrays: Arrays, indices: Indices, hashes: Hashes | None
+        self, arrays: Arrays, indices: Indices, known: PlainColumns | None
     ) -> tuple[RowBatch, list[RowFailure]]:
         """Return the valid rows, and the malformed ones."""
         row_count = len(indices)
         arrays = self._widen_categories(arrays)
         hasher = RowHasher(arrays, row_count, self._context)
-        batch = hasher.hash_rows(hashes)
+        batch = hasher.hash_rows(None if known is None else known.hashes)
+        if known is not None and known.hash_columns is not None:
+            batch = replace(
+                batch,
+                hashes=np.empty((row_count, 0), np.uint32),
+                hash_columns=known.hash_columns,
+                column_indices=np.arange(row_count, dtype=np.uint32),
+            )
         if self._context.columns.has_positions:
             batch = replace(batch, positions=indices)
         if self._context.columns.has_row_keys:
-            batch = replace(batch, row_keys=self._hash_keys(arrays, str(self._config.row_id)))
+            batch = self._add_row_keys(batch, arrays, str(self._config.row_id))
         if self._context.columns.has_time_ranks and batch.times is not None:
             rank_column = partial(rank_times, times=batch.times)
             ranks = self._convert_column(rank_column, arrays, str(self._config.time))
@@ -336,12 +349,16 @@ class TableConverter:
         is_valid = np.ones(row_count, np.bool_)
         for failure in hasher.failures:
             is_valid[failure.rows] = False
-        return select_rows(batch, slice(None) if is_valid.all() else is_valid, 0), hasher.failures
+        valid_rows = select_rows(batch, slice(None) if is_valid.all() else is_valid, 0)
+        return count_dropped_rows(valid_rows, batch), hasher.failures
 
-    def _hash_keys(self, arrays: Arrays, name: str) -> NDArray[np.uint64]:
-        from scatterfit.data.arrow.row_keys import hash_keys
+    def _add_row_keys(self, batch: RowBatch, arrays: Arrays, name: str) -> RowBatch:
+        from scatterfit.data.arrow.row_keys import hash_keys, observe_key_names
 
-        return self._convert_column(hash_keys, arrays, name)
+        keys = self._convert_column(hash_keys, arrays, name)
+        is_join = not self._context.features.fields  # Only the join reads nothing but keys.
+        names = observe_key_names(arrays[name], keys) if is_join else ()
+        return replace(batch, row_keys=keys, observations=names)
 
     def _widen_categories(self, arrays: Arrays) -> Arrays:
         """Before feature version 6, a float16 has the text of its cast to float32."""
