@@ -2,34 +2,37 @@
 
     python -m benchmarks.working_sets.fortnight --spans 20
 
-It takes the options of `benchmarks.simulate_job`. The sizes are those that `step_costs` measures,
-and the CPU times are 1.5 times its times, as the planner assumes for Lambda.
+It takes the options of `benchmarks.simulate_job`. The sizes and the CPU times are those that
+`step_costs` measures for 16 shards, 96 rounds and a quarter of the negative rows.
 """
 
 from benchmarks.simulate_job import main
 
 if __name__ == "__main__":
     main(
-        shards=64,
-        rounds=128,
-        input_gb=375,
+        shards=16,
+        rounds=96,
+        schedule="equal",
+        pilot_fraction=0.0,
+        memory_mb=1769,
+        max_one_level_shards=64,
+        input_gb=160,
         holdout_gb=0.15,
-        checkpoint_interval=32,
-        contribution_mb=4.0,
-        partial_sum_mb=3.3,
-        request_mb=1.5,
-        response_mb=14.2,
-        union_factor=5.9,
-        slice_mb=110,
+        chunk_mb=13.0,
+        read_ahead_mb=104.0,
+        parsed_fraction=0.7,
+        checkpoint_interval=48,
+        contribution_mb=13.1,
+        request_mb=2.25,
+        response_mb=21.9,
+        slice_mb=437,
         delta_mb=0,
-        parse_seconds=0.45,
-        train_seconds=1.35,
-        list_seconds=0.063,
-        encode_seconds=0.165,
-        sum_seconds=0.124,
-        merge_seconds=0.093,
-        gather_seconds=0.087,
-        relay_seconds=0.06,
-        apply_seconds=0.051,
-        byte_scale=32,
+        parse_seconds=0.3,
+        train_seconds=0.85,
+        list_seconds=0.06,
+        encode_seconds=0.1,
+        merge_seconds=0.14,
+        gather_seconds=0.036,
+        apply_seconds=0.025,
+        byte_scale=256,
     )

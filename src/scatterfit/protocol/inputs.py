@@ -107,7 +107,8 @@ async def read_input_range(client: StoreClient, file: InputFile, start: int, end
             raise StoreUnavailableError(f"{file.name}: the store returned a truncated body")
         return data
 
-    return await client.retry(read_once)
+    async with client.input_queue.admit_download(end - start):
+        return await client.retry(read_once)
 
 
 async def find_intact_etag(client: StoreClient, file: InputFile) -> str | None:

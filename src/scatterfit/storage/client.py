@@ -22,6 +22,7 @@ from scatterfit.errors import (
     StoreThrottledError,
     StoreUnavailableError,
 )
+from scatterfit.storage.download_queue import DownloadQueue
 from scatterfit.storage.hedging import IS_RETRY, Hedger, observe_slow_transfers
 from scatterfit.storage.interface import (
     Body,
@@ -64,6 +65,8 @@ class StoreClient:
         """The requests that are in flight, or that wait for a retry."""
         self.pending_reads: list[Location] = []
         """The objects of the GETs among them, oldest first."""
+        self.input_queue = DownloadQueue()
+        """For the ranges of input files."""
         self._pacers: dict[str, Pacer] | None = None
         self._retried_errors: dict[object, str] = {}
         self._last_transfer_time = -math.inf

@@ -2,12 +2,13 @@
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from random import Random
 from typing import TypeVar
 
-from scatterfit.core.concurrency import get_monotonic_time, map_concurrently
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time, map_concurrently
 from scatterfit.core.grid import Grid
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.timing import Durations, Progress
@@ -27,6 +28,10 @@ READ_CONCURRENCY = 48
 MAX_INDEPENDENT_WAIT_COUNT = 4
 MAX_EAGER_SHARD_COUNT = 16
 """With so few inputs, the polls that a late first attempt saves cost less than its delay."""
+FIRST_ATTEMPT_COUNT = 2
+ATTEMPTS_PER_SUCCESS = 2
+"""`Waiter.read_large_inputs` starts with that many reads, and adds these after each success."""
+LARGE_POLL_FACTOR = 1.0
 
 
 def is_polling_eager(grid: Grid, worker_count: int) -> bool:
@@ -79,27 +84,17 @@ class Waiter:
         """
         start_time = get_monotonic_time()
         ready_time = start_time
-        typical_seconds = self._durations.get_typical(activity, default=0.6)
-        overdue_time = start_time + min(1.3 * typical_seconds + 0.2, MAX_OVERDUE_SECONDS)
-        wait = Wait(self._random.sample(tasks, len(tasks)), overdue_time)
+        wait = self._create_wait(activity, tasks)
         results: dict[Task, Result] = {}
-
-        async def read_input(task: Task) -> Result | None:
-            with self._progress.mark_busy_on_slow_transfer():
-                return await read(task)
 
         async def poll_input(task: Task, is_probe: bool = False, resume_time: float = 0.0) -> None:
             nonlocal ready_time
-            while (result := await read_input(task)) is None:
-                self._progress.has_waited_for_others |= not self._is_own_task(task)
-                self.awaited_steps.add(task.step)
+            while (result := await self._read_input(wait, task, read)) is None:
                 ready_time = max(ready_time, get_monotonic_time())
                 poll_count = 1 if is_probe else len(wait.pending)
                 interval_seconds = self._get_poll_interval(start_time, poll_count)
                 await asyncio.sleep(max(interval_seconds, resume_time - get_monotonic_time()))
             results[task] = result
-            wait.pending.remove(task)
-            self.record_input(task)
 
         self.waits.append(wait)
         try:
@@ -121,10 +116,79 @@ class Waiter:
         self._durations.add_sample(f"{activity} delay", ready_time - start_time)
         return [results[task] for task in tasks]
 
+    async def read_large_inputs(
+        self,
+        activity: str,
+        tasks: Sequence[Task],
+        read: Callable[[Task], Awaitable[Result | None]],
+        is_present: Callable[[Task], bool],
+    ) -> list[Result]:
+        """Like `read_all`, for inputs that take the link much longer than a request's latency.
+
+        A few reads then fill the link, so most inputs need not be tried before they exist. Each
+        success starts further reads. After a miss, only a timer does, for one input at a time.
+        The inputs for which `is_present` holds are read at once.
+        """
+        start_time = get_monotonic_time()
+        wait = self._create_wait(activity, tasks)
+        queue = deque(task for task in wait.pending if not (is_present(task) or task in self.present))
+        results: dict[Task, Result] = {}
+        has_finished = asyncio.Event()
+        attempt_count = FIRST_ATTEMPT_COUNT
+
+        async def try_input(task: Task, is_probe: bool) -> None:
+            nonlocal attempt_count
+            if (result := await self._read_input(wait, task, read)) is None:
+                queue.append(task)
+                attempt_count = 0
+            else:
+                results[task] = result
+                attempt_count += ATTEMPTS_PER_SUCCESS * is_probe
+            has_finished.set()
+
+        self.waits.append(wait)
+        try:
+            async with TaskScope() as scope:
+                for task in [task for task in wait.pending if task not in queue]:
+                    scope.start(try_input(task, is_probe=False))
+                while wait.pending:
+                    for _ in range(min(attempt_count, len(queue))):
+                        scope.start(try_input(queue.popleft(), is_probe=True))
+                    attempt_count = 0
+                    has_finished.clear()
+                    interval_seconds = LARGE_POLL_FACTOR * self._get_poll_interval(start_time - 0.1, 1)
+                    try:
+                        async with asyncio.timeout(interval_seconds):
+                            await scope.wait_for(scope.start(has_finished.wait()))
+                    except TimeoutError:
+                        attempt_count += 1
+        finally:
+            self.waits.remove(wait)
+        self._durations.add_sample(activity, get_monotonic_time() - start_time)
+        return [results[task] for task in tasks]
+
     def record_input(self, task: Task) -> None:
         """Record that the output of `task` has appeared, which shows that the round advances."""
         self.present.add(task)
         self._progress.reset_idle_time()
+
+    def _create_wait(self, activity: str, tasks: Sequence[Task]) -> Wait:
+        typical_seconds = self._durations.get_typical(activity, default=0.6)
+        overdue_time = get_monotonic_time() + min(1.3 * typical_seconds + 0.2, MAX_OVERDUE_SECONDS)
+        return Wait(self._random.sample(tasks, len(tasks)), overdue_time)
+
+    async def _read_input(
+        self, wait: Wait, task: Task, read: Callable[[Task], Awaitable[Result | None]]
+    ) -> Result | None:
+        with self._progress.mark_busy_on_slow_transfer():
+            result = await read(task)
+        if result is None:
+            self._progress.has_waited_for_others |= not self._is_own_task(task)
+            self.awaited_steps.add(task.step)
+        else:
+            wait.pending.remove(task)
+            self.record_input(task)
+        return result
 
     def _has_many_waits(self) -> bool:
         return len(self.waits) > MAX_INDEPENDENT_WAIT_COUNT

@@ -42,6 +42,7 @@ class WorkingSetRound(Round):
 
     def __init__(self, worker: WorkerContext) -> None:
         super().__init__(worker)
+        worker.run.client.input_queue.is_limited = True
         self._exchange = RowExchange(worker, self.outputs, self._operations)
         self._response_sizes: dict[Task, int] = {}
         self._next_requests: dict[Task, Sequence[Buffer]] = {}
