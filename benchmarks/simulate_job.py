@@ -35,6 +35,8 @@ OPTIONS = {
     "input_gb": (400.0, "training logs"),
     "holdout_gb": (1.0, "holdout logs"),
     "chunk_mb": (8.4, "one read of the logs"),
+    "read_ahead_mb": (0.0, "the logs downloaded before they are parsed; 0 means the toy reader"),
+    "parsed_fraction": (1.0, "with that option, the size of the parsed rows relative to the logs"),
     "contribution_mb": (4.0, "per shard and round"),
     "partial_sum_mb": (1.5, "per task and round"),
     "slice_mb": (1.6, "one slice object"),

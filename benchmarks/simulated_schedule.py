@@ -1,16 +1,19 @@
 """Adds what the simulation's toy input lacks: a pilot, growing rounds and set-aside rows."""
 
+import asyncio
 import math
+from collections import defaultdict
 from contextlib import contextmanager
 from unittest.mock import patch
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.concurrency import gather
 from scatterfit.core.schedule import get_shard_interval
+from scatterfit.protocol.inputs import read_input_range
 from scatterfit.protocol.set_aside import read_set_aside, write_set_aside
 from scatterfit.protocol.topology import Step
 from scatterfit.worker.rounds.tasks import TaskOperations
-from simulation.inputs import Chunk, InputFiles
+from simulation.inputs import Chunk, InputFiles, SimulatedRowSource
 
 
 @contextmanager
@@ -49,7 +52,32 @@ def install_schedule(options):
             writes.append(write_set_aside(run, task.round_index, shard, set_aside))
         return (await gather([write_output(operations, task, *arguments, **keywords), *writes]))[0]
 
+    downloads = defaultdict(dict)
+
+    async def iterate_batches(source, round_index, shard_index):
+        """Like the data layer, download ahead into the next round, and parse only on demand."""
+        files, runtime = source._inputs, source._runtime
+        chunks = files.list_chunks(round_index, shard_index)
+        is_training = 1 <= round_index < options.rounds
+        upcoming = chunks + files.list_chunks(round_index + 1, shard_index) * is_training
+        started = downloads[source]
+        for index, chunk in enumerate(chunks):
+            for later in upcoming[index:][: 1 + int(options.read_ahead_mb * 1e6 / chunk.size)]:
+                if later not in started:
+                    file = files.files[sum(later.label) % len(files.files)]
+                    read = read_input_range(
+                        source._run.client, file, 0, files.get_stored_size(later)
+                    )
+                    started[later] = asyncio.create_task(read)
+            batch = files.create_batch(chunk, await started.pop(chunk), b"")
+            source.downloaded_bytes += chunk.size
+            await runtime.has_kernels.wait()
+            await runtime.consume_cpu(options.parse_seconds * batch.round_fraction)
+            yield batch._replace(size=int(batch.size * options.parsed_fraction))
+
+    row_function = iterate_batches if options.read_ahead_mb else SimulatedRowSource.iterate_batches
     with (
+        patch.object(SimulatedRowSource, "iterate_batches", row_function),
         patch.object(InputFiles, "list_chunks", list_chunks),
         patch.object(TaskOperations, "write_shard_output", write_with_set_aside),
     ):

@@ -30,6 +30,9 @@ EXIT_TIMEOUT_SECONDS = 60.0
 """How long a worker may run after the end of the run and of all faults."""
 SCALED_CONSTANTS = (
     ("scatterfit.storage.hedging", "WORKER_BYTES_PER_SECOND"),
+    ("scatterfit.storage.download_queue", "MIN_QUEUED_SIZE"),
+    ("scatterfit.storage.download_queue", "PENDING_SIZE"),
+    ("scatterfit.worker.rounds.section_reader", "MIN_LARGE_SIZE"),
     ("scatterfit.worker.replica", "DELTA_LATENCY_BYTES"),
     ("scatterfit.protocol.outputs", "MIN_SLOT_SIZE"),
     ("scatterfit.worker.liveness.supervisor", "MIN_PROGRESS_BYTES"),

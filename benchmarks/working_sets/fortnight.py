@@ -34,5 +34,5 @@ if __name__ == "__main__":
         merge_seconds=0.14,
         gather_seconds=0.036,
         apply_seconds=0.025,
-        byte_scale=256,
+        byte_scale=64,
     )

@@ -52,7 +52,7 @@ class Round(ABC):
             lambda task: worker.get_worker_index(task.shard_index) in worker.claim_manager.held,
         )
         self._scope = TaskScope()
-        self._operations = TaskOperations(worker, self.outputs, self._waiter)
+        self._operations = TaskOperations(worker, self.outputs, self._waiter, self._scope)
         self._scheduler = ShardScheduler(worker, self.outputs, self._scope, self.step_concurrency)
         self._is_awaiting_commit = False
         self._start_time = get_monotonic_time()

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from scatterfit.core.advances import observe_advances
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.concurrency import TaskScope
 from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.model import Replica
 from scatterfit.core.rows import RowBatch
@@ -31,6 +32,7 @@ from scatterfit.protocol.working_set_graphs import PULL_PATH
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundCorrupted
 from scatterfit.worker.prefetch import RowKey
+from scatterfit.worker.rounds.section_reader import SectionReader
 from scatterfit.worker.rounds.waiting import Waiter
 
 Item = TypeVar("Item")
@@ -54,12 +56,13 @@ def get_max_size(buffers: Sequence[Buffer]) -> int:
 class TaskOperations:
     """Reads, computes and writes for the tasks of `outputs`, and records each in the timeline."""
 
-    def __init__(self, worker: WorkerContext, outputs: RoundOutputs, waiter: Waiter) -> None:
+    def __init__(
+        self, worker: WorkerContext, outputs: RoundOutputs, waiter: Waiter, scope: TaskScope
+    ) -> None:
         self._worker = worker
         self._outputs = outputs
         self._waiter = waiter
-        self._own_sections: dict[Task, Section] = {}
-        """What the only shard of a job has stored for its next task, which needs no download."""
+        self.sections = SectionReader(worker, outputs, waiter, scope)
         self._prefetched_inputs: dict[Task, tuple[list[Header], list[Buffer]]] = {}
 
     async def scan_rows(
@@ -121,8 +124,7 @@ class TaskOperations:
 
         async def read_section(source: Task) -> Section | None:
             nonlocal size
-            section = self._own_sections.pop(source, None)
-            if section := section or await self._outputs.read_section(source, section_index):
+            if section := await self.sections.read_section(source, section_index):
                 size += section.header.payload_size
                 check_size(size)
             return section
@@ -130,7 +132,7 @@ class TaskOperations:
         activity = f"read for {task.step}"
         with self._worker.timeline.record_span(task.round_index, activity), translate_corruption():
             inputs = graph.list_inputs(task)
-            sections = await self._waiter.read_all(activity, inputs, read_section)
+            sections = await self.sections.read_all(activity, inputs, section_index, read_section)
         return [section.header for section in sections], [section.payload for section in sections]
 
     async def prefetch_inputs(self, task: Task) -> None:
@@ -164,25 +166,35 @@ class TaskOperations:
         payloads = Payloads(sections)
         coverage = create_coverage(task.shard_index, payloads.digest, statistics)
         sizes = PayloadSizes(get_max_size(sections), response=response_size)
-        is_stored = await self.write_output(task, payloads, coverage, sizes)
-        if is_stored and len(self._outputs.graph.shards) == 1:
-            (view,) = payloads.views
-            identity = self._outputs.get_identity(task)
-            position = (0, len(view), payloads.checksums[0], 0)
-            header = Header(identity, coverage, sizes, payloads.digest, *position)
-            self._own_sections[task] = Section(header, view)
+        # With several shards, its owner verifies each stored section, which a version may need.
+        kept_index = 0 if len(self._outputs.graph.shards) == 1 else None
+        await self.write_output(task, payloads, coverage, sizes, kept_index)
 
     async def write_output(
-        self, task: Task, payloads: Payloads, coverage: Coverage, sizes: PayloadSizes
+        self,
+        task: Task,
+        payloads: Payloads,
+        coverage: Coverage,
+        sizes: PayloadSizes,
+        kept_index: int | None = None,
     ) -> bool:
-        """Create the output. After False, the key may hold the result of another attempt."""
+        """Create the output. After False, the key may hold the result of another attempt.
+
+        The section `kept_index` stays in memory, so that this worker need not download it.
+        """
         outputs = self._outputs
         await self._worker.wait_for_confirmation()
         with self.record_work(f"write {task.step}"), self._worker.progress.mark_uploading():
             identity = outputs.get_identity(task)
             slot_sizes = outputs.get_slot_sizes(task)
             data = encode_object(identity, coverage, sizes, payloads, slot_sizes)
-            is_stored = await self._worker.run.client.create(outputs.get_location(task), data)
+            async with self.sections.read_peer_outputs(task):
+                is_stored = await self._worker.run.client.create(outputs.get_location(task), data)
+        if is_stored and kept_index is not None:
+            view = payloads.views[kept_index]
+            position = (kept_index, len(view), payloads.checksums[kept_index], 0)
+            header = Header(identity, coverage, sizes, payloads.digest, *position)
+            self.sections.add_section(Section(header, view))
         self._worker.progress.was_last_output_first = is_stored
         self._waiter.present.add(task)
         self._record_storage(task, is_stored * sum(map(len, data)))

@@ -1,7 +1,7 @@
 """The round that computes version N from version N - 1."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -135,6 +135,11 @@ class TrainingRound(Round):
             self._worker.replica.prefetched_deltas[task] = group
         return group
 
+    async def _wait_for_update(
+        self, tasks: list[Task], read: Callable[[Task], Awaitable[Task | None]]
+    ) -> None:
+        await self._waiter.read_all("read deltas", tasks, read)
+
     async def _read_deltas_and_commit(self) -> None:
         worker = self._worker
         tasks = self._list_update_inputs()
@@ -147,7 +152,7 @@ class TrainingRound(Round):
             return task if group or worker.run.get_open_round_index() > self._index else None
 
         with worker.timeline.record_span(self._index, "read deltas"), translate_corruption():
-            await self._waiter.read_all("read deltas", tasks, read_group)
+            await self._wait_for_update(tasks, read_group)
         await worker.wait_for_confirmation()
         if worker.run.get_open_round_index() > self._index:
             return

@@ -131,7 +131,9 @@ class Waiter:
         """
         start_time = get_monotonic_time()
         wait = self._create_wait(activity, tasks)
-        queue = deque(task for task in wait.pending if not (is_present(task) or task in self.present))
+        queue = deque(
+            task for task in wait.pending if not (is_present(task) or task in self.present)
+        )
         results: dict[Task, Result] = {}
         has_finished = asyncio.Event()
         attempt_count = FIRST_ATTEMPT_COUNT
@@ -156,7 +158,9 @@ class Waiter:
                         scope.start(try_input(queue.popleft(), is_probe=True))
                     attempt_count = 0
                     has_finished.clear()
-                    interval_seconds = LARGE_POLL_FACTOR * self._get_poll_interval(start_time - 0.1, 1)
+                    interval_seconds = LARGE_POLL_FACTOR * self._get_poll_interval(
+                        start_time - 0.1, 1
+                    )
                     try:
                         async with asyncio.timeout(interval_seconds):
                             await scope.wait_for(scope.start(has_finished.wait()))

@@ -1,7 +1,7 @@
 """The training and evaluation rounds of workers that hold no replica."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from functools import cached_property, partial
 
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from scatterfit.core.model import WorkingSet
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.protocol.outputs import Deltas
-from scatterfit.protocol.topology import Step, Task
+from scatterfit.protocol.topology import Node, Step, Task
 from scatterfit.protocol.working_set_graphs import UPDATE_PATH
 from scatterfit.worker.budget import WORKING_SET_CONCURRENCY
 from scatterfit.worker.context import WorkerContext
@@ -131,20 +131,33 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
             if not self._stage.graph.grid.is_two_level:
                 sizes = replace(sizes, contribution=get_max_size(merged.inputs))
             merged.inputs.clear()
-            await operations.write_output(task, payloads, merged.coverage, sizes)
+            is_own = (
+                operations.sections.has_one_shard and task.shard_index == self._first_shard_index
+            )
+            kept_index = task.shard_index if is_own else None
+            await operations.write_output(task, payloads, merged.coverage, sizes, kept_index)
 
     def _list_update_inputs(self) -> list[Task]:
         """The responses to any one shard name all slices."""
-        node = self._exchange.graph.get_response_node(UPDATE_PATH, self._first_shard_index)
+        node = self._response_node
         return [Task(self._index, node.input_step, index) for index in node.input_shards]
 
+    async def _wait_for_update(
+        self, tasks: list[Task], read: Callable[[Task], Awaitable[Task | None]]
+    ) -> None:
+        section_index = self._response_node.input_section_index
+        await self._operations.sections.read_all("read deltas", tasks, section_index, read)
+
     async def _read_update(self, task: Task) -> Deltas | None:
-        index = self._first_shard_index
-        node = self._exchange.graph.get_response_node(UPDATE_PATH, index)
-        if (section := await self.outputs.read_section(task, node.input_section_index)) is None:
+        section_index = self._response_node.input_section_index
+        if (section := await self._operations.sections.read_section(task, section_index)) is None:
             return None
-        self._worker.prefetched_responses[task, index] = section.payload
+        self._worker.prefetched_responses[task, self._first_shard_index] = section.payload
         return Deltas(section.header, list(list_slice_digests([section.payload])), [])
+
+    @property
+    def _response_node(self) -> Node:
+        return self._exchange.graph.get_response_node(UPDATE_PATH, self._first_shard_index)
 
     @cached_property
     def _first_shard_index(self) -> int:
