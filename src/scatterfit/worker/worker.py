@@ -26,9 +26,10 @@ from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run, open_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.accounting import InvocationAccount
-from scatterfit.worker.exceptions import BudgetSpent, RunComplete, WorkerExit
+from scatterfit.worker.exceptions import BudgetSpent, RunComplete, StagesComplete, WorkerExit
 from scatterfit.worker.lifetime import exit_before_lifetime, hand_over_in_time
 from scatterfit.worker.liveness.supervisor import Supervisor
+from scatterfit.worker.next_fleet import keep_next_fleet_warm
 from scatterfit.worker.rounds.loop import serve_rounds
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.startup import Startup
@@ -94,7 +95,7 @@ class _Worker:
             is_error = not isinstance(exception, WorkerExit)
             exit_reason = "error" if is_error else str(exception)
             error = traceback.format_exc() if is_error else None
-        if cause is RunComplete:
+        if cause in (RunComplete, StagesComplete):
             self._startup.storage_ledger.record_completion()
         if (prefetcher := self._startup.prefetcher) is not None:
             prefetcher.set_plan([])
@@ -134,6 +135,8 @@ class _Worker:
         except (*REPAIRABLE_ERRORS, *FINAL_ERRORS) as error:
             if isinstance(error, StoreUnavailableError) or self._startup.run is None:
                 raise
+            if self._invocation.is_warm_up:  # The fleet that follows it handles the error.
+                raise
             await self._end_or_repair_run(self._startup.run, error)
 
     async def _start_and_serve(self) -> NoReturn:
@@ -141,6 +144,7 @@ class _Worker:
         self._scope.start(hand_over_in_time(worker, self._account.meter))
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
         self._scope.start(worker.claim_manager.take_over_failed_children(max_attempt_count))
+        self._scope.start(keep_next_fleet_warm(worker))
         await serve_rounds(worker)
 
     async def _stall_at_cost_limit(self) -> NoReturn:

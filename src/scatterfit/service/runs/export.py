@@ -1,7 +1,9 @@
 """Turns a committed version into a model on disk."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -9,12 +11,13 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import Job
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import map_concurrently
+from scatterfit.core.concurrency import TaskScope, get_core_count, map_concurrently
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Replica
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import CorruptObjectError, ModelError, ScatterfitError
+from scatterfit.kernels.arrays import Floats
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.interface.composite import apply_intercept
 from scatterfit.models.serving.export import (
@@ -38,6 +41,8 @@ from scatterfit.service.runs.replicas import create_replica, get_input_summary, 
 from scatterfit.storage.client import StoreClient
 
 CHECK_INTERVAL_SECONDS = 0.02
+MAX_DECODED_BYTES = 1 << 30
+"""Of the slices that threads decode at once for an export. A larger slice is decoded alone."""
 
 
 async def preload_final_version(run: Run, client: StoreClient) -> Replica | None:
@@ -87,16 +92,31 @@ async def _export_slices(
     """Write the table's shards without a replica."""
     model = get_model_factory(run)()
     assert isinstance(model, TableModel)
+    slice_size = 4 * (run.spec.job.model.parameter_count or 1) // run.spec.shard_count
+    thread_count = max(1, min(get_core_count(), MAX_DECODED_BYTES // slice_size))
+    pending: deque[Future[tuple[list[tuple[int, Floats]], Buffer]]] = deque()
     summaries: list[Buffer] = []
-    with open_export_writer(directory) as writer:
-        table = TableWriter(writer)
+
+    def decode_slice(index: int, parameters: Buffer) -> tuple[list[tuple[int, Floats]], Buffer]:
+        blocks = list(model.export_rows(index, parameters))
+        return blocks, model.summarize_rows(blocks, parameters)
+
+    with (
+        open_export_writer(directory) as writer,
+        TableWriter(writer) as table,
+        ThreadPoolExecutor(thread_count) as executor,
+    ):
 
         def write_slice(slice_index: int, parameters: Buffer) -> None:
-            for _, rows in model.export_rows(slice_index, parameters):
-                table.append_rows(rows)
-            summaries.append(model.summarize_slice(slice_index, parameters))
+            pending.append(executor.submit(decode_slice, slice_index, parameters))
+            is_last = slice_index == run.spec.shard_count - 1
+            while len(pending) >= (1 if is_last else thread_count):
+                blocks, summary = pending.popleft().result()
+                for _, rows in blocks:
+                    table.append_rows(rows)
+                summaries.append(summary)
 
-        await visit_final_slices(run, write_slice)
+        await visit_final_slices(run, write_slice, reads_ahead=True)
         check_model_digest(
             model.compute_digest(summaries, result.intercept), result, run.spec.run_id
         )
@@ -135,20 +155,37 @@ async def _stream_final_slices(run: Run) -> Replica:
     return replica
 
 
-async def visit_final_slices(run: Run, visit_slice: Callable[[int, Buffer], None]) -> None:
-    """Pass the slices of the last version in order, and hold at most `MAX_TRANSFERRED_BYTES`."""
+async def visit_final_slices(
+    run: Run, visit_slice: Callable[[int, Buffer], None], reads_ahead: bool = False
+) -> None:
+    """Pass the slices of the last version in order, and hold at most `MAX_TRANSFERRED_BYTES`.
+
+    With `reads_ahead`, a thread visits them while as many bytes again are downloaded.
+    """
     _check_layout(run)
     version = await open_version(run, run.spec.round_count)
+    read_parameters = partial(version.read_section, section_index=PARAMETER_SECTION)
 
-    async def load_slices(indices: Sequence[int]) -> None:
-        read_parameters = partial(version.read_section, section_index=PARAMETER_SECTION)
-        slices = await map_concurrently(read_parameters, indices)
-        for index, parameters in zip(indices, slices, strict=True):
-            visit_slice(index, parameters)
+    async def read_slices(indices: Sequence[int]) -> dict[int, Buffer]:
+        return dict(zip(indices, await map_concurrently(read_parameters, indices), strict=True))
+
+    def visit_slices(slices: dict[int, Buffer]) -> None:
+        for index in list(slices):
+            visit_slice(index, slices.pop(index))
 
     count = max(1, MAX_TRANSFERRED_BYTES // max(1, version.manifest.payload_sizes.parameters))
-    for start in range(0, run.spec.shard_count, count):
-        await load_slices(run.topology.shards[start : start + count])
+    shards = run.topology.shards
+    groups = [shards[start : start + count] for start in range(0, len(shards), count)]
+    if not reads_ahead:
+        for indices in groups:
+            visit_slices(await read_slices(indices))
+        return
+    slices = await read_slices(groups[0])
+    for indices in [*groups[1:], range(0)]:
+        async with TaskScope() as scope:
+            download = scope.start(read_slices(indices))
+            await asyncio.to_thread(visit_slices, slices)
+            slices = await download
 
 
 def _check_layout(run: Run) -> None:
