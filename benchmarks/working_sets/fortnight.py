@@ -17,6 +17,7 @@ if __name__ == "__main__":
         memory_mb=1769,
         max_one_level_shards=64,
         input_gb=160,
+        set_aside_kb=0.0,
         holdout_gb=0.15,
         chunk_mb=13.0,
         read_ahead_mb=104.0,
@@ -34,5 +35,5 @@ if __name__ == "__main__":
         merge_seconds=0.14,
         gather_seconds=0.036,
         apply_seconds=0.025,
-        byte_scale=64,
+        byte_scale=256,
     )

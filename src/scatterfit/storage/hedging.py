@@ -5,6 +5,7 @@ import contextvars
 import math
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
@@ -19,6 +20,7 @@ ATTEMPT_TIMEOUT_SECONDS = 10.0
 MIN_SLOW_TRANSFER_SECONDS = 1.0
 MAX_HEDGE_FRACTION = 0.1
 MAX_HEDGE_BURST = 4.0
+MAX_ESTIMATE_COUNT = 3
 ON_TRANSFER_PROGRESS: contextvars.ContextVar[Callable[[], None]] = contextvars.ContextVar(
     "on_transfer_progress", default=lambda: None
 )
@@ -41,6 +43,13 @@ def observe_slow_transfers(observer: Callable[[], None]) -> Iterator[None]:
         _slow_transfer_observers.reset(token)
 
 
+@dataclass(eq=False)
+class _Transfer:
+    size: int
+    shared_size: int = 0
+    """The bytes with which it has shared the link, of the requests that have finished."""
+
+
 class Hedger:
     """Sends the requests of one direction of the worker's link."""
 
@@ -50,7 +59,7 @@ class Hedger:
         self._p95_latency_seconds = p95_latency_seconds
         self._delay_factor = 1.0
         self._hedge_budget = 1.0
-        self._pending_sizes: list[int] = []
+        self._transfers: list[_Transfer] = []
 
     async def send(
         self, request: Callable[[], Coroutine[Any, Any, Result]], location: Location, size: int
@@ -69,14 +78,10 @@ class Hedger:
         context = contextvars.copy_context()
         context.run(ON_TRANSFER_PROGRESS.set, record_progress)
         attempts = [asyncio.create_task(request(), context=context)]
-        self._pending_sizes.append(size)
+        self._transfers.append(transfer := _Transfer(size))
         self._hedge_budget = min(MAX_HEDGE_BURST, self._hedge_budget + MAX_HEDGE_FRACTION)
         try:
-            transfer_seconds = self._estimate_transfer_seconds(size)
-            await asyncio.wait(attempts, timeout=self._delay_factor * self._p95_latency_seconds)
-            if not attempts[0].done():
-                transfer_seconds = max(transfer_seconds, self._estimate_transfer_seconds(size))
-                await asyncio.wait(attempts, timeout=self._delay_factor * transfer_seconds)
+            transfer_seconds = await self._wait_for_usual_time(attempts[0], transfer)
             if attempts[0].done():
                 self._delay_factor = max(1.0, self._delay_factor / self._growth ** (1 / 19))
                 return attempts[0].result()
@@ -96,14 +101,41 @@ class Hedger:
                 f"the store did not respond within {timeout:.0f} s"
             )
         finally:
-            self._pending_sizes.remove(size)
+            self._transfers.remove(transfer)
+            if any(map(_has_body, attempts)):
+                for other in self._transfers:
+                    other.shared_size += min(size, other.size)
             for attempt in attempts:
                 attempt.cancel()
                 attempt.add_done_callback(_discard_outcome)
 
-    def _estimate_transfer_seconds(self, size: int) -> float:
-        """Return the transfer time of `size` bytes if all pending requests share the link."""
-        return sum(min(size, other) for other in self._pending_sizes) / WORKER_BYTES_PER_SECOND
+    async def _wait_for_usual_time(self, attempt: asyncio.Task[Any], transfer: _Transfer) -> float:
+        """Wait until `attempt` is done or slow, and return its expected time on the link.
+
+        That time grows with the requests that start later, as those of an exchange do during the
+        download of a log. A hedge would then only take more of the link.
+        """
+        first_seconds = self._estimate_transfer_seconds(transfer)
+        await asyncio.wait([attempt], timeout=self._delay_factor * self._p95_latency_seconds)
+        waited_seconds = 0.0
+        for _ in range(MAX_ESTIMATE_COUNT):
+            seconds = max(first_seconds, self._estimate_transfer_seconds(transfer))
+            if attempt.done() or seconds <= waited_seconds:
+                break
+            await asyncio.wait([attempt], timeout=self._delay_factor * (seconds - waited_seconds))
+            waited_seconds = seconds
+        return waited_seconds
+
+    def _estimate_transfer_seconds(self, transfer: _Transfer) -> float:
+        """Return the time of `transfer` if it shares the link with all requests that it meets."""
+        pending_size = sum(min(transfer.size, other.size) for other in self._transfers)
+        return (pending_size + transfer.shared_size) / WORKER_BYTES_PER_SECOND
+
+
+def _has_body(attempt: asyncio.Task[Any]) -> bool:
+    """A read of a missing object returns None, and so does a write."""
+    is_successful = attempt.done() and not attempt.cancelled() and not attempt.exception()
+    return is_successful and attempt.result() is not None
 
 
 def _discard_outcome(attempt: asyncio.Task[Any]) -> None:

@@ -21,9 +21,9 @@ from scatterfit.worker.rounds.waiting import Result, Waiter
 MIN_LARGE_SIZE = WORKER_BYTES_PER_SECOND // 10
 """Inputs of this size in all take the link several times as long as a request's latency."""
 MIN_LATE_SECONDS = 0.15
+"""About an upload's time. With less delay, the others' outputs would not exist yet."""
 GROWTH_FACTOR = 4
 """Early reads that find all their outputs are followed by this many times as many."""
-MODE = 3
 
 
 class SectionReader:
@@ -37,6 +37,7 @@ class SectionReader:
         self._waiter = waiter
         self._scope = scope
         self._start_time = get_monotonic_time()
+        self._timely_steps: set[Step] = set()
         self._early_reads: dict[tuple[Task, int], asyncio.Future[Section | None]] = {}
 
     @property
@@ -49,6 +50,10 @@ class SectionReader:
             and 1 < grid.shard_count == self._worker.supervisor.control.launched_count
             and not self._worker.claim_manager.list_taken_over_indices()
         )
+
+    def may_be_last(self, step: Step) -> bool:
+        """Return whether the fleet may have waited noticeably for this worker's `step`."""
+        return step not in self._waiter.awaited_steps and step not in self._timely_steps
 
     def add_section(self, section: Section) -> None:
         """Spare the next download of a section that this worker has stored."""
@@ -73,8 +78,11 @@ class SectionReader:
         if not self._has_large_sections(sources[0]):
             return await self._waiter.read_all(activity, sources, read)
         is_present = partial(self._is_present, section_index=section_index)
-        results = await self._waiter.read_large_inputs(activity, sources, read, is_present)
         step = sources[0].step
+        is_timely = sum(map(is_present, sources)) <= 1
+        results = await self._waiter.read_large_inputs(activity, sources, read, is_present)
+        if is_timely:  # The other outputs did not precede the upload of its own.
+            self._timely_steps.add(step)
         self._worker.durations.add_sample(f"miss of {step}", step in self._waiter.awaited_steps)
         return results
 
@@ -100,11 +108,7 @@ class SectionReader:
         usual_seconds = durations.get_typical(f"time until {step}", default=seconds)
         durations.add_sample(f"time until {step}", seconds)
         has_waited = durations.get_latest(f"miss of {step}", default=True)
-        return (
-            MODE == 4
-            or bool(MODE & 1 and not has_waited)
-            or bool(MODE & 2 and seconds > usual_seconds + MIN_LATE_SECONDS)
-        )
+        return not has_waited or seconds > usual_seconds + MIN_LATE_SECONDS
 
     def _is_present(self, source: Task, section_index: int) -> bool:
         read = self._early_reads.get((source, section_index))

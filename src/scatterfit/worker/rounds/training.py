@@ -214,5 +214,5 @@ class TrainingRound(Round):
         durations.add_sample(MERGE_PHASE, end_time - self._scheduler.row_phase_end_time)
         durations.add_sample(ROUND, end_time - self._start_time)
         if not self._scheduler.is_repeat:
-            has_waited = Step.CONTRIBUTION in self._waiter.awaited_steps
+            has_waited = not self._operations.sections.may_be_last(Step.CONTRIBUTION)
             self._worker.scope.start(record_delay(self._worker, self.outputs, has_waited))

@@ -28,10 +28,11 @@ READ_CONCURRENCY = 48
 MAX_INDEPENDENT_WAIT_COUNT = 4
 MAX_EAGER_SHARD_COUNT = 16
 """With so few inputs, the polls that a late first attempt saves cost less than its delay."""
-FIRST_ATTEMPT_COUNT = 2
-ATTEMPTS_PER_SUCCESS = 2
+FIRST_ATTEMPT_COUNT = 4
+ATTEMPTS_PER_SUCCESS = 3
 """`Waiter.read_large_inputs` starts with that many reads, and adds these after each success."""
-LARGE_POLL_FACTOR = 1.0
+MIN_LARGE_WAIT_SECONDS = 0.05
+"""Its first poll interval is that of a wait of this length."""
 
 
 def is_polling_eager(grid: Grid, worker_count: int) -> bool:
@@ -158,8 +159,8 @@ class Waiter:
                         scope.start(try_input(queue.popleft(), is_probe=True))
                     attempt_count = 0
                     has_finished.clear()
-                    interval_seconds = LARGE_POLL_FACTOR * self._get_poll_interval(
-                        start_time - 0.1, 1
+                    interval_seconds = self._get_poll_interval(
+                        start_time - MIN_LARGE_WAIT_SECONDS, 1
                     )
                     try:
                         async with asyncio.timeout(interval_seconds):
