@@ -79,7 +79,7 @@ def measure_recovery(job, _):
 
 def measure_interval(job, _):
     digest = run_job(job)["model_digest"]
-    with patch("scatterfit.fleet.handover.MAX_REPEAT_SECONDS", 0):
+    with patch("scatterfit.planner.checkpoints.get_max_repeat_seconds", lambda *_: 0):
         assert run_job(job)["model_digest"] == digest
 
 

@@ -112,6 +112,8 @@ class SizedWorkingSetModel(ToyWorkingSetModel):
     """Requests and responses of zeros with the sizes of the workload, for cost studies."""
 
     def list_keys(self, batches: Iterable[Batch]) -> list[bytes]:
+        if isinstance(batches, list):  # Otherwise `run_on_rows` has charged for each batch.
+            self._model.runtime.charge_cpu(self._model.workload.list_seconds)
         return self._create_messages(self._model.workload.request_bytes, self._group_count)
 
     def unite_requests(self, slice_group_index: int, requests: Sequence[Buffer]) -> list[bytes]:

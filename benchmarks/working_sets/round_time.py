@@ -154,7 +154,7 @@ def main():
     print_rounds(reports, range(SKIPPED_ROUND_COUNT + 1, options.round_count - 1))
     peak_mb = max(record.peak_rss_bytes for record in usage.invocations) / 2**20
     print(
-        f"{result.state}, digest {result.model_digest}, {result.wall_seconds:.1f} s, "
+        f"{result.reason or result.state}, digest {result.model_digest}, {result.wall_seconds:.1f} s, "
         f"{len(usage.invocations)} invocations, {peak_mb:.0f} MB, {result.requests.get} GETs"
     )
 

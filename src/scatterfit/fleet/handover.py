@@ -9,18 +9,32 @@ EXIT_MARGIN_SECONDS = 0.4
 MAX_JOIN_SECONDS = 10.0
 """A successor does not wait for the end of a longer round, but joins it."""
 MAX_REPEAT_SECONDS = 3.5
+MAX_REPEAT_RATIO = 2.5
+"""The whole fleet waits while a checkpoint is written, so a large one is worth longer repeats."""
 
 
-def get_max_repeat_seconds(lifetime_seconds: float) -> float:
-    """Return how long a successor may need for the rounds since the last checkpoint."""
-    return min(MAX_REPEAT_SECONDS, lifetime_seconds / 30)
+def get_max_repeat_seconds(lifetime_seconds: float, checkpoint_seconds: float) -> float:
+    """Return how long a successor may need for the rounds since the last checkpoint.
+
+    `checkpoint_seconds` is the time in which a worker transfers its part of one.
+    """
+    seconds = max(MAX_REPEAT_SECONDS, MAX_REPEAT_RATIO * checkpoint_seconds)
+    return min(seconds, lifetime_seconds / 30)
+
+
+def estimate_checkpoint_seconds(job: Job, worker_count: int) -> float:
+    """Return the time in which a worker transfers its slices with their state."""
+    return 8 * (job.model.parameter_count or 0) / worker_count / WORKER_BYTES_PER_SECOND
 
 
 def estimate_load_seconds(job: Job, fleet: Fleet, checkpoint_interval: int) -> float:
     """Return how long a successor needs for its replica, or for its slices with their state."""
-    size_per_parameter = 8 / fleet.worker_count if job.workers.has_working_sets else 4
-    seconds = size_per_parameter * (job.model.parameter_count or 0) / WORKER_BYTES_PER_SECOND
-    return seconds + (checkpoint_interval > 1) * get_max_repeat_seconds(fleet.lifetime_seconds)
+    seconds = checkpoint_seconds = estimate_checkpoint_seconds(job, fleet.worker_count)
+    if not job.workers.has_working_sets:
+        seconds = 4 * (job.model.parameter_count or 0) / WORKER_BYTES_PER_SECOND
+    if checkpoint_interval > 1:
+        seconds += get_max_repeat_seconds(fleet.lifetime_seconds, checkpoint_seconds)
+    return seconds
 
 
 def compute_handover_lead(

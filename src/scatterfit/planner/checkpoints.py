@@ -57,7 +57,10 @@ def plan_checkpoints(
     )
     round_seconds = max(read_seconds, seconds["compute slice"])
     round_seconds += seconds.get("read deltas", 0) + seconds.get("apply deltas", 0)
-    max_seconds = get_max_repeat_seconds(fleet.fleet.lifetime_seconds)
+    worker_bytes = state_bytes * fleet.worker_shard_count / grid.shard_count
+    max_seconds = get_max_repeat_seconds(
+        fleet.fleet.lifetime_seconds, fleet.estimate_transfer_time(worker_bytes)
+    )
     interval_count = math.ceil((round_count - 1) / (1 + max_seconds // round_seconds))
     interval = math.ceil((round_count - 1) / interval_count)
     fraction = (1 + interval_count) / round_count

@@ -12,8 +12,9 @@ from scatterfit.worker.budget import MemoryBudget
 
 # CPU times on the calibration machine, per value of a hash bucket.
 ENCODING_SECONDS = 6e-9
-DECODING_SECONDS = 2.8e-9
+DECODING_SECONDS = 2.4e-9
 MERGE_SECONDS = 19e-9
+SPARSE_MERGE_SECONDS = 9e-9
 INITIAL_VALUE_SECONDS = 4e-9
 RESTORE_SECONDS = 20e-9
 """Per touched hash bucket: to sort it and to undo its change."""
@@ -40,8 +41,10 @@ def list_exchange_steps(
     encoding_seconds += payloads.touched_count * RESTORE_SECONDS
     encoding_seconds = fleet.worker_shard_count * (encoding_seconds + section_seconds)
     if payloads.has_working_sets:
-        update = [estimate_key_listing(fleet, model, payloads)]
-        update += list_response_steps(fleet, model, payloads, grid)
+        listing = estimate_key_listing(fleet, model, payloads)
+        if fleet.worker_shard_count == 1 and not grid.is_two_level:  # A barrier hides it.
+            listing = listing._replace(seconds=0.0)
+        update = [listing, *list_response_steps(fleet, model, payloads, grid)]
     else:
         update = _list_broadcast_steps(fleet, model, payloads, grid)
     task_seconds = fleet.estimate_cpu_time(payloads.task_row_count * model.train_seconds_per_row)
@@ -98,7 +101,8 @@ def _list_slice_steps(
         entry_count = payloads.summed_count * fan_in / shard_count
     seconds = entry_count * model.update_count * DECODING_SECONDS + fan_in * SECTION_SECONDS
     merged_count = payloads.changed_count if model.has_sparse_merge else model.hash_bucket_count
-    seconds += merged_count / shard_count * model.value_count * MERGE_SECONDS
+    value_seconds = SPARSE_MERGE_SECONDS if model.has_sparse_merge else MERGE_SECONDS
+    seconds += merged_count / shard_count * model.value_count * value_seconds
     merge = fleet.estimate_computation("compute slice", count * seconds, min(count, 2))
     is_packed = model.has_working_sets and checkpoint_fraction < 1
     state_bytes = payloads.state_bytes * (payloads.trained_fraction if is_packed else 1)

@@ -5,13 +5,13 @@ from scatterfit.models.interface.sizes import KEY_INDEX_SIZE, KEY_SIZE, ModelPro
 from scatterfit.planner.sizes import Payloads
 from scatterfit.planner.steps import FleetModel, Step
 
-# CPU times on the calibration machine. journal/working-sets.md has the measurements.
+# CPU times on the calibration machine. journal/round-roofline.md has the measurements.
 MARK_SECONDS_PER_VALUE = 2.5e-9
 INDEX_SECONDS_PER_BYTE = 0.5e-9
 UNITE_SECONDS_PER_KEY = 7e-9
-GATHER_SECONDS_PER_KEY = 55e-9
+GATHER_SECONDS_PER_KEY = 25e-9
 SPLIT_SECONDS_PER_KEY = 24e-9
-CREATE_SECONDS_PER_KEY = 20e-9
+CREATE_SECONDS_PER_KEY = 12e-9
 
 
 def estimate_key_listing(fleet: FleetModel, model: ModelProfile, payloads: Payloads) -> Step:

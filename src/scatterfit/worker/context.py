@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -17,7 +18,7 @@ from scatterfit.worker.budget import MemoryBudget
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.utilization import UtilizationMeter
-from scatterfit.worker.prefetch import Prefetcher
+from scatterfit.worker.prefetch import Prefetcher, RowKey
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.set_aside_cache import SetAsideCache
@@ -67,6 +68,8 @@ class WorkerContext:
     slice_locks: dict[int, asyncio.Lock] = field(default_factory=lambda: defaultdict(asyncio.Lock))
     prefetched_responses: dict[tuple[Task, int], Buffer] = field(default_factory=dict)
     """What the last update phase has read for a shard's next working set, by source and shard."""
+    listed_requests: dict[RowKey, Sequence[Buffer]] = field(default_factory=dict)
+    """The keys of a later round's rows, which this worker has listed during a barrier."""
     confirmation: asyncio.Task[None] | None = None
     """Ends once the store holds the manifest that this worker derived last."""
     is_confirmation_awaited: asyncio.Event = field(default_factory=asyncio.Event)

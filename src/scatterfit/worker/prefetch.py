@@ -76,8 +76,7 @@ class Prefetcher:
             for batch in list(self._retained[key]):
                 yield batch
             return
-        free_bytes = self._max_retained_bytes
-        free_bytes -= sum(batch.size for rows in self._retained.values() for batch in rows)
+        free_bytes = self._get_free_retained_bytes()
         batches: deque[RowBatch] = deque()
         async for batch in self.iterate_batches(key):
             batches.append(batch)
@@ -88,12 +87,33 @@ class Prefetcher:
         if free_bytes >= 0:
             self._retained[key] = batches
 
+    async def retain_when_read(self, key: RowKey) -> list[RowBatch] | None:
+        """Wait for the prefetch of `key`, and retain its rows as `preview_batches` does.
+
+        Returns None, and leaves the rows where they are, if the prefetch stops or they do not fit.
+        """
+        queue = self._queues.get(key)
+        while queue and queue.reads and not queue.reads[-1].done():
+            await asyncio.wait([queue.reads[-1]])
+        if queue is None or queue is not self._queues.get(key) or key == self._consumed_key:
+            return None
+        if not queue.has_ended or queue.buffered_bytes > self._get_free_retained_bytes():
+            return None
+        batches = [batch for read in self._queues.pop(key).reads if (batch := read.result())]
+        self._retained[key] = deque(batches)
+        self._start_read()
+        return batches
+
     def release(self, key: RowKey, is_preview: bool = False) -> None:
         """After a preview, `key` stays in the plan, so rows that did not fit are read again."""
         if self._consumed_key == key:
             self._consumed_key = None
         self._discard_queue(key)
         self.set_plan([other for other in self._plan if is_preview or other != key])
+
+    def _get_free_retained_bytes(self) -> int:
+        size = sum(batch.size for rows in self._retained.values() for batch in rows)
+        return self._max_retained_bytes - size
 
     def _get_queue(self, key: RowKey) -> _Queue:
         if key not in self._queues:

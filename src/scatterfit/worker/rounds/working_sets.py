@@ -85,6 +85,8 @@ class WorkingSetRound(Round):
             return self._exchange.model.list_keys
 
         key = RowKey(task.round_index + round_offset, task.shard_index)
+        if (requests := self._worker.listed_requests.pop(key, None)) is not None:
+            return requests
         result = await self._operations.scan_rows(task, get_function, first_rows, previewed_key=key)
         return result[0]
 
@@ -111,12 +113,24 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
         self, task: Task, updates: Sequence[Buffer], statistics: Statistics
     ) -> None:
         self._scheduler.record_training_end(task.shard_index)
+        if self._operations.sections.has_one_shard:
+            self._scope.start(self._list_keys_early(RowKey(self._index + 2, task.shard_index)))
         if (requests := self._next_requests.pop(task, None)) is None:
             list_no_keys = partial(self._exchange.model.list_keys, ())
             requests = await self._operations.compute_in_thread(task, list_no_keys)
         sections = append_requests(updates, requests)
         response_size = self._response_sizes[task]
         await self._operations.write_shard_output(task, sections, statistics, response_size)
+
+    async def _list_keys_early(self, key: RowKey) -> None:
+        """List the next contribution's requests while the CPU waits for this round's transfers."""
+        worker = self._worker
+        if key.round_index not in self._stage.rounds:
+            return
+        if (batches := await worker.prefetcher.retain_when_read(key)) is not None:
+            with worker.timeline.record_span(self._index, "list keys early"):
+                list_keys = partial(self._exchange.model.list_keys, batches)
+                worker.listed_requests = {key: await worker.runtime.run_blocking(list_keys)}
 
     async def _merge_slice(self, task: Task) -> None:
         operations = self._operations
