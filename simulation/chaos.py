@@ -66,6 +66,12 @@ MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
 BUNDLE_READERS = "scatterfit.protocol.topology.READERS_PER_BUNDLE"
 DIRECT_KEY_SHARD_COUNT = "scatterfit.protocol.topology.MAX_DIRECT_KEY_SHARD_COUNT"
 MIN_PACKED_SIZE = "scatterfit.worker.rounds.merging.MIN_PACKED_PARAMETER_BYTES"
+LARGE_TRANSFER_PROBABILITY = 0.6
+LARGE_TRANSFER_SIZES = (
+    "scatterfit.worker.rounds.section_reader.MIN_LARGE_SIZE",
+    "scatterfit.storage.download_queue.MIN_QUEUED_SIZE",
+    "scatterfit.storage.download_queue.PENDING_SIZE",
+)
 SMALL_INPUT_SIZES = (
     "scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE",
     "scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE",
@@ -165,6 +171,8 @@ def _add_working_sets(scenario: Scenario, random: Random) -> Scenario:
     if random.random() >= WORKING_SET_PROBABILITY:
         return scenario
     constants = {MIN_PACKED_SIZE: 0} if job and random.random() < PACKING_PROBABILITY else {}
+    if random.random() < LARGE_TRANSFER_PROBABILITY:
+        constants |= dict.fromkeys(LARGE_TRANSFER_SIZES, 0)
     return replace(scenario, has_working_sets=True, constants={**scenario.constants, **constants})
 
 

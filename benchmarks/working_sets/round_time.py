@@ -13,6 +13,7 @@ import tempfile
 import threading
 from collections import defaultdict
 from contextlib import contextmanager, suppress
+from itertools import pairwise
 from pathlib import Path
 
 import psutil
@@ -71,6 +72,7 @@ def create_job(options, worker_count):
             "schedule": "equal",
             "pilot_fraction": 0,
             "tune": False,
+            "divergence_check_fraction": 0,  # The model memorizes the repeated rows.
         },
         "workers": {
             "count": worker_count,
@@ -126,6 +128,17 @@ def print_rounds(reports, rounds):
     print("round: {1:.2f} s at the median, quartiles {0:.2f} and {2:.2f}".format(*quartiles))
 
 
+def print_round_lengths(reports):
+    ends = defaultdict(float)
+    for report in reports:
+        for span in report.spans:
+            ends[span.round_index] = max(
+                ends[span.round_index], report.start_time + span.end_seconds
+            )
+    times = [min(report.start_time for report in reports), *(ends[index] for index in sorted(ends))]
+    print("all rounds:", *(f"{end - start:.1f}" for start, end in pairwise(times)))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=lambda text: Path(text).resolve())
@@ -152,6 +165,7 @@ def main():
         reports = operate_on_run(result.run_id, platform, lambda _, run: read_reports(run))
         usage = get_run_usage(platform, result.run_id)
     print_rounds(reports, range(SKIPPED_ROUND_COUNT + 1, options.round_count - 1))
+    print_round_lengths(reports)
     peak_mb = max(record.peak_rss_bytes for record in usage.invocations) / 2**20
     print(
         f"{result.reason or result.state}, digest {result.model_digest}, {result.wall_seconds:.1f} s, "

@@ -44,3 +44,29 @@ def test_previewed_rows_are_read_again_only_if_they_exceed_the_budget(sizes, ret
 
     assert asyncio.run(read_twice()) == (sizes, sizes)
     assert read_keys == [key] * (1 + (sum(sizes) > retained_bytes))
+
+
+@given(st.lists(st.integers(1, 5), max_size=4), st.integers(0, 12), st.integers(1, 12))
+def test_rows_that_are_retained_after_their_prefetch_are_read_once(
+    sizes, retained_bytes, buffer_bytes
+):
+    key = RowKey(1, 0)
+    read_keys = []
+
+    async def iterate_batches(*key):
+        read_keys.append(key)
+        for size in sizes:
+            await asyncio.sleep(0)
+            yield SimpleNamespace(size=size)
+
+    async def retain_and_read():
+        source = SimpleNamespace(iterate_batches=iterate_batches)
+        prefetcher = Prefetcher(source, buffer_bytes, retained_bytes)
+        prefetcher.set_plan([key])
+        retained = await prefetcher.retain_when_read(key)
+        return retained, [batch async for batch in prefetcher.iterate_batches(key)]
+
+    retained, consumed = asyncio.run(retain_and_read())
+    assert [batch.size for batch in consumed] == sizes
+    assert retained == (consumed if sum(sizes) <= min(retained_bytes, buffer_bytes - 1) else None)
+    assert read_keys == [key]

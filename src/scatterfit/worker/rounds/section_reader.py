@@ -44,11 +44,12 @@ class SectionReader:
     def has_one_shard(self) -> bool:
         """Whether this worker serves one of several shards that exchange working sets directly."""
         grid = self._outputs.graph.grid
+        claim_manager = self._worker.claim_manager
         return (
             self._outputs.stage.spec.has_working_sets
             and not grid.is_two_level
-            and 1 < grid.shard_count == self._worker.supervisor.control.launched_count
-            and not self._worker.claim_manager.list_taken_over_indices()
+            and len(self._worker.get_shards(claim_manager.own_index)) == 1 < grid.shard_count
+            and not claim_manager.list_taken_over_indices()
         )
 
     def may_be_last(self, step: Step) -> bool:
