@@ -15,7 +15,7 @@ from scatterfit.core.statistics import HEAD_SCALE, HeadSums, Statistics, sum_sta
 from scatterfit.data.row_weights import get_row_indices
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats
-from scatterfit.models.families.deepfm.dense_step import create_dense_state
+from scatterfit.models.families.deepfm.dense_step import create_dense_state, store_layers
 from scatterfit.models.families.deepfm.layers import Network, copy_aligned
 from scatterfit.models.families.deepfm.training import train_batch
 from scatterfit.models.families.fm.step_sizes import StepSettings, derive_step_settings
@@ -97,6 +97,7 @@ class HeadTask:
     def encode_sections(self, row_count: int) -> list[list[Buffer]]:
         """`row_count` is the shard's weight in the merge."""
         head, dense = self._head, self._dense
+        store_layers(dense)
         return [
             head.spec.parameter_exchange.encode_sections(
                 head.network.parameters, dense.network.parameters, row_count
