@@ -167,9 +167,10 @@ def main():
     print_rounds(reports, range(SKIPPED_ROUND_COUNT + 1, options.round_count - 1))
     print_round_lengths(reports)
     peak_mb = max(record.peak_rss_bytes for record in usage.invocations) / 2**20
+    print(result.reason or result.state, result.model_digest)
     print(
-        f"{result.reason or result.state}, digest {result.model_digest}, {result.wall_seconds:.1f} s, "
-        f"{len(usage.invocations)} invocations, {peak_mb:.0f} MB, {result.requests.get} GETs"
+        f"{result.wall_seconds:.1f} s, {len(usage.invocations)} invocations, {peak_mb:.0f} MB, "
+        f"{result.requests.get} GETs"
     )
 
 
