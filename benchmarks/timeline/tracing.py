@@ -177,13 +177,13 @@ def _record_computation(
 
 
 async def _record_output(
-    operations: Any, write_output: Function, task: Any, payloads: Any, coverage: Any, sizes: Any
+    operations: Any, write_output: Function, task: Any, payloads: Any, coverage: Any, *rest: Any
 ) -> bool:
     is_contribution = task.step == "contribution"
     size = coverage.statistics.row_count if is_contribution else sum(map(len, payloads.views))
     is_stored = None
     try:
-        is_stored = await write_output(operations, task, payloads, coverage, sizes)
+        is_stored = await write_output(operations, task, payloads, coverage, *rest)
         return is_stored
     finally:
         owner_index = operations._worker.get_worker_index(task.shard_index)
