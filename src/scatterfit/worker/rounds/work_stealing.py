@@ -17,6 +17,8 @@ from scatterfit.worker.rounds.waiting import Waiter
 MIN_ROUND_SECONDS = 10.0
 """In a shorter round, the search for a task costs more than stealing it saves."""
 POLL_INTERVAL_SECONDS = 1.0
+MAX_SEARCHED_WORKER_COUNT = 8
+"""By one search. If each of a wide fleet searched all others, that would double its requests."""
 
 
 class WorkStealer:
@@ -66,12 +68,12 @@ class WorkStealer:
         """Return the unmarked task with the most unfinished tasks before it, if it has any."""
         worker = self._worker
         client = worker.run.client
-        indices = range(worker.supervisor.control.launched_count)
+        worker_count = worker.supervisor.control.launched_count
+        indices = [index for index in range(worker_count) if index not in worker.claim_manager.held]
         queues = await map_concurrently(
             lambda index: self._list_unfinished_tasks(step, index),
-            [index for index in indices if index not in worker.claim_manager.held],
+            worker.runtime.random.sample(indices, min(len(indices), MAX_SEARCHED_WORKER_COUNT)),
         )
-        worker.runtime.random.shuffle(queues)
         entries = [(position, task) for queue in queues for position, task in enumerate(queue)]
         for position, task in sorted(entries, key=lambda entry: -entry[0]):
             if position and task not in self._marked_tasks:
