@@ -49,10 +49,12 @@ TRUTHS = {
 }
 
 
-class ClickStream:
-    def __init__(self, truth_name: str, row_count: int, cache_directory: Path) -> None:
+class ClickModel:
+    """The ids of each row, and their true logit. `truth_name` selects the higher-order term."""
+
+    def __init__(self, truth_name: str, truth: Truth, row_count: int) -> None:
         self.row_count = row_count
-        self.truth = truth = TRUTHS[truth_name]
+        self.truth = truth
         self.field_count = truth.field_count
         self._truth_name = truth_name
         # Most fields are small, as in real logs.
@@ -61,27 +63,13 @@ class ClickStream:
         power = 1 - truth.zipf_exponent
         levels = np.linspace(0, 1, QUANTILE_COUNT + 1)
         self._quantiles = (1 + levels * ((sizes + 1) ** power - 1)) ** (1 / power)
-        random = np.random.default_rng(truth.seed)
+        self._random = random = np.random.default_rng(truth.seed)
         self._projection = self._draw_projection(random)
         self._hidden_weights = random.standard_normal((PROJECTION_COUNT, 12), np.float32)
         self._output_weights = random.standard_normal(12, np.float32)
         self._leaves = random.standard_normal((PROJECTION_COUNT // 4, 16), np.float32)
-        terms = self._compute_terms(self._draw_hashes(-50_000, 0), 0)
+        terms = self._compute_terms(self.draw_hashes(-50_000, 0), 0)
         self._term_means, self._term_scales = terms.mean(0), truth.deviations / terms.std(0)
-        path = cache_directory / f"{truth_name}-{row_count}.npy"
-        if not path.exists():
-            np.save(path, self._draw_labels(random))
-        self._labels = np.asarray(np.load(path, mmap_mode="r"))
-        self.positive_rate = float(self._labels[:: max(row_count // 10**6, 1)].mean())
-
-    def read_rows(self, start: int, end: int) -> RowBatch:
-        return RowBatch(self._labels[start:end].astype(np.float32), self._draw_hashes(start, end))
-
-    def create_holdout(self) -> tuple[RowBatch, np.ndarray]:
-        """Return new rows of the time at which the stream ends, and their true logits."""
-        hashes = self._draw_hashes(self.row_count, self.row_count + HOLDOUT_ROW_COUNT)
-        labels = np.zeros(HOLDOUT_ROW_COUNT, np.float32)
-        return RowBatch(labels, hashes), self._compute_logits(hashes, 1)
 
     def _draw_projection(self, random: np.random.Generator) -> np.ndarray:
         """A split of a tree reads one field, and any other projection reads three."""
@@ -91,19 +79,11 @@ class ClickStream:
         projection = (random.normal(size=shape) * mask).reshape(-1, PROJECTION_COUNT)
         return np.float32(projection / np.linalg.norm(projection, axis=0))
 
-    def _draw_hashes(self, start: int, end: int) -> np.ndarray:
+    def draw_hashes(self, start: int, end: int) -> np.ndarray:
         seed, attribute_count = self.truth.seed, self.truth.attribute_count
         return _draw_hashes(self._quantiles, seed, attribute_count, self.row_count, start, end)
 
-    def _draw_labels(self, random: np.random.Generator) -> np.ndarray:
-        labels = np.empty(self.row_count, np.bool_)
-        for start in range(0, self.row_count, CHUNK_ROW_COUNT):
-            end = min(start + CHUNK_ROW_COUNT, self.row_count)
-            logits = self._compute_logits(self._draw_hashes(start, end), start / self.row_count)
-            labels[start:end] = random.logistic(size=end - start) < logits
-        return labels
-
-    def _compute_logits(self, hashes: np.ndarray, time: float) -> np.ndarray:
+    def compute_logits(self, hashes: np.ndarray, time: float) -> np.ndarray:
         terms = self._compute_terms(hashes, time) - self._term_means
         return terms @ self._term_scales + self.truth.bias
 
@@ -121,6 +101,33 @@ class ClickStream:
             first, second, third = np.split(projected.T.copy(), 3)
             terms[:, 2] = (first * np.tanh(2 * second) * (third + 0.5)).sum(0)
         return terms
+
+
+class ClickStream(ClickModel):
+    def __init__(self, truth_name: str, row_count: int, cache_directory: Path) -> None:
+        super().__init__(truth_name, TRUTHS[truth_name], row_count)
+        path = cache_directory / f"{truth_name}-{row_count}.npy"
+        if not path.exists():
+            np.save(path, self._draw_labels(self._random))
+        self._labels = np.asarray(np.load(path, mmap_mode="r"))
+        self.positive_rate = float(self._labels[:: max(row_count // 10**6, 1)].mean())
+
+    def read_rows(self, start: int, end: int) -> RowBatch:
+        return RowBatch(self._labels[start:end].astype(np.float32), self.draw_hashes(start, end))
+
+    def create_holdout(self) -> tuple[RowBatch, np.ndarray]:
+        """Return new rows of the time at which the stream ends, and their true logits."""
+        hashes = self.draw_hashes(self.row_count, self.row_count + HOLDOUT_ROW_COUNT)
+        labels = np.zeros(HOLDOUT_ROW_COUNT, np.float32)
+        return RowBatch(labels, hashes), self.compute_logits(hashes, 1)
+
+    def _draw_labels(self, random: np.random.Generator) -> np.ndarray:
+        labels = np.empty(self.row_count, np.bool_)
+        for start in range(0, self.row_count, CHUNK_ROW_COUNT):
+            end = min(start + CHUNK_ROW_COUNT, self.row_count)
+            logits = self.compute_logits(self.draw_hashes(start, end), start / self.row_count)
+            labels[start:end] = random.logistic(size=end - start) < logits
+        return labels
 
 
 @njit(nogil=True, cache=True)

@@ -43,14 +43,14 @@ class LabelledStream:
 
     def read_rows(self, start: int, end: int) -> RowBatch:
         values = self._sample_features(np.arange(start, end))[1]
-        return RowBatch(np.float32(self._labels[start:end]), _hash_values(values, self._bins))
+        return RowBatch(np.float32(self._labels[start:end]), hash_values(values, self._bins))
 
     def create_holdout(self) -> tuple[RowBatch, np.ndarray]:
         """Return rows of the day after the stream, and their true logits."""
         indices = list_holdout_indices(self._workload, HOLDOUT_ROW_COUNT)
         times, values = self._sample_features(indices)
         rates = row_kernels.sample_outcomes(self._workload.seed, indices, times, values)[0][0]
-        batch = RowBatch(np.zeros(len(indices), np.float32), _hash_values(values, self._bins))
+        batch = RowBatch(np.zeros(len(indices), np.float32), hash_values(values, self._bins))
         return batch, np.log(rates / (1 - rates))
 
     def _sample_features(self, indices: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -65,7 +65,7 @@ class LabelledStream:
 
 
 @njit(nogil=True, cache=True)
-def _hash_values(values, bins):
+def hash_values(values, bins):
     """Overwrites the numeric columns of `values` with their bin indices."""
     hashes = np.empty(values.shape, np.uint32)
     for row in range(len(values)):
