@@ -35,9 +35,6 @@ class ParameterGroup(NamedTuple):
     min_fraction: float = 0.0
     """For a loss whose curvature the accumulator may underestimate. A row then moves at most the
     mean of the shards that updated it, divided by this."""
-    has_damped_accumulator: bool = False
-    """Whether a merge divides the curvature by the sum of the shards' fractions, if that exceeds 1.
-    A row that moves by the mean of the shards' changes then keeps the step size of one shard."""
 
 
 class ConvergenceRule:
@@ -130,6 +127,4 @@ def _merge_rows(
                 update = scale * totals[row, column]
                 velocity[row, column] = momentum * fraction * velocity[row, column] + update
                 values[row, column] += update + momentum * fraction * velocity[row, column]
-            if group.has_damped_accumulator:
-                curvature /= max(fraction_sum, np.float32(1))
             values[row, accumulator_column] += curvature
