@@ -6,6 +6,7 @@
 Settings other than the fields of `Trial` are keys of `[training]`.
 """
 
+import dataclasses
 import json
 import runpy
 import sys
@@ -22,11 +23,12 @@ from benchmarks.quality.truths import SOURCES, Holdout, Source, compute_sigmoid
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import load_job
 from scatterfit.core.grid import create_grid, get_max_one_level_shard_count
-from scatterfit.core.rows import RowBatch
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import get_shard_interval
 from scatterfit.core.set_aside import plan_set_aside
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.features.columns import get_columns
+from scatterfit.data.holdout.set_aside import RowSplitter
 from scatterfit.data.inspection.profiling import subsample_rows
 from scatterfit.data.inspection.row_overlap import measure_overlap
 from scatterfit.data.labels.flags import finish_labels
@@ -44,6 +46,8 @@ MIN_SEGMENT_SHARE = 0.01
 ROWS_PER_PARAMETER = 5
 """As in the fortnight job. The table is never smaller than the default of a large input."""
 MIN_PARAMETER_COUNT = 50_000_000
+SAMPLES_IN_READER = "rate_model" in InputSummary.__struct_fields__
+"""False for releases before kernel version 8."""
 RATE_NAMES = ("linear", "factor", "dense")
 
 
@@ -55,6 +59,8 @@ class Trial(NamedTuple):
     type: str | None = None
     """The default is `deepfm` with two heads, or `fm` for a truth with one label."""
     deadline_seconds: float = 300
+    has_row_rates: bool = True
+    """If false, all negative rows have the same sampling rate."""
     linear_scale: float = 1
     factor_scale: float = 1
     dense_scale: float = 1
@@ -74,18 +80,36 @@ def read_rows(source: Source, data: DataConfig, start: int, end: int) -> RowBatc
     return batch if batch.label_flags is None else finish_labels(batch, data, None)
 
 
-def summarize_source(source: Source, data: DataConfig):
+def summarize_source(source: Source, data: DataConfig, has_row_rates: bool):
     """Return what the client's inspection would learn."""
     starts = np.arange(SAMPLE_PART_COUNT) * (source.row_count // SAMPLE_PART_COUNT)
     parts = [read_rows(source, data, start, start + SAMPLE_PART_ROW_COUNT) for start in starts]
     rows = concatenate_batches(parts)
     sample = RowSample(0, 0, source.row_count / rows.row_count, rows, 0, False)
-    return replace(
+    summary = replace(
         summarize_samples([sample], get_columns(data)),
         conditional_label_indices=tuple(range(1, len(data.label_names))),
         overlap=measure_overlap(subsample_rows(rows)),
         has_version_7_evaluation=True,
     )
+    if not SAMPLES_IN_READER:
+        return summary
+    from scatterfit.data.negatives.rate_fitting import fit_rate_model
+
+    rate_model = fit_rate_model([rows], range(summary.field_count)) if has_row_rates else None
+    return replace(summary, has_version_8_merges=True, rate_model=rate_model)
+
+
+def sample_task(batches, training, summary, splitter) -> Iterator[RowBatch]:
+    """Like `TrainingReader`, for decoded rows. The splitter must see them before the sampler."""
+    from scatterfit.data.holdout.set_aside import EncodedSetAside
+    from scatterfit.data.negatives.sampler import NegativeSampler
+
+    rows = None
+    for rows in NegativeSampler(training, summary).sample_batches(splitter.split_batches(batches)):
+        yield rows
+    if rows is not None:
+        yield dataclasses.replace(rows, observations=(EncodedSetAside(splitter.encode_rows()),))
 
 
 def resolve_job(trial: Trial, model_type: str, keys: dict[str, Any], summary):
@@ -151,20 +175,29 @@ def run_trial(directory: Path, settings: dict[str, Any], thread_count: int) -> d
     source.load_labels(directory)
     model_type = trial.type or ("deepfm" if source.label_count > 1 else "fm")
     data = create_data_config(source, source.label_count if model_type == "deepfm" else 1)
-    summary = summarize_source(source, data)
+    summary = summarize_source(source, data, trial.has_row_rates)
     job = resolve_job(trial, model_type, keys, summary)
     training = job.training
 
-    def read_round(round_index: int, shard_index: int) -> Iterator[RowBatch]:
+    plan = plan_set_aside(data, training, summary, get_columns(data).record_size, False)
+
+    def read_task(round_index: int, shard_index: int) -> Iterator[RowBatch]:
         interval = get_shard_interval(training, round_index, shard_index)
         start, end = (int(bound * source.row_count) for bound in interval)
         for first in range(start, end, BATCH_ROW_COUNT):
-            yield read_rows(source, data, first, min(first + BATCH_ROW_COUNT, end))
+            rows = read_rows(source, data, first, min(first + BATCH_ROW_COUNT, end))
+            yield dataclasses.replace(rows, positions=first + np.arange(rows.row_count))
+
+    def read_round(round_index: int, shard_index: int) -> Iterator[RowBatch]:
+        batches = read_task(round_index, shard_index)
+        if not SAMPLES_IN_READER or training.negative_sampling_rate == 1:
+            return (dataclasses.replace(rows, positions=None) for rows in batches)
+        splitter = RowSplitter(plan, data, shard_index, (), round_index)
+        return sample_task(batches, training, summary, splitter)
 
     start_time = time.process_time()
     grid = create_grid(training.shard_count, get_max_one_level_shard_count(model_type))
     model = create_model(job.model, training, summary, grid)
-    plan = plan_set_aside(data, training, summary, get_columns(data).record_size, False)
     result = run_rounds(model, training, grid, read_round, None, thread_count, data, plan)
     seconds = time.process_time() - start_time
     holdout = source.create_holdout()

@@ -12,6 +12,7 @@ import msgspec
 
 from scatterfit.config.features import FeatureSpec, create_released_spec
 from scatterfit.core.input_files import TimeInterval, TimeKind
+from scatterfit.core.rate_model import RateModel
 
 if TYPE_CHECKING:
     import numpy as np
@@ -84,6 +85,10 @@ class InputSummary(msgspec.Struct, frozen=True):
     """None in a run of kernel version 6 or earlier, whose merges must keep their constants."""
     has_version_7_evaluation: bool = False
     """False in such a run too. A replay must repeat its intercept, and pass the same guard."""
+    has_version_8_merges: bool = False
+    """False in a run of kernel version 7 or earlier, whose merges must keep their rule."""
+    rate_model: RateModel | None = None
+    """Of the first label. Only a large input has one, if its sample has enough positive rows."""
 
     @property
     def total_field_count(self) -> int:

@@ -17,11 +17,14 @@ from scatterfit.data.order.revision import InputRevision
 from scatterfit.protocol.records import encode_body
 from scatterfit.protocol.sections import PayloadSizes
 
-_VERSION_7_FIELDS = {
-    "summary": ("conditional_label_indices", "has_gate", "overlap", "has_version_7_evaluation"),
+_ADDED_FIELDS = {
+    "summary": (
+        *("conditional_label_indices", "has_gate", "overlap", "has_version_7_evaluation"),
+        *("has_version_8_merges", "rate_model"),
+    ),
     "order": ("interleaves_further_labels",),
 }
-"""By member of a revision. The digests of kernel version 6 lack them, so defaults are omitted."""
+"""By member of a revision. The digests of earlier kernels lack them, so defaults are omitted."""
 
 
 class Evaluation(msgspec.Struct, frozen=True):
@@ -110,7 +113,7 @@ def _encode_manifest(manifest: Manifest) -> bytes:
 
 def _omit_new_defaults(revision: InputRevision) -> Any:
     content = msgspec.to_builtins(revision)
-    for member, names in _VERSION_7_FIELDS.items():
+    for member, names in _ADDED_FIELDS.items():
         for name in names:
             if content.get(member) and not content[member][name]:
                 del content[member][name]

@@ -39,6 +39,7 @@ def add_profiles(
         conditional_label_indices=tuple(map(config.label_names.index, config.conditional_labels)),
         overlap=measure_overlap(sample),
         has_version_7_evaluation=True,
+        has_version_8_merges=True,
     )
     return replace(train, config=config, summary=summary)
 

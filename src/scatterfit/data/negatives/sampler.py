@@ -58,7 +58,7 @@ class NegativeSampler:
         if positions is None:
             positions = self._row_count + np.arange(batch.row_count)
         self._row_count += batch.row_count
-        rate_hashes = batch.hashes[:, list(list_rate_fields(self._training))]
+        rate_hashes = batch.hashes[:, list(list_rate_fields(self._training, self._summary))]
         rates = compute_negative_rates(self._training, self._summary, rate_hashes)
         flags = batch.label_flags
         if flags is None:

@@ -4,6 +4,7 @@ import math
 
 from scatterfit.config.model import TrainingConfig
 from scatterfit.core.rows import InputSummary
+from scatterfit.models.interface.sampling_defaults import estimate_trained_row_count
 
 MIN_DEFAULT_ROUND_COUNT = 6
 MAX_ROUND_COUNT = 1000
@@ -29,7 +30,8 @@ def resolve_pilot_fraction(
         return 0.0
     if (training.round_count or math.inf) < MIN_PILOTED_ROUND_COUNT:
         return 0.0
-    fraction = min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(summary.row_count, 1))
+    trained_count = estimate_trained_row_count(training, summary)
+    fraction = min(MAX_PILOT_FRACTION, PILOT_ROW_COUNT / max(trained_count, 1))
     is_shared = summary.overlap and summary.overlap.shared_field_count >= MIN_SHARED_FIELD_COUNT
     min_row_count = 1 if is_shared or needs_pilot else MIN_PILOT_ROW_COUNT
     return fraction if fraction * summary.row_count >= min_row_count else 0.0

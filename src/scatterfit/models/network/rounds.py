@@ -1,6 +1,7 @@
 """The step sizes and the merge settings of each round. See journal/network-merge-rule.md."""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from scatterfit.config.model import ResolvedTraining
@@ -16,6 +17,9 @@ MAX_SHARD_WARMUP_FRACTION = 0.2
 """Of the steps of all shards, and of one shard. A warm-up of only a few steps can diverge."""
 DECAY_FRACTION = 0.15
 FINAL_DECAY = 0.02
+LOCAL_DECAY_FRACTION = 0.005
+OWNER_DECAY_FRACTION = 0.3
+"""These replace `DECAY_FRACTION` for the table, if its owners decay the steps of frequent rows."""
 DENSE_RATE_EXPONENT = 0.3
 """The dense step size grows with this power of the shard count, since the mean has less noise."""
 MAX_MOMENTUM = 0.7
@@ -42,6 +46,8 @@ class RoundPlan(NamedTuple):
     """The Newton-Schulz iterations on the step of a weight matrix."""
     negative_target: float = 0.0
     """The probability toward which type `deepfm` moves the prediction of a negative row."""
+    frequent_step_scale: float = 1.0
+    """The owner's factor on the step of a frequent hash bucket."""
 
 
 def list_round_plans(training: ResolvedTraining, summary: InputSummary) -> list[RoundPlan]:
@@ -76,6 +82,27 @@ def list_round_plans(training: ResolvedTraining, summary: InputSummary) -> list[
         earlier_count += plan.step_count
         remaining_count -= step_count
     return plans
+
+
+def move_decay_to_owners(plans: Sequence[RoundPlan]) -> list[RoundPlan]:
+    """Return plans in which rare hash buckets take full steps until almost the last row.
+
+    The decay removes the noise of parameters that have converged. For any other, it only discards
+    the newest rows. See journal/sampling-quality.md.
+    """
+
+    def revise_plan(plan: RoundPlan) -> RoundPlan:
+        total_count = plan.decay_step_count / DECAY_FRACTION
+        remaining_fraction = (plan.remaining_step_count - plan.step_count / 2) / total_count
+        dense_scale = min(max(remaining_fraction / DECAY_FRACTION, FINAL_DECAY), 1.0)
+        owner_scale = min(max(remaining_fraction / OWNER_DECAY_FRACTION, FINAL_DECAY), 1.0)
+        return plan._replace(
+            decay_step_count=LOCAL_DECAY_FRACTION * total_count,
+            dense_step_size=dense_scale * plan.dense_step_size,
+            frequent_step_scale=owner_scale,
+        )
+
+    return list(map(revise_plan, plans))
 
 
 @kernel

@@ -181,6 +181,7 @@ def _inspect_selection(
     from scatterfit.data.sampling.sampler import Sampler
     from scatterfit.data.times.fit_times import request_times
     from scatterfit.service.submission.joining import Labelling, prepare_labels
+    from scatterfit.service.submission.rate_models import add_rate_model
     from scatterfit.service.submission.tuning import TUNED_TYPES, tune_inputs
 
     options = get_row_options(job.model)
@@ -239,6 +240,7 @@ def _inspect_selection(
     if train.order.shuffles_blocks and not train.order.file_periods:
         train = replace(train, summary=replace(train.summary, is_shuffled=True))
     train = replace(train, summary=replace(train.summary, has_gate=job.registry is not None))
+    train = add_rate_model(job, train, inspection, labelling)
     inputs = Inputs(add_profiles(train, rows, holdout_rows, base), holdout)
     if may_tune and labelling.has_real_labels:
         inputs = tune_inputs(job, inputs, inspection)

@@ -6,7 +6,9 @@ import numpy as np
 
 from scatterfit.config.model import DEFAULT_RANK
 from scatterfit.core.rows import InputSummary
+from scatterfit.core.statistics import Statistics
 from scatterfit.exchange.columns import ColumnEncodings, ColumnGroup, Kind
+from scatterfit.kernels.arithmetic import ONE
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
 from scatterfit.kernels.vector import load_vector, store_vector
@@ -36,6 +38,8 @@ LATE_COLLINEARITY_RATIO = 0.5
 EARLY_ROUND_FRACTION = 0.4
 """On large shards only the early rounds oscillate, and the collinearity falls during those."""
 GROUP_COUNT = FM_SHAPE.group_count
+FREQUENT_CURVATURE = 3000.0
+"""A hash bucket with this linear accumulator, about as many clicks, gets half the owner's decay."""
 
 
 class DeepFmRule(ConvergenceRule):
@@ -55,6 +59,7 @@ class DeepFmRule(ConvergenceRule):
         linear = ParameterGroup(0, 1, *steps.linear[:2], collinearities[0])
         factors = ParameterGroup(1, width, *steps.factor[:2], collinearities[1])
         super().__init__((linear, factors), plans)
+        self._is_version_8 = has_large_shards and summary.has_version_8_merges
         self._late_ratio = LATE_COLLINEARITY_RATIO if has_large_shards else 1.0
         self.update_encodings: ColumnEncodings = (
             *shape.value_encodings[:GROUP_COUNT],
@@ -71,6 +76,17 @@ class DeepFmRule(ConvergenceRule):
 
     def compute_mean_scale(self, plan: RoundPlan) -> float:
         return compute_step_scale(plan, plan.step_count / 2)
+
+    def merge_rows(
+        self, values: Floats, state: Floats, totals: Floats, history: Sequence[Statistics]
+    ) -> None:
+        """Overwrites `totals`. journal/sampling-quality.md has the gains of both corrections."""
+        plan = self._plans[len(history) - 1]
+        if plan.frequent_step_scale < 1:
+            _decay_frequent_rows(values, totals, np.float32(plan.frequent_step_scale))
+        super().merge_rows(values, state, totals, history)
+        if self._is_version_8 and plan.shard_count > 1:
+            _limit_factor_curvatures(values, totals)
 
     def compute_local_update(self, plan: RoundPlan, changes: LocalChanges) -> Floats:
         row_count, value_count = changes.old_values.shape
@@ -103,6 +119,28 @@ def _derive_collinearities(
         linear = max(linear, STABLE_LINEAR_COLLINEARITY)
         factor = max(factor, STABLE_COLUMN_COLLINEARITY * rank)
     return linear * value_count, factor * value_count
+
+
+@kernel
+def _decay_frequent_rows(values: Floats, totals: Floats, step_scale: np.float32) -> None:
+    width = np.uint32(values.shape[1] - GROUP_COUNT)
+    for row in range(len(values)):
+        curvature = values[row, width]
+        weight = curvature / (curvature + np.float32(FREQUENT_CURVATURE))
+        for column in range(width):
+            totals[row, column] *= ONE - weight * (ONE - step_scale)
+
+
+@kernel
+def _limit_factor_curvatures(values: Floats, totals: Floats) -> None:
+    """Divide the curvature that the merge has added by the sum of the convergence fractions.
+
+    Factors that move by the mean of the shards' changes then keep the step size of one shard.
+    """
+    column = np.uint32(values.shape[1] - 1)
+    for row in range(len(values)):
+        fraction_sum = max(totals[row, column + GROUP_COUNT], ONE)
+        values[row, column] -= totals[row, column] * (ONE - ONE / fraction_sum)
 
 
 @kernel

@@ -28,7 +28,7 @@ from scatterfit.models.families.fm.step_sizes import derive_step_settings
 from scatterfit.models.families.fm.working_table import create_table_spec
 from scatterfit.models.network.defaults import has_large_shards
 from scatterfit.models.network.layer_exchange import LayerExchange, WeightMatrix
-from scatterfit.models.network.rounds import RoundPlan, list_round_plans
+from scatterfit.models.network.rounds import RoundPlan, list_round_plans, move_decay_to_owners
 
 MIN_FACTOR_RATE_RATIO = 0.65
 """Many large shards take shorter factor steps. See journal/network-schedule.md."""
@@ -55,6 +55,8 @@ def create_deepfm_model(
     # Every shard descends the log loss itself, as the pilot round of type `fm` does.
     step_settings = derive_step_settings(training, summary, is_pilot=True)
     plans = _list_plans(training, summary)
+    has_owner_decay = is_large and summary.has_version_8_merges
+    plans = move_decay_to_owners(plans) if has_owner_decay else plans
     rule = DeepFmRule(shape, step_settings, plans, summary, is_large)
     encoding = encoding or derive_encoding_settings(training, summary, hash_bucket_count)
     network = initialize_layers(widths, training.seed)
@@ -67,12 +69,17 @@ def create_deepfm_model(
     for index, rows in enumerate(map(summary.select_head, range(len(summary.heads) or 1))):
         head_training = select_head_training(job_training, summary, index)
         head_training = _lower_factor_rate(head_training) if is_large else head_training
+        has_all_rows = rows.row_count == summary.row_count
+        head_plans = _list_plans(head_training, rows)
+        # The owners know only the run's schedule, so a head that may end earlier decays locally.
+        if has_owner_decay and has_all_rows and len(head_plans) == len(plans):
+            head_plans = move_decay_to_owners(head_plans)
         heads.append(
             HeadSpec(
                 derive_head_settings(head_training, summary, index),
                 shape.parameter_count,
-                rows.row_count == summary.row_count,
-                _list_plans(head_training, rows),
+                has_all_rows,
+                head_plans,
                 *dense_exchanges,
                 rows,
             )

@@ -11,6 +11,7 @@ from scatterfit.config.section import ConfigSection
 from scatterfit.core.rows import InputSummary
 from scatterfit.core.schedule import count_rounds
 from scatterfit.models.families.fm.settings import FmSettings
+from scatterfit.models.interface.sampling_defaults import choose_negative_rate
 from scatterfit.models.network.defaults import apply_schedule_defaults
 
 DEFAULT_BATCH_SIZE = 64
@@ -84,6 +85,7 @@ def apply_network_defaults(
     )
     defaults: dict[str, Any] = {
         "batch_size": DEFAULT_BATCH_SIZE,
+        "negative_sampling_rate": choose_negative_rate(training, summary),
         "dense_learning_rate": round(max(dense_rate, MIN_DEFAULT_DENSE_RATE), 5),
     }
     values = {key: value for key, value in defaults.items() if getattr(training, key) is None}

@@ -71,6 +71,7 @@ def resolve_hashed_defaults(
     count = max(count, value_count // FEATURES_PER_LARGE_HASH_BUCKET)
     count = min(max(count, MIN_DEFAULT_HASH_BUCKET_COUNT), MAX_DEFAULT_HASH_BUCKET_COUNT)
     parameter_count = resolve_parameter_count(model, width, width * count)
+    training = replace(training, negative_sampling_rate=choose_negative_rate(training, summary))
     pilot_fraction = resolve_pilot_fraction(training, summary, shard_count)
     has_pilot = allows_pilot(training, shard_count)
     has_pilot &= pilot_fraction * summary.row_count >= MIN_PILOT_ROW_COUNT
@@ -89,7 +90,6 @@ def resolve_hashed_defaults(
         round_count=min(epoch_round_count * epoch_count, MAX_ROUND_COUNT),
         linear_learning_rate=round(0.33 / root, 4),
         factor_learning_rate=round(0.375 / (root * math.sqrt(root)), 4),
-        negative_sampling_rate=choose_negative_rate(model, training, summary),
         schedule="equal" if shard_count == 1 else "strided",
         divergence_check_fraction=choose_check_fraction(summary),
     )
