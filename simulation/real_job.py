@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import Executor, Future
+from contextlib import contextmanager
 from functools import partial
 from queue import SimpleQueue
 from threading import Thread
@@ -14,14 +15,16 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from scatterfit import reference
-from scatterfit.config.job import load_job
+from scatterfit.config.job import Job, load_job
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.grid import create_grid
 from scatterfit.core.model import Model
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.negatives import rate_fitting
 from scatterfit.data.sources import reading
 from scatterfit.errors import ModelError
 from scatterfit.models.factory import create_model
+from scatterfit.models.interface import sampling_defaults
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.stages import Stage
@@ -43,6 +46,19 @@ INPUT_BUCKET = "logs-0"
 INPUT_PREFIX = f"s3://{INPUT_BUCKET}/"
 
 
+@contextmanager
+def _allow_small_rate_models(job: Job) -> Iterator[None]:
+    """Half of the jobs that set a sampling rate get rates for each row, like a large input."""
+    if job.training.negative_sampling_rate is None or job.training.seed % 2:
+        yield
+        return
+    with (
+        patch.object(sampling_defaults, "MIN_DROPPED_ROW_COUNT", 0),
+        patch.multiple(rate_fitting, MIN_POSITIVE_COUNT=1, NOISE_DEVIATION_COUNT=0),
+    ):
+        yield
+
+
 class RealJob:
     """Inspection and the reference run precede the simulation, and see no fault."""
 
@@ -54,7 +70,8 @@ class RealJob:
             copy.objects[location] = (data, world.store.objects[location].info)
         client = StoreClient(copy, world.create_random("inspection"))
         job = load_job(random_job.tables)
-        self.inputs: Inputs = asyncio.run(inspect_inputs(job, client))
+        with _allow_small_rate_models(job):
+            self.inputs: Inputs = asyncio.run(inspect_inputs(job, client))
         job = replace(job, data=replace(job.data, features=self.inputs.train.config.features))
         self.job = resolve_computation(job, self.inputs.train)
         # The order of the sums follows the grid, which has two levels for few shards only here.

@@ -203,7 +203,9 @@ def run_trial(directory: Path, settings: dict[str, Any], thread_count: int) -> d
     holdout = source.create_holdout()
     heads = []
     for index, offset in enumerate(result.intercept.offsets):
-        rows = RowBatch(np.zeros(len(holdout.hashes), np.float32), holdout.hashes, label_index=index)
+        rows = RowBatch(
+            np.zeros(len(holdout.hashes), np.float32), holdout.hashes, label_index=index
+        )
         logits = np.float64(result.replica.learner.compute_logits(rows)) + offset
         heads.append(score_head(source, holdout, index, logits))
     return {
@@ -211,6 +213,7 @@ def run_trial(directory: Path, settings: dict[str, Any], thread_count: int) -> d
         "round_count": training.round_count,
         "negative_sampling_rate": training.negative_sampling_rate,
         "cpu_seconds": round(seconds),
+        "intercept": result.intercept.format_outcome(),
         "heads": heads,
     }
 

@@ -54,11 +54,10 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_mixed(self) -> bool:
         """Whether the order differs from file order."""
-        return bool(self.has_groups or self.shuffles_blocks or self.file_periods)
+        return bool(self._has_groups or self.shuffles_blocks or self.file_periods)
 
     @property
-    def has_groups(self) -> bool:
-        """Whether stored neighbors are so alike that several groups are read side by side."""
+    def _has_groups(self) -> bool:
         return any((self.interleaves_labels, self.file_groups, self.ranges, self.spreads_runs))
 
     def locate_file(self, file_index: int) -> tuple[int, int]:
@@ -78,7 +77,7 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
             text = "shuffled"
         elif self.interleaves_labels:
             text = "labels interleaved"
-        elif self.has_groups:
+        elif self._has_groups:
             text = (
                 "runs of one label interleaved" if self.spreads_runs else "partitions interleaved"
             )

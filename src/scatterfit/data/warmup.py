@@ -23,6 +23,7 @@ def compile_other_kernels() -> None:
     from scatterfit.config.data import DataConfig
     from scatterfit.config.features import FeatureSpec, HoldoutKey
     from scatterfit.config.model import ResolvedTraining
+    from scatterfit.core.rate_model import RateField
     from scatterfit.core.rows import InputSummary
     from scatterfit.data.arrow.columns import hash_categories
     from scatterfit.data.features import column_kernels, lists
@@ -35,6 +36,7 @@ def compile_other_kernels() -> None:
     from scatterfit.data.formats.parquet import parquet_kernels
     from scatterfit.data.formats.tables import TableConverter
     from scatterfit.data.holdout.split import SplitHasher
+    from scatterfit.data.negatives.rates import multiply_by_field
     from scatterfit.data.negatives.sampler import NegativeSampler
     from scatterfit.kernels.transposition import transpose_matrix
 
@@ -45,6 +47,7 @@ def compile_other_kernels() -> None:
         SplitHasher(replace(_COLUMNS.features, holdout_key=key)).add_hashes(rows)
     training = ResolvedTraining(shard_count=1, round_count=1)
     NegativeSampler(training, InputSummary(2, 1, 1, 0.5)).sample_batch(rows)
+    multiply_by_field(np.ones(rows.row_count, np.float32), RateField(0, (), ()), rows.hashes[:, 0])
     json_parser = TextParser(replace(create_criteo_schema(2), fields=(0, 0)), _COLUMNS)
     decoder = JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser, lists_keys=True)
     decoder.decode_text(b'{"a": {"b": 1}}', 1, True, 0)

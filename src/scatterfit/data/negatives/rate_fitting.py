@@ -87,7 +87,7 @@ def _estimate_effect(column: _Column, predictions: Doubles) -> _Effect:
     expected_counts = np.bincount(column.codes, predictions)
     kept = _select_values(expected_counts)
     errors = column.positive_counts[kept] - expected_counts[kept]
-    # The prior count keeps one positive among a few rows from dominating this chi-squared statistic.
+    # The prior count keeps one positive among a few rows from dominating this statistic.
     divisors = expected_counts[kept] + MIN_PRIOR_COUNT
     statistic = math.fsum((errors * errors - column.positive_counts[kept]) / divisors)
     statistic -= NOISE_DEVIATION_COUNT * math.sqrt(2 * len(kept))

@@ -16,6 +16,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import collect_batches, concatenate_batches
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.formats.interface import Layout
+from scatterfit.data.labels.labelling_source import LabellingSource
 from scatterfit.data.reader import RangeReader
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.preparation.join.reading import create_key_reader
@@ -33,11 +34,11 @@ MIN_POSITIVE_RATIO = 0.1
 
 
 def read_matched_samples(
-    train: Dataset, events: KeyInput, source: FileSource, row_count: int
+    train: Dataset, events: KeyInput, source: LabellingSource, row_count: int
 ) -> list[RowBatch]:
     """Return up to about `row_count` rows, whose label is whether a sampled event has their key.
 
-    `source` must supply the other labels of `train`. The result is empty if no times match.
+    `source` supplies the other labels of `train`. The result is empty if no times match.
     """
     columns = train.columns._replace(has_row_keys=True)
     request = train.request._replace(columns=columns, reads_heads=True)
@@ -45,7 +46,7 @@ def read_matched_samples(
     size = 1 + round(row_count / SAMPLE_COUNT * train.layout.row_size)
 
     def read_sample(event_ranges: Sequence[FileRange]) -> RowBatch | None:
-        batches = _read_events(events, event_ranges, source)
+        batches = _read_events(events, event_ranges, source.inner_source)
         if not batches or batches[0].times is None:
             return None
         times = np.sort(batches[0].times)

@@ -9,6 +9,7 @@ from scatterfit.data.features.columns import get_features
 from scatterfit.data.inspection.files import Inspection
 from scatterfit.data.inspection.training_sample import read_training_sample
 from scatterfit.data.labels.flags import select_head
+from scatterfit.data.labels.labelling_source import find_labelling_source
 from scatterfit.data.negatives.rate_fitting import fit_rate_model
 from scatterfit.models.interface.family import load_family
 from scatterfit.models.interface.sampling_defaults import needs_rate_model
@@ -39,11 +40,12 @@ def _read_samples(
     train: Dataset, inspection: Inspection, labelling: Labelling, row_count: int
 ) -> list[RowBatch]:
     events = labelling.join and labelling.join.events.get(train.config.label_names[0])
-    if labelling.has_real_labels or not events:
+    source = find_labelling_source(labelling.source)
+    if labelling.has_real_labels or not (events and source):
         return [select_head(read_training_sample(train, inspection, row_count), 0)]
-    if train.order.has_groups:  # Each short run would have only some of the segments.
+    if train.order.file_groups or train.order.ranges:  # A short run would lack most segments.
         return []
-    return read_matched_samples(train, events, labelling.source, row_count)
+    return read_matched_samples(train, events, source, row_count)
 
 
 def _list_logged_fields(train: Dataset) -> list[int]:

@@ -59,7 +59,7 @@ class DeepFmRule(ConvergenceRule):
         linear = ParameterGroup(0, 1, *steps.linear[:2], collinearities[0])
         factors = ParameterGroup(1, width, *steps.factor[:2], collinearities[1])
         super().__init__((linear, factors), plans)
-        self._is_version_8 = has_large_shards and summary.has_version_8_merges
+        self._limits_curvatures = has_large_shards and summary.has_version_8_merges
         self._late_ratio = LATE_COLLINEARITY_RATIO if has_large_shards else 1.0
         self.update_encodings: ColumnEncodings = (
             *shape.value_encodings[:GROUP_COUNT],
@@ -82,11 +82,10 @@ class DeepFmRule(ConvergenceRule):
     ) -> None:
         """Overwrites `totals`. journal/sampling-quality.md has the gains of both corrections."""
         plan = self._plans[len(history) - 1]
-        if plan.frequent_step_scale < 1:
-            _decay_frequent_rows(values, totals, np.float32(plan.frequent_step_scale))
+        # Each kernel tests whether it applies, so that the warm-up's small job compiles it.
+        _decay_frequent_rows(values, totals, np.float32(plan.frequent_step_scale))
         super().merge_rows(values, state, totals, history)
-        if self._is_version_8 and plan.shard_count > 1:
-            _limit_factor_curvatures(values, totals)
+        _limit_factor_curvatures(values, totals, self._limits_curvatures and plan.shard_count > 1)
 
     def compute_local_update(self, plan: RoundPlan, changes: LocalChanges) -> Floats:
         row_count, value_count = changes.old_values.shape
@@ -123,6 +122,8 @@ def _derive_collinearities(
 
 @kernel
 def _decay_frequent_rows(values: Floats, totals: Floats, step_scale: np.float32) -> None:
+    if step_scale == 1:
+        return
     width = np.uint32(values.shape[1] - GROUP_COUNT)
     for row in range(len(values)):
         curvature = values[row, width]
@@ -132,11 +133,13 @@ def _decay_frequent_rows(values: Floats, totals: Floats, step_scale: np.float32)
 
 
 @kernel
-def _limit_factor_curvatures(values: Floats, totals: Floats) -> None:
+def _limit_factor_curvatures(values: Floats, totals: Floats, is_enabled: bool) -> None:
     """Divide the curvature that the merge has added by the sum of the convergence fractions.
 
     Factors that move by the mean of the shards' changes then keep the step size of one shard.
     """
+    if not is_enabled:
+        return
     column = np.uint32(values.shape[1] - 1)
     for row in range(len(values)):
         fraction_sum = max(totals[row, column + GROUP_COUNT], ONE)
