@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.job import load_job
 from scatterfit.core.input_files import InputFile
+from scatterfit.core.rate_model import RateModel
 from scatterfit.core.rows import HeadSummary, InputSummary, RowOptions
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.formats.interface import Layout
@@ -22,6 +23,8 @@ IMPRESSION_LAYOUT = Layout(format="parquet", row_size=67, unit_size=16_700_000)
 IMPRESSION_FIELDS = (40_350, 39_750, 2), (15_400, 9500, 4), (5800, 1700, 2), (43, 0, 12)
 EVENT_LAYOUT = Layout(format="jsonl", row_size=25, expansion=3.7, is_streamed=True)
 HOLDOUT_ROW_COUNT = 2_000_000
+RATE_MODEL = RateModel((), (0.7, 1.3))
+"""Only its spread matters to the planner."""
 
 
 def describe_files(row_count, file_count, layout):
@@ -44,7 +47,7 @@ def describe_inputs(summary, file_count, layout, fields, config):
 
 
 def describe_calder(scale=1.0):
-    summary = InputSummary(39, 13, round(scale * 1.676e9), 0.034)
+    summary = InputSummary(39, 13, round(scale * 1.676e9), 0.034, rate_model=RATE_MODEL)
     config = DataConfig(train=())
     return describe_inputs(summary, round(scale * 4190), CALDER_LAYOUT, CALDER_FIELDS, config)
 
@@ -72,7 +75,8 @@ def describe_fortnight_join(row_count=5e9):
 
 def describe_fortnight(scale=1.0):
     heads = HeadSummary(0.0215, 1.0), HeadSummary(0.106, 0.02)
-    summary = InputSummary(20, 3, round(scale * 5e9), 0.0215, heads=heads)
+    summary = InputSummary(20, 3, round(scale * 5e9), 0.0215, heads=heads, rate_model=RATE_MODEL)
+    summary = replace(summary, conditional_label_indices=(1,))
     names = tuple(f"feature_{index}" for index in range(20))
     config = DataConfig(train=(), row_id="id", numeric=names[:3], categorical=names[3:])
     inputs = describe_inputs(summary, 3570, IMPRESSION_LAYOUT, IMPRESSION_FIELDS, config)

@@ -48,6 +48,8 @@ ROWS_PER_PARAMETER = 5
 MIN_PARAMETER_COUNT = 50_000_000
 SAMPLES_IN_READER = "rate_model" in InputSummary.__struct_fields__
 """False for releases before kernel version 8."""
+MAX_REPLICA_PARAMETER_COUNT = 100_000_000
+"""Working sets give the same bits in less memory."""
 RATE_NAMES = ("linear", "factor", "dense")
 
 
@@ -198,7 +200,9 @@ def run_trial(directory: Path, settings: dict[str, Any], thread_count: int) -> d
     start_time = time.process_time()
     grid = create_grid(training.shard_count, get_max_one_level_shard_count(model_type))
     model = create_model(job.model, training, summary, grid)
-    result = run_rounds(model, training, grid, read_round, None, thread_count, data, plan)
+    has_working_sets = job.model.parameter_count > MAX_REPLICA_PARAMETER_COUNT
+    arguments = model, training, grid, read_round, None, thread_count, data, plan
+    result = run_rounds(*arguments, has_working_sets=has_working_sets)
     seconds = time.process_time() - start_time
     holdout = source.create_holdout()
     heads = []

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 from numba import njit
+from numpy.lib.format import open_memmap
 
 from benchmarks.deepfm import labelled_stream
 from benchmarks.deepfm.click_stream import NORMAL_QUANTILES, TRUTHS, ClickModel
@@ -58,10 +59,16 @@ class Source:
     def load_labels(self, directory: Path, thread_count: int = 1) -> None:
         path = directory / f"{self.name}-{self.row_count}-{self.seed}.npy"
         if not path.exists():
+            partial_path = path.with_suffix(".part")
+            labels = open_memmap(partial_path, "w+", np.uint8, (self.row_count,))
+
+            def fill_share(index: int) -> None:
+                for start in range(0, self.row_count, CHUNK_ROW_COUNT)[index::thread_count]:
+                    labels[start : start + CHUNK_ROW_COUNT] = self._draw_labels(start)
+
             with ThreadPoolExecutor(thread_count) as executor:
-                chunks = executor.map(self._draw_labels, range(0, self.row_count, CHUNK_ROW_COUNT))
-                np.save(path.with_suffix(".part.npy"), np.concatenate(list(chunks)))
-            path.with_suffix(".part.npy").rename(path)
+                list(executor.map(fill_share, range(thread_count)))
+            partial_path.rename(path)
         self._labels = np.asarray(np.load(path, mmap_mode="r"))
 
     def read_rows(self, start: int, end: int, label_count: int) -> RowBatch:

@@ -31,7 +31,7 @@ Doubles = NDArray[np.float64]
 
 
 class _Column(NamedTuple):
-    index: int
+    field_index: int
     hashes: NDArray[np.uint32]
     """The distinct ones."""
     codes: NDArray[np.intp]
@@ -70,7 +70,7 @@ def fit_rate_model(samples: Sequence[RowBatch], field_indices: Sequence[int]) ->
         if best.variance < MIN_VARIANCE:
             break
         fields.append(_create_field(best))
-        multiply_by_field(products, fields[-1], hashes[:, best.column.index])
+        multiply_by_field(products, fields[-1], hashes[:, best.column.field_index])
         columns = [column for column in columns if column is not best.column]
     return RateModel(tuple(fields), _summarize_products(products))
 
@@ -79,12 +79,12 @@ def _encode_column(
     hashes: NDArray[np.uint32], index: int, is_positive: NDArray[np.bool_]
 ) -> _Column:
     values, codes = np.unique(hashes[:, index], return_inverse=True)
-    return _Column(index, values, codes, np.bincount(codes, is_positive))
+    return _Column(index, values, codes, np.bincount(codes, is_positive).astype(np.float64))
 
 
 def _estimate_effect(column: _Column, predictions: Doubles) -> _Effect:
     """Return the variance that the values of a `RateField` would explain beyond their noise."""
-    expected_counts = np.bincount(column.codes, predictions)
+    expected_counts = np.bincount(column.codes, predictions).astype(np.float64)
     kept = _select_values(expected_counts)
     errors = column.positive_counts[kept] - expected_counts[kept]
     # The prior count keeps one positive among a few rows from dominating this statistic.
@@ -105,7 +105,7 @@ def _create_field(effect: _Effect) -> RateField:
     prior_count = max(1 / effect.variance, MIN_PRIOR_COUNT)
     multipliers = (column.positive_counts + prior_count) / (effect.expected_counts + prior_count)
     return RateField(
-        column.index,
+        column.field_index,
         tuple(column.hashes[kept].tolist()),
         tuple(map(_round_multiplier, multipliers[kept].tolist())),
     )
