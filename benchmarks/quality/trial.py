@@ -26,7 +26,7 @@ from scatterfit.core.grid import create_grid, get_max_one_level_shard_count
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import get_shard_interval
 from scatterfit.core.set_aside import plan_set_aside
-from scatterfit.data.batches import concatenate_batches
+from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_columns
 from scatterfit.data.holdout.set_aside import RowSplitter
 from scatterfit.data.inspection.profiling import subsample_rows
@@ -72,14 +72,19 @@ class Trial(NamedTuple):
 def create_data_config(source: Source, label_count: int) -> DataConfig:
     field_count = source.draw_hashes(0, 1).shape[1]
     keys = {"train": (), "numeric_field_count": 0, "categorical_field_count": field_count}
+    if source.read_rows(0, 1, 1).times is not None:  # As with events, all labels are complete.
+        keys["label_delay_seconds"] = 0
     if label_count > 1:
         keys |= {"label": ("clicked", "converted"), "conditional_labels": {"converted": "clicked"}}
     return DataConfig(**keys)
 
 
-def read_rows(source: Source, data: DataConfig, start: int, end: int) -> RowBatch:
-    batch = source.read_rows(start, end, len(data.label_names))
+def apply_conditions(batch: RowBatch, data: DataConfig) -> RowBatch:
     return batch if batch.label_flags is None else finish_labels(batch, data, None)
+
+
+def read_rows(source: Source, data: DataConfig, start: int, end: int) -> RowBatch:
+    return apply_conditions(source.read_rows(start, end, len(data.label_names)), data)
 
 
 def summarize_source(source: Source, data: DataConfig, has_row_rates: bool):
@@ -180,6 +185,7 @@ def run_trial(directory: Path, settings: dict[str, Any], thread_count: int) -> d
     summary = summarize_source(source, data, trial.has_row_rates)
     job = resolve_job(trial, model_type, keys, summary)
     training = job.training
+    job_holdout = source.create_job_holdout(len(data.label_names))
 
     plan = plan_set_aside(data, training, summary, get_columns(data).record_size, False)
 
@@ -197,20 +203,25 @@ def run_trial(directory: Path, settings: dict[str, Any], thread_count: int) -> d
         splitter = RowSplitter(plan, data, shard_index, (), round_index)
         return sample_task(batches, training, summary, splitter)
 
+    def read_holdout(interval) -> Iterator[RowBatch]:
+        if job_holdout is not None:
+            bounds = (int(bound * job_holdout.row_count) for bound in interval)
+            yield apply_conditions(select_rows(job_holdout, slice(*bounds)), data)
+
     start_time = time.process_time()
     grid = create_grid(training.shard_count, get_max_one_level_shard_count(model_type))
     model = create_model(job.model, training, summary, grid)
     has_working_sets = job.model.parameter_count > MAX_REPLICA_PARAMETER_COUNT
-    arguments = model, training, grid, read_round, None, thread_count, data, plan
+    arguments = model, training, grid, read_round, read_holdout, thread_count, data, plan
     result = run_rounds(*arguments, has_working_sets=has_working_sets)
     seconds = time.process_time() - start_time
     holdout = source.create_holdout()
+    labels = np.zeros(len(holdout.hashes), np.float32)
     heads = []
     for index, offset in enumerate(result.intercept.offsets):
-        rows = RowBatch(
-            np.zeros(len(holdout.hashes), np.float32), holdout.hashes, label_index=index
-        )
-        logits = np.float64(result.replica.learner.compute_logits(rows)) + offset
+        rows = RowBatch(labels, holdout.hashes, label_index=index)
+        version = result.replica.create_working_set([rows]) if has_working_sets else result.replica
+        logits = np.float64(version.learner.compute_logits(rows)) + offset
         heads.append(score_head(source, holdout, index, logits))
     return {
         "shard_count": training.shard_count,

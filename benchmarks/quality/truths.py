@@ -4,6 +4,7 @@ A row's features are a function of its index, so only the labels are stored, in 
 """
 
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from scatterfit.synthetic import rows as criteo_rows
 from scatterfit.synthetic.streams import row_kernels
 from scatterfit.synthetic.streams.tables import list_holdout_indices
 from scatterfit.synthetic.streams.timeline import compute_times
-from scatterfit.synthetic.streams.workload import StreamWorkload
+from scatterfit.synthetic.streams.workload import FIRST_DAY, StreamWorkload
 from scatterfit.synthetic.workload import Workload
 
 HOLDOUT_ROW_COUNT = 1_000_000
@@ -79,6 +80,10 @@ class Source:
             flags[max(self.row_count // 2 - start, 0) :, 1] |= OPEN
         return RowBatch(np.float32(bits & 1), self.draw_hashes(start, end), label_flags=flags)
 
+    def create_job_holdout(self, label_count: int) -> RowBatch | None:
+        """Return the labelled rows of `data.holdout`, if the job has one. None are scored."""
+        return None
+
     def _draw_labels(self, start: int) -> np.ndarray:
         end = min(start + CHUNK_ROW_COUNT, self.row_count)
         random = np.random.default_rng([self.seed, start])
@@ -88,7 +93,7 @@ class Source:
 
 
 class StreamSource(Source):
-    """The generator of the fortnight job."""
+    """The generator of the fortnight job, which also has `data.time` and a holdout."""
 
     segment_fields = (row_kernels.COUNTRY, row_kernels.PAGE_TYPE, row_kernels.POSITION)
 
@@ -103,6 +108,18 @@ class StreamSource(Source):
     def draw_hashes(self, start: int, end: int) -> np.ndarray:
         values = self._sample_features(np.arange(start, end))[1]
         return labelled_stream.hash_values(values, self._bins)
+
+    def read_rows(self, start: int, end: int, label_count: int) -> RowBatch:
+        times = FIRST_DAY.timestamp() * 1e6 + 1e3 * compute_times(self._workload, np.r_[start:end])
+        return replace(super().read_rows(start, end, label_count), times=times)
+
+    def create_job_holdout(self, label_count: int) -> RowBatch:
+        indices = 1 + list_holdout_indices(self._workload, HOLDOUT_ROW_COUNT)[:-1]
+        times, values = self._sample_features(indices)
+        flags = np.uint8(row_kernels.sample_outcomes(self.seed, indices, times, values)[1].T.copy())
+        hashes = labelled_stream.hash_values(values, self._bins)
+        labels = np.float32(flags[:, 0])
+        return RowBatch(labels, hashes, label_flags=flags if label_count > 1 else None)
 
     def compute_logits(self, start: int, end: int) -> np.ndarray:
         return self._compute_logits(np.arange(start, end))

@@ -88,7 +88,8 @@ def test_shards_share_workers_only_if_that_saves_money():
 def test_memory_is_a_deployed_size_that_fits():
     environment = Environment(memory_sizes_mb=(512, 2000, 9000))
     assert plan_logs(CALDER, environment, model=CALDER_MODEL).memory_mb == 2000
-    assert plan_logs(CALDER, environment, model={"parameter_count": 3 * 10**8}).memory_mb == 9000
+    tables = {"model": {"parameter_count": 3 * 10**8}, "training": {"negative_sampling_rate": 1}}
+    assert plan_logs(CALDER, environment, **tables).memory_mb == 9000
 
 
 @pytest.mark.parametrize("key", ["count", "memory_mb"])

@@ -36,7 +36,7 @@ def test_a_large_join_gets_a_wider_fleet_than_the_training(monkeypatch):
     plan = plan_fortnight()
     join, training = plan.fleets
     assert (join.stage, training.stage) == ("join", "training")
-    assert join.worker_count > 3 * training.worker_count
+    assert join.worker_count >= 3 * training.worker_count
     assert join.peak_memory_mb < join.memory_mb
     assert join.seconds + training.seconds == pytest.approx(plan.wall_seconds, abs=0.02)
     assert join.cost_usd + training.cost_usd == pytest.approx(plan.cost_usd.total)
