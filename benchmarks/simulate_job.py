@@ -13,6 +13,7 @@ from benchmarks.simulated_schedule import install_schedule
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import USD_PER_GET, USD_PER_PUT, compute_cost
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
+from scatterfit.core.latency import NEW_CONNECTION_SECONDS
 from simulation.faults import Fault
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
@@ -31,6 +32,8 @@ OPTIONS = {
     "input_buckets": (1, "buckets that hold the logs"),
     "bucket_mb_per_second": (0.0, "what the server of one bucket sends at most; 0 means no limit"),
     "quota": (1000, "the concurrency quota"),
+    "host_speeds": ("even", "even, or recorded for hosts with the speeds of real runs"),
+    "new_connection_seconds": (NEW_CONNECTION_SECONDS, "the handshakes of a connection"),
     "max_one_level_shards": (MAX_ONE_LEVEL_SHARD_COUNT, "the largest grid with one level"),
     "input_gb": (400.0, "training logs"),
     "holdout_gb": (1.0, "holdout logs"),
@@ -107,6 +110,8 @@ def create_scenario(options):
         input_bucket_count=options.input_buckets,
         bucket_bytes_per_second=options.bucket_mb_per_second * 1e6,
         concurrency_quota=options.quota,
+        has_recorded_speeds={"even": False, "recorded": True}[options.host_speeds],
+        new_connection_seconds=options.new_connection_seconds,
         faults=tuple(faults),
         fault_end_seconds=float("inf"),
         max_resume_count=0,

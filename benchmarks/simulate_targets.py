@@ -78,6 +78,20 @@ def list_options(job, inputs, environment):
     }
 
 
+def create_fortnight_options(round_count, overrides=None, scale=1):
+    """Return the options of `simulate_job` for `round_count` rounds of the planned size."""
+    environment = Environment()
+    job, inputs = resolve_full_size_job("fortnight", environment, overrides, scale)
+    values = list_options(job, inputs, environment)
+    fraction = round_count / values["rounds"]
+    values["rounds"] = round_count
+    values["input_gb"] *= fraction
+    values["pilot_fraction"] /= fraction
+    parser = simulate_job.create_parser()
+    parser.set_defaults(**values)
+    return parser.parse_args([])
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("name", choices=TARGETS)

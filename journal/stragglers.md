@@ -38,7 +38,7 @@ A shard with more rows looks like a slow host. The bound therefore doubles with 
 We first overlooked that a platform prefers warm processes: the next successor would start in the process that the previous
 straggler had left. That process now sends the invocation again, and stays busy for 3 s. This is tested only in the simulation.
 
-`benchmarks.working_sets.stragglers` suspends two of eight real workers for half of the time. On four cores, one of them handed
+`benchmarks.working_sets.stragglers` (at commit 4f0fb5a4; [recorded speeds](real-speeds.md) replace it) suspends two of eight real workers for half of the time. On four cores, one of them handed
 over, and rounds went from about 4.1 to 3.6 s (one run). The workers competed for those cores, so this shows only that it works.
 
 ## At full size

@@ -6,6 +6,7 @@ from random import Random
 from typing import Any
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.core.latency import NEW_CONNECTION_SECONDS
 from scatterfit.protocol.working_set_graphs import PULL_PATH, UPDATE_PATH
 from simulation.faults import READS, STORE_METHODS, WRITES, Fault
 from simulation.jobs import TORCH_TYPES, draw_job
@@ -35,6 +36,7 @@ CHECKPOINT_PROBABILITY = 0.5
 EXCHANGE_PROBABILITY = 0.25
 WORKING_SET_PROBABILITY = 0.4
 PACKING_PROBABILITY = 0.5
+RECORDED_SPEED_PROBABILITY = 0.4
 WORKING_SET_KEYS = tuple(f"{step}-*" for step in (*PULL_PATH, *UPDATE_PATH[2:]))
 EXCHANGE_KEYS = ("keys-*", "relayed-keys-*", "replies-*", "relayed-replies-*", "answer-*")
 WRITTEN_KEYS = (
@@ -110,6 +112,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
     )
     scenario = _add_stages(scenario, Random(f"{seed}/stages"))
     scenario = _add_working_sets(scenario, Random(f"{seed}/working sets"))
+    scenario = _add_recorded_speeds(scenario, Random(f"{seed}/recorded speeds"))
     scenario = _add_orphaned_outputs(scenario, Random(f"{seed}/orphaned outputs"))
     scenario = _add_record_partition(scenario, Random(f"{seed}/record partition"))
     return _add_blocked_writes(scenario, Random(f"{seed}/blocked writes"))
@@ -141,6 +144,15 @@ def _add_working_sets(scenario: Scenario, random: Random) -> Scenario:
         return scenario
     constants = {MIN_PACKED_SIZE: 0} if job and random.random() < PACKING_PROBABILITY else {}
     return replace(scenario, has_working_sets=True, constants={**scenario.constants, **constants})
+
+
+def _add_recorded_speeds(scenario: Scenario, random: Random) -> Scenario:
+    """Give the hosts uneven speeds, and new connections a cost. Neither justifies a stall."""
+    if random.random() >= RECORDED_SPEED_PROBABILITY:
+        return scenario
+    return replace(
+        scenario, has_recorded_speeds=True, new_connection_seconds=NEW_CONNECTION_SECONDS
+    )
 
 
 def _add_record_partition(scenario: Scenario, random: Random) -> Scenario:

@@ -22,7 +22,6 @@ FAULT_KINDS = (*FAULT_METHODS, "kill_all", "orphaned_write", "slow_cpu", "slow_l
 """The emulator's faults, the death of all invocations, a dead worker's late write whose key is
 deleted just before it arrives, a slow invocation, and one that cannot reach a bucket. See
 docs/design/fault-testing.md."""
-SLOW_SPEED_FACTOR = 0.1
 PROCESS_FAULTS = {"kill", "pause", "cut_off", "clock_skew", "slow_cpu", "slow_link", "partition"}
 WORKER_FAULTS = {*PROCESS_FAULTS, "kill_all", "orphaned_write"}
 PLATFORM_FAULTS = {
@@ -61,6 +60,8 @@ class Fault:
     """A process fault at a fixed time selects a random worker, and an object fault an object."""
     bucket: str | None = None
     """The bucket that a `partition` makes unreachable for the rest of the invocation."""
+    speed_factor: float = 0.1
+    """The part of its speed that `slow_cpu` or `slow_link` leaves to an invocation."""
     timing: Literal["before", "after"] = "before"
     """Whether a kill or an error precedes or follows the execution of the request."""
 
@@ -146,10 +147,10 @@ class FaultInjector:
             case "partition":
                 agent.unreachable_bucket = fault.bucket
             case "slow_cpu":
-                agent.processor.scale_speed(SLOW_SPEED_FACTOR)
+                agent.processor.scale_speed(fault.speed_factor)
             case "slow_link":
-                agent.uplink.scale_speed(SLOW_SPEED_FACTOR)
-                agent.downlink.scale_speed(SLOW_SPEED_FACTOR)
+                agent.uplink.scale_speed(fault.speed_factor)
+                agent.downlink.scale_speed(fault.speed_factor)
             case "clock_skew":
                 agent.clock_offset_seconds += fault.seconds
 

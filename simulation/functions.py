@@ -8,6 +8,7 @@ from collections import deque
 from functools import partial
 from typing import TYPE_CHECKING
 
+from scatterfit.core.function_hosts import ScalingLimit
 from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.fleet import watchdog
 from scatterfit.fleet.invocation import Invocation
@@ -24,7 +25,7 @@ REJECTIONS = ("throttle", "internal_error", "reset")
 
 
 class FunctionPlatform:
-    """Every start is cold. An event above the quota waits in a queue."""
+    """Every start is cold. An event above the quota or the scaling limit waits in a queue."""
 
     def __init__(self, world: World) -> None:
         self.started: list[SimulatedRuntime] = []
@@ -35,6 +36,8 @@ class FunctionPlatform:
         self._random = world.create_random("functions")
         self._queue: deque[Invocation | None] = deque()
         """None is an event of the watchdog's schedule."""
+        self._scaling_limit = ScalingLimit(self._loop.now)
+        self._is_start_scheduled = False
         self._loop.schedule(self._random.uniform(0, WATCHDOG_INTERVAL_SECONDS), self._run_schedule)
 
     def list_running_workers(self) -> list[SimulatedRuntime]:
@@ -42,6 +45,11 @@ class FunctionPlatform:
 
     def find_started(self, invocation: Invocation) -> SimulatedRuntime | None:
         return next((r for r in reversed(self.started) if r.invocation is invocation), None)
+
+    def has_capacity(self) -> bool:
+        """Return whether an invocation would start at once."""
+        is_below_quota = len(self.running) < self._world.scenario.concurrency_quota
+        return is_below_quota and not self._scaling_limit.get_delay_seconds(self._loop.now)
 
     def is_idle(self) -> bool:
         return not self.list_running_workers() and not any(self._queue)
@@ -89,6 +97,12 @@ class FunctionPlatform:
     def _start_queued_events(self) -> None:
         quota = 0 if self.is_stopped else self._world.scenario.concurrency_quota
         while self._queue and len(self.running) < quota:
+            if delay := self._scaling_limit.get_delay_seconds(self._loop.now):
+                if not self._is_start_scheduled:
+                    self._is_start_scheduled = True
+                    self._loop.schedule(delay, self._start_delayed_events)
+                return
+            self._scaling_limit.record_environment(self._loop.now)
             invocation = self._queue.popleft()
             role = f"worker{invocation.worker_index}" if invocation else "watchdog"
             name = f"{role}-{len(self.started)}"
@@ -105,6 +119,10 @@ class FunctionPlatform:
             )
             if invocation:
                 self._world.faults.trigger_faults(runtime, "start", str(invocation.worker_index))
+
+    def _start_delayed_events(self) -> None:
+        self._is_start_scheduled = False
+        self._start_queued_events()
 
     async def _run_handler(self, runtime: SimulatedRuntime) -> None:
         try:

@@ -138,5 +138,5 @@ class SimulatedRowSource:
         self.downloaded_bytes += chunk.size
         await self._runtime.has_kernels.wait()
         batch = inputs.create_batch(chunk, data, answers)
-        await self._runtime.processor.consume(self._workload.parse_seconds * batch.round_fraction)
+        await self._runtime.consume_cpu(self._workload.parse_seconds * batch.round_fraction)
         return batch

@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 ENTRY = struct.Struct("<iiiQQ")
 """Round index, shard index, slice index, attempt id and the digest of the parent version."""
+WORD_SIZE = 8
 
 
 def hash_values(*values: object) -> int:
@@ -64,6 +65,7 @@ class AppendingReplica:
 
 class ToyModel(ABC):
     max_kept_size: int | None = None
+    replica_type = AppendingReplica
 
     def __init__(self, grid: Grid, workload: Workload, runtime: SimulatedRuntime) -> None:
         self.grid = grid
@@ -86,7 +88,7 @@ class ToyModel(ABC):
 
     def create_replica(self) -> AppendingReplica:
         self.runtime.charge_cpu(self.workload.create_replica_seconds)
-        return AppendingReplica(self)
+        return self.replica_type(self)
 
     def sum_sections(self, slice_group_index: int, sections: Sequence[Buffer]) -> list[bytes]:
         self.runtime.charge_cpu(self.workload.sum_seconds)
@@ -99,7 +101,7 @@ class ToyModel(ABC):
         sections: Sequence[Buffer],
         history: Sequence[Statistics],
     ) -> tuple[SliceState, bytes]:
-        self.runtime.charge_cpu(self.workload.merge_seconds)
+        self.runtime.charge_merge(self.workload.merge_seconds)
         delta = self.create_delta(sections, bytes(parent.optimizer_state) if parent else b"")
         state = self.create_state(parent, delta)
         for buffer in (parent.parameters, parent.optimizer_state) if parent else ():
@@ -161,29 +163,48 @@ class SumModel(ToyModel):
         return _encode_word(sum(int.from_bytes(addend, "little") for addend in addends))
 
 
-class SizedModel(ToyModel):
-    """Payloads of zeros with the sizes of the workload, for cost studies."""
+class SizedReplica(AppendingReplica):
+    """Keeps the last word of each slice. The digest is their sum, which relays can compute too."""
 
-    max_kept_size = 0
+    def apply_delta(self, slice_index: int, delta: Buffer) -> None:
+        self._slices[slice_index] = b""
+        super().apply_delta(slice_index, delta)
+
+    def compute_digest(self) -> str:
+        return sum_first_words(self._slices).hex()
+
+
+class SizedModel(ToyModel):
+    """Payloads with the sizes of the workload, for cost studies.
+
+    Each is one word and zeros. The words make the digest depend on every row and every merge.
+    """
+
+    max_kept_size = WORD_SIZE
+    replica_type = SizedReplica
 
     def create_sections(
         self, round_index: int, shard_index: int, parent: int, checksums: list[int]
     ) -> list[bytes]:
-        return self._create_payloads(self.workload.contribution_bytes, len(self.grid.slice_groups))
+        word = _encode_word(hash_values(round_index, shard_index, parent, checksums))
+        count = len(self.grid.slice_groups)
+        return self._create_payloads(word, self.workload.contribution_bytes / count, count)
 
     def split_sum(self, slice_group_index: int, sections: Sequence[Buffer]) -> list[bytes]:
-        slice_count = len(self.grid.slice_groups[slice_group_index])
-        return self._create_payloads(self.workload.partial_sum_bytes, slice_count)
+        count = len(self.grid.slice_groups[slice_group_index])
+        size = self.workload.partial_sum_bytes / count
+        return self._create_payloads(sum_first_words(sections), size, count)
 
     def create_delta(self, sections: Sequence[Buffer], optimizer_state: bytes) -> bytes:
-        return self._create_payloads(self.workload.delta_bytes, 1)[0]
+        word = _encode_word(hash_values(sum_first_words([*sections, optimizer_state])))
+        return self._create_payloads(word, self.workload.delta_bytes, 1)[0]
 
     def create_state(self, parent: SliceState | None, delta: bytes) -> SliceState:
         state_bytes = max(0, self.workload.slice_bytes - self.workload.delta_bytes)
-        return SliceState(*self._create_payloads(state_bytes, 2))
+        return SliceState(*self._create_payloads(delta[:WORD_SIZE], state_bytes / 2, 2))
 
-    def _create_payloads(self, total_bytes: float, count: int) -> list[bytes]:
-        return [bytes(round(total_bytes / count / self.workload.byte_scale))] * count
+    def _create_payloads(self, word: bytes, simulated_size: float, count: int) -> list[bytes]:
+        return [word.ljust(round(simulated_size / self.workload.byte_scale), b"\0")] * count
 
 
 MODEL_TYPES: dict[str, type[ToyModel]] = {"trace": TraceModel, "sum": SumModel, "sized": SizedModel}
@@ -206,5 +227,9 @@ def compute_reference_digest(
     return xxhash.xxh3_64_hexdigest(b"".join(slices))
 
 
+def sum_first_words(payloads: Iterable[Buffer]) -> bytes:
+    return _encode_word(sum(int.from_bytes(payload[:WORD_SIZE], "little") for payload in payloads))
+
+
 def _encode_word(value: int) -> bytes:
-    return (value % 2**64).to_bytes(8, "little")
+    return (value % 2**64).to_bytes(WORD_SIZE, "little")

@@ -11,6 +11,7 @@ from unittest.mock import patch
 
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
+from scatterfit.core.function_hosts import HostSpeeds, Slowdowns
 from scatterfit.core.model import Model
 from scatterfit.fleet.invocation import Invocation
 from scatterfit.protocol.failures import QUOTA_FAILURE, Failure
@@ -37,6 +38,8 @@ INVOKER_IMPORT_SECONDS = 0.2
 MAX_STARTUP_SECONDS = 2.0
 REAL_BATCH_FRACTION = 0.1
 """The part of `Workload.train_seconds` that each batch of a real job takes."""
+MAX_STEP_SECONDS = 0.5
+"""Longer work is divided, so that it meets the changes of its host's speed."""
 _UNKNOWN_TASK = Task(0, Step.MANIFEST, 0)
 _ROW_TASK: ContextVar[Task] = ContextVar("row_task", default=_UNKNOWN_TASK)
 _IS_PREVIEW: ContextVar[bool] = ContextVar("is_preview", default=False)
@@ -92,6 +95,9 @@ class SimulatedRuntime(Process):
         self.uplink = Link(world.loop, WORKER_BYTES_PER_SECOND)
         self.downlink = Link(world.loop, WORKER_BYTES_PER_SECOND)
         self.processor = SharedResource(world.loop, self.memory_mb / MEMORY_MB_PER_VCPU, 1.0)
+        self._host_speeds: HostSpeeds | None = None
+        if is_function and world.scenario.has_recorded_speeds:
+            self._host_speeds = HostSpeeds(world.create_random(f"{name}/host"), world.loop.now)
         self.start_time = self.handler_start_time = world.loop.now
         self.end_time: float | None = None
         self.report: InvocationReport | None = None
@@ -129,20 +135,39 @@ class SimulatedRuntime(Process):
     def charge_cpu(self, seconds: float) -> None:
         self._charged_seconds += seconds
 
+    def charge_merge(self, seconds: float) -> None:
+        """Charge an owner's work on its slice, which has a slowdown of its own."""
+        slowdowns = self.get_slowdowns()
+        self.charge_cpu(seconds * (slowdowns.merge / slowdowns.compute))
+
+    def get_slowdowns(self) -> Slowdowns:
+        if self._host_speeds is None:
+            return Slowdowns()
+        return self._host_speeds.get_slowdowns(self.loop.now)
+
+    async def consume_cpu(self, seconds: float) -> None:
+        """Do work that takes `seconds` on the median host.
+
+        A slow host uses more CPU time for it, so `get_cpu_seconds` does not reveal the host.
+        """
+        while self._host_speeds is not None and seconds > MAX_STEP_SECONDS:
+            await self.processor.consume(MAX_STEP_SECONDS * self.get_slowdowns().compute)
+            seconds -= MAX_STEP_SECONDS
+        await self.processor.consume(seconds * self.get_slowdowns().compute)
+
     async def invoke_and_watch(self, invocation: Invocation) -> Failure | None:
         """Only an invocation that starts without being queued or delayed reports its death."""
         await self.invoke(invocation)
         functions = self.world.functions
         if (child := functions.find_started(invocation)) is None:
-            is_queued = len(functions.running) >= self.world.scenario.concurrency_quota
-            return QUOTA_FAILURE if is_queued else None
+            return None if functions.has_capacity() else QUOTA_FAILURE
         has_died = await asyncio.shield(child.has_died)
         return Failure("invocation", f"{child.name} died") if has_died else None
 
     async def invoke(self, invocation: Invocation) -> None:
         async with self._invoker_lock:
             if not self._has_invoker:
-                await self.processor.consume(INVOKER_IMPORT_SECONDS)
+                await self.consume_cpu(INVOKER_IMPORT_SECONDS)
                 self._has_invoker = True
         await self.world.functions.invoke(self, invocation)
 
@@ -167,7 +192,7 @@ class SimulatedRuntime(Process):
         await asyncio.sleep(0)
         self._charged_seconds = 0.0
         result = function()
-        await self.processor.consume(self._charged_seconds)
+        await self.consume_cpu(self._charged_seconds)
         return result
 
     async def run_serially(self, function: Callable[[], Result]) -> Result:
@@ -189,7 +214,7 @@ class SimulatedRuntime(Process):
                 if (attempt_index := _ATTEMPT_INDEX.get()) is None:
                     _ATTEMPT_INDEX.set(attempt_index := limits.count_attempt(task, self))
                 limits.observe_rows(task, attempt_index, start_time := self.loop.now)
-                await self.processor.consume(seconds * fraction)
+                await self.consume_cpu(seconds * fraction)
                 limits.observe_rows(task, attempt_index, start_time)
                 if is_prompt and self.get_remaining_seconds() < 1:
                     self.lifelong_task = task

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.config.platform import DEFAULT_LIFETIME_SECONDS
 from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from simulation.faults import Fault
 from simulation.jobs import RandomJob
@@ -79,7 +80,7 @@ class Scenario:
     has_working_sets: bool = False
     max_one_level_shard_count: int = MAX_ONE_LEVEL_SHARD_COUNT
     memory_mb: int = 3008
-    lifetime_seconds: int = 900
+    lifetime_seconds: int = DEFAULT_LIFETIME_SECONDS
     limits: LimitsConfig = field(default_factory=LimitsConfig)
     bucket_count: int = 2
     input_bucket_count: int = 1
@@ -91,6 +92,10 @@ class Scenario:
     concurrency_quota: int = 1000
     cold_start_seconds: tuple[float, float] = (0.3, 0.9)
     """The bounds of the time from an event to the handler's first line."""
+    has_recorded_speeds: bool = False
+    """Whether each invocation gets a new host with `HostSpeeds`, instead of the median host."""
+    new_connection_seconds: float = 0.0
+    """What a request waits for the handshakes if it finds no open connection to its bucket."""
     faults: tuple[Fault, ...] = ()
     held_bucket: HeldBucket | None = None
     fault_end_seconds: float = 300.0

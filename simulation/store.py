@@ -14,7 +14,12 @@ import xxhash
 from scatterfit.core.billing import SHORT_LIFETIME_SECONDS
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import gather
-from scatterfit.core.latency import READ_QUANTILES_MS, WRITE_QUANTILES_MS, interpolate_quantile
+from scatterfit.core.latency import (
+    READ_QUANTILES_MS,
+    WRITE_QUANTILES_MS,
+    ConnectionState,
+    interpolate_quantile,
+)
 from scatterfit.errors import (
     ObjectChangedError,
     ObjectExistsError,
@@ -123,7 +128,8 @@ class SimulatedStore:
             self._world.limits.observe_upload(location.key, agent)
             # The checksum precedes the body, so a store accepts no later state of the buffers.
             argument = b"".join(list_body_parts(argument))
-            await agent.uplink.transfer(self.get_simulated_size(argument, 0, len(argument)))
+            size = self.get_simulated_size(argument, 0, len(argument))
+            await agent.uplink.transfer(round(size * agent.get_slowdowns().upload))
         quantiles = READ_QUANTILES_MS if method in READS else WRITE_QUANTILES_MS
         profile = self._world.scenario.latency_profile
         one_way_seconds = interpolate_quantile(quantiles[profile], self._random.random()) / 2000
@@ -266,8 +272,8 @@ class StoreConnection:
 
     def __init__(self, server: SimulatedStore, agent: SimulatedRuntime) -> None:
         self._server = server
-        self._send = server.send_request
         self._agent = agent
+        self._idle_connections: dict[str, list[ConnectionState]] = defaultdict(list)
 
     def needs_confirmation(self, bucket: str) -> bool:
         return self._server.corrupts_bodies
@@ -275,7 +281,7 @@ class StoreConnection:
     async def get(
         self, location: Location, byte_range: range | None = None, if_match: str | None = None
     ) -> Buffer:
-        body, size = await self._send(self._agent, "get", location, (byte_range, if_match))
+        body, size = await self._send("get", location, (byte_range, if_match))
         if self._agent.world.scenario.bucket_bytes_per_second:
             links = self._server.bucket_links[location.bucket], self._agent.downlink
             await gather(link.transfer(size) for link in links)
@@ -284,7 +290,7 @@ class StoreConnection:
         return cast(Buffer, body)
 
     async def head(self, location: Location) -> ObjectInfo:
-        return cast(ObjectInfo, await self._send(self._agent, "head", location))
+        return cast(ObjectInfo, await self._send("head", location))
 
     async def create(self, location: Location, data: Body) -> None:
         await self._write_object("create", location, data)
@@ -293,10 +299,30 @@ class StoreConnection:
         await self._write_object("put", location, data)
 
     async def list_objects(self, prefix: Location) -> list[ObjectInfo]:
-        return cast(list[ObjectInfo], await self._send(self._agent, "list", prefix))
+        return cast(list[ObjectInfo], await self._send("list", prefix))
 
     async def delete(self, bucket: str, keys: Sequence[str]) -> None:
-        await self._send(self._agent, "delete", Location(bucket, keys[0]), list(keys))
+        await self._send("delete", Location(bucket, keys[0]), list(keys))
+
+    async def _send(self, method: Method, location: Location, argument: Any = None) -> Any:
+        """Use the most recent idle connection. A cancelled request closes its connection."""
+        agent = self._agent
+        if not (handshake_seconds := agent.world.scenario.new_connection_seconds):
+            return await self._server.send_request(agent, method, location, argument)
+        idle_connections = self._idle_connections[location.bucket]
+        connection = idle_connections.pop() if idle_connections else ConnectionState()
+        if connection.start_request(agent.loop.now):
+            await asyncio.sleep(handshake_seconds)
+        is_cancelled = False
+        try:
+            return await self._server.send_request(agent, method, location, argument)
+        except asyncio.CancelledError:
+            is_cancelled = True
+            raise
+        finally:
+            if not is_cancelled:
+                connection.finish_request(agent.loop.now)
+                idle_connections.append(connection)
 
     async def _write_object(self, method: Method, location: Location, data: Body) -> None:
         """Only a cancelled upload may lose its buffers: a real retry would store the new bytes."""
@@ -307,7 +333,7 @@ class StoreConnection:
                 self._agent.world.history.errors.append(f"{location.key} changed during its upload")
 
         try:
-            await self._send(self._agent, method, location, data)
+            await self._send(method, location, data)
         except StoreError:
             check_buffers()
             raise

@@ -12,7 +12,7 @@ from scatterfit.core.model import Contribution, SliceState
 from scatterfit.core.statistics import Statistics
 from scatterfit.errors import ModelError
 from simulation.inputs import Batch
-from simulation.models import AppendingReplica, ToyModel
+from simulation.models import AppendingReplica, ToyModel, sum_first_words
 
 
 class Response(NamedTuple):
@@ -102,14 +102,14 @@ class ToyWorkingSetModel:
         return self._load_replica(summaries).compute_digest()
 
     def _load_replica(self, slices: Sequence[Buffer]) -> AppendingReplica:
-        replica = AppendingReplica(self._model)
+        replica = self._model.replica_type(self._model)
         for index, parameters in zip(range(self._model.grid.shard_count), slices, strict=True):
             replica.load_slice(index, parameters)
         return replica
 
 
 class SizedWorkingSetModel(ToyWorkingSetModel):
-    """Requests and responses of zeros with the sizes of the workload, for cost studies."""
+    """Requests and responses with the sizes of the workload. A response sums its slices' words."""
 
     def list_keys(self, batches: Iterable[Batch]) -> list[bytes]:
         return self._create_messages(self._model.workload.request_bytes, self._group_count)
@@ -122,27 +122,32 @@ class SizedWorkingSetModel(ToyWorkingSetModel):
         self, slice_index: int, parameters: Buffer | None, requests: Sequence[Buffer]
     ) -> list[bytes]:
         workload = self._model.workload
-        self._model.runtime.charge_cpu(workload.gather_seconds)
-        return self._create_messages(workload.response_bytes, len(requests), is_per_slice=True)
+        self._model.runtime.charge_merge(workload.gather_seconds)
+        word = sum_first_words([parameters or b""])
+        return self._create_messages(
+            workload.response_bytes, len(requests), word, is_per_slice=True
+        )
 
     def split_responses(
         self, slice_group_index: int, responses: Sequence[Buffer], requests: Sequence[Buffer]
     ) -> list[bytes]:
         self._model.runtime.charge_cpu(self._model.workload.relay_seconds)
-        return self._create_messages(self._model.workload.response_bytes, len(requests))
+        word = sum_first_words(responses)
+        return self._create_messages(self._model.workload.response_bytes, len(requests), word)
 
     def create_working_set(self, responses: Sequence[Buffer]) -> AppendingReplica:
-        return self._load_replica([b""] * self._model.grid.shard_count)
+        empty_slices = [b""] * (self._model.grid.shard_count - 1)
+        return self._load_replica([sum_first_words(responses), *empty_slices])
 
     @property
     def _group_count(self) -> int:
         return len(self._model.grid.slice_groups)
 
     def _create_messages(
-        self, shard_bytes: float, count: int, is_per_slice: bool = False
+        self, shard_bytes: float, count: int, word: bytes = b"", is_per_slice: bool = False
     ) -> list[bytes]:
         grid, workload = self._model.grid, self._model.workload
         size = shard_bytes / self._group_count
         if is_per_slice and grid.is_two_level:
             size = shard_bytes * workload.union_factor / grid.shard_count
-        return [bytes(round(size / workload.byte_scale))] * count
+        return [word.ljust(round(size / workload.byte_scale), b"\0")] * count

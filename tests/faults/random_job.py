@@ -51,6 +51,7 @@ def draw_chaos_job(seed, max_shard_count=64):
         job.tables["workers"] |= draw_optional_keys(later_random, update=updates)
     if "registry" in job.tables:
         job.tables["registry"] |= draw_optional_keys(later_random, late_rows=["train", "skip"])
+    job.tables["emulator"] |= draw_optional_keys(Random(f"{seed}/hosts"), host_speeds=["recorded"])
     return job
 
 

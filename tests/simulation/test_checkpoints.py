@@ -151,6 +151,7 @@ def test_checker_forbids_pruning_the_last_checkpoint(expect_violation):
 def test_random_damage_of_versions_violates_no_promise(monkeypatch):
     monkeypatch.setattr("simulation.chaos.CHECKPOINT_PROBABILITY", 1)
     monkeypatch.setattr("simulation.chaos.REAL_JOB_PROBABILITY", 0)
+    monkeypatch.setattr("simulation.chaos.RECORDED_SPEED_PROBABILITY", 0)
     scenarios = (add_version_damage(create_chaos_scenario(seed)) for seed in range(10))
     histories = [simulate(scenario).history for scenario in scenarios]
     assert [violation for history in histories for violation in check_history(history)] == []

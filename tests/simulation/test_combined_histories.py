@@ -5,6 +5,12 @@ import pytest
 from tests.simulation.test_histories import check_seed
 
 
+@pytest.fixture(autouse=True)
+def even_hosts(monkeypatch):
+    """Recorded speeds would change these histories. `test_host_speeds.py` has seeds with them."""
+    monkeypatch.setattr("simulation.chaos.RECORDED_SPEED_PROBABILITY", 0)
+
+
 @pytest.mark.parametrize("seed", range(300, 380))
 def test_all_draws_together_violate_no_promise(seed):
     check_seed(seed)

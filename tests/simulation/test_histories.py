@@ -43,7 +43,7 @@ def check_seed(seed):
     assert check_history(simulate(create_chaos_scenario(seed)).history) == []
 
 
-STAGE_DRAWS = ["RESTART", "EXCHANGE", "CHECKPOINT", "WORKING_SET"]
+STAGE_DRAWS = ["RESTART", "EXCHANGE", "CHECKPOINT", "WORKING_SET", "RECORDED_SPEED"]
 JOB_DRAWS = ["RAMPED", "TIME", "DEEPFM", "JOIN"]
 
 

@@ -24,7 +24,7 @@ class EmulatorConfig(ConfigSection, frozen=True, kw_only=True):
     watchdog_interval_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=1e9)] = 60
     """The period of the scheduled watchdog."""
     seed: Seed = 0
-    """The seed of latencies and faults."""
+    """The seed of latencies, faults and host speeds."""
     bucket_count: Annotated[int, msgspec.Meta(ge=1, le=256)] = 8
     """The number of buckets. Each has its own request rate limits."""
     latency: Literal["standard", "express", "none"] = "standard"
@@ -42,6 +42,10 @@ class EmulatorConfig(ConfigSection, frozen=True, kw_only=True):
     """The number of invocations that can run at once. Further events wait in a queue."""
     cold_start_seconds: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.25
     """The median of the billed delay before a new environment's process runs."""
+    host_speeds: Literal["even", "recorded"] = "even"
+    """With `recorded`, each new environment gets a random host whose CPU and uploads are as uneven
+    as on shared machines. It is off because it only slows runs; turn it on to see their tail
+    (journal/real-speeds.md)."""
     idle_timeout_seconds: PositiveFloat = 10
     """How long an emulator started for a detached run stays after its last invocation."""
 

@@ -19,16 +19,17 @@ SPEED_INTERVAL_SECONDS = 3.0
 """The speeds of a host are constant for this long."""
 DRIFT_SECONDS = 25.0
 """The time constant with which the load of a host's other tenants changes."""
-PERMANENT_VARIANCE = 0.40
-DRIFT_VARIANCE = 0.40
+PERMANENT_VARIANCE = 0.46
+DRIFT_VARIANCE = 0.33
 """A host's load has a variance of 1. The rest of it is independent in each interval."""
-MERGE_LOAD_CORRELATION = 0.9
+MERGE_LOAD_CORRELATION = 0.97
 UPLOAD_LOAD_CORRELATION = 0.2
 
 PROBABILITIES = (0.01, 0.1, 0.25, 0.5, 0.75, 0.9, 0.97, 0.99, 0.999)
-COMPUTE_QUANTILES = (0.70, 0.81, 0.90, 1.0, 1.13, 1.39, 1.78, 2.25, 4.2)
-MERGE_QUANTILES = (0.63, 0.76, 0.86, 1.0, 1.21, 1.72, 3.05, 4.5, 7.0)
-UPLOAD_QUANTILES = (1.0, 1.0, 1.0, 1.0, 1.2, 1.6, 2.2, 3.0, 7.0)
+COMPUTE_QUANTILES = (0.73, 0.83, 0.91, 1.0, 1.11, 1.35, 1.75, 2.25, 4.2)
+MERGE_QUANTILES = (0.66, 0.79, 0.88, 1.0, 1.18, 1.45, 2.2, 3.3, 5.5)
+"""Below the recorded ones, which include the time that a slow worker's prefetching takes away."""
+UPLOAD_QUANTILES = (1.0, 1.0, 1.0, 1.0, 1.14, 1.42, 1.8, 2.05, 3.2)
 """No link is faster than the nominal bandwidth."""
 _NORMAL_SCORES = [NormalDist().inv_cdf(probability) for probability in PROBABILITIES]
 

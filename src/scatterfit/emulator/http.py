@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import socket
+import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
@@ -13,6 +14,8 @@ from typing import Protocol, cast
 from urllib.parse import parse_qsl, unquote
 
 import httptools
+
+from scatterfit.core.latency import ConnectionState
 
 MAX_HEAD_BYTES = 64 * 1024
 MAX_BUFFERED_BODY_BYTES = 4 * 1024 * 1024
@@ -39,6 +42,8 @@ class Request:
         self.path = unquote(self.raw_path, errors="surrogateescape")
         self.query = dict(parse_qsl(self.raw_query, True)) if self.raw_query else {}
         self.headers = headers
+        self.needs_handshake = False
+        """Whether a client of S3 would have opened a new connection for this request."""
         self._transport = transport
         self._chunks: list[bytes] = []
         self._buffered_bytes = 0
@@ -149,6 +154,7 @@ class _Connection(asyncio.Protocol):
         self._headers: dict[str, str] = {}
         self._head_bytes = 0
         self._is_reading_head = True
+        self._state = ConnectionState()
         self._is_drained = asyncio.Event()
         self._is_drained.set()
 
@@ -212,8 +218,10 @@ class _Connection(asyncio.Protocol):
         try:
             while self._requests and not self._transport.is_closing():
                 request, should_keep_alive = self._requests.popleft()
+                request.needs_handshake = self._state.start_request(time.monotonic())
                 response = await self._call_handler(request)
                 await self._send_response(request, response)
+                self._state.finish_request(time.monotonic())
                 if response.closes_connection or not should_keep_alive:
                     self._transport.close()
         except OSError:

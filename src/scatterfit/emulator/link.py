@@ -123,7 +123,13 @@ class _SharedLink:
 class LinkArbiter:
     """The links of one host's workers. It has no settings: the store supplies the rate."""
 
-    def __init__(self, credentials: Credentials, deliver_signal: SignalHandler) -> None:
+    def __init__(
+        self,
+        credentials: Credentials,
+        deliver_signal: SignalHandler,
+        get_upload_slowdown: Callable[[int], float],
+    ) -> None:
+        self._get_upload_slowdown = get_upload_slowdown
         self._credentials = credentials
         self._deliver_signal = deliver_signal
         self._links: dict[tuple[int, int], _SharedLink] = {}
@@ -141,6 +147,8 @@ class LinkArbiter:
                 message = await reader.readexactly(_TRANSFER.size)
                 transfer_id, environment_id, direction, seconds = _TRANSFER.unpack(message)
                 if direction < Signal.KILL:
+                    if direction == Direction.UPLOAD:
+                        seconds *= self._get_upload_slowdown(environment_id)
                     link = self._get_link((environment_id, direction))
                     link.update_transfer((writer, transfer_id), seconds)
                 elif seconds:
@@ -172,9 +180,10 @@ async def start_link_arbiter(
     listener: socket.socket,
     credentials: Credentials,
     deliver_signal: SignalHandler = lambda *_: None,
+    get_upload_slowdown: Callable[[int], float] = lambda _: 1.0,
 ) -> asyncio.Server:
     """Run a `LinkArbiter` on the running loop. Put the address of `listener` in worker keys."""
-    arbiter = LinkArbiter(credentials, deliver_signal)
+    arbiter = LinkArbiter(credentials, deliver_signal, get_upload_slowdown)
     return await asyncio.start_server(arbiter.serve_connection, sock=listener, backlog=4096)
 
 

@@ -44,6 +44,17 @@ def test_busy_process_gets_its_share_after_any_idle_time(vcpu_count, thread_coun
     assert cpu_seconds == pytest.approx(expected, abs=tolerance)
 
 
+@given(st.floats(0.25, 5.8), st.integers(1, 4), st.floats(1, 4))
+def test_slowdown_divides_the_progress_of_a_busy_process(vcpu_count, thread_count, slowdown):
+    step_seconds = 0.02
+    quota = CpuQuota(vcpu_count, 0.0, 0.0)
+    cpu_seconds = 0.0
+    for step_index in range(5000):
+        if quota.record_usage(step_index * step_seconds, cpu_seconds, slowdown):
+            cpu_seconds += thread_count * step_seconds
+    assert cpu_seconds == pytest.approx(100 * min(vcpu_count, thread_count) / slowdown, rel=0.03)
+
+
 def test_cold_start_delays_span_the_documented_range():
     generator = random.Random(0)
     delays = [draw_cold_start_seconds(0.25, generator) for _ in range(10_000)]

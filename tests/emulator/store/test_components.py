@@ -15,6 +15,16 @@ def test_latency_reproduces_the_quantiles():
         assert actual == pytest.approx(quantiles)
 
 
+def test_connection_is_new_at_first_after_100_requests_and_after_an_idle_time():
+    connection = latency.ConnectionState()
+    new_indices = []
+    for index, now in enumerate([*range(150), 160, 164]):
+        if connection.start_request(now):
+            new_indices.append(index)
+        connection.finish_request(now)
+    assert new_indices == [0, 100, 150]
+
+
 def test_rate_limiters_on_one_file_share_their_tokens(tmp_path):
     limiters = [RateLimiter(tmp_path / "limit", 100, burst_seconds=1) for _ in range(2)]
     admitted_count = sum(limiters[ms % 2].admit_request(ms / 1000) for ms in range(10_000))

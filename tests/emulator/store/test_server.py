@@ -124,6 +124,21 @@ def test_worker_transfers_share_one_link(start_server, credentials):
     asyncio.run(transfer_objects())
 
 
+def test_upload_takes_as_long_as_the_slowdown_of_its_environment(start_server, credentials):
+    server = start_server(replace(INSTANT_SETTINGS, worker_bytes_per_second=4e6))
+
+    async def measure_upload():
+        listener = socket.create_server(("127.0.0.1", 0))
+        worker = issue_worker_credentials(credentials, WorkerIdentity(7, *listener.getsockname()))
+        arbiter = await start_link_arbiter(listener, credentials, get_upload_slowdown={7: 5.0}.get)
+        with contextlib.closing(arbiter):
+            start_time = time.monotonic()
+            await connect_store(server, worker).put(LOCATION, bytes(400_000))
+            return time.monotonic() - start_time
+
+    assert asyncio.run(measure_upload()) >= 5 * 400_000 / 4e6
+
+
 def test_linked_file_is_served_until_it_changes(server, credentials, tmp_path):
     path = tmp_path / "log"
     location = Location("logs", "day/0")

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from scatterfit.core.function_hosts import HostSpeeds, Slowdowns
 from scatterfit.emulator.functions.ledger import InvocationRecord, Outcome
 from scatterfit.emulator.functions.limits import CpuQuota, Function
 from scatterfit.emulator.functions.process import RuntimeProcess
@@ -69,6 +70,8 @@ class Environment:
         self.is_terminated = False
         self.released = asyncio.Event()
         """Set when the environment is terminated and no process of it is left."""
+        self.host_speeds: HostSpeeds | None = None
+        """A warm start keeps them. None is a host that is always as fast as this machine."""
         self._on_finished = on_finished
         self._loop = asyncio.get_running_loop()
         self._process: RuntimeProcess | None = None
@@ -149,6 +152,11 @@ class Environment:
         self._result = result
         return True
 
+    def get_slowdowns(self) -> Slowdowns:
+        if self.host_speeds is None:
+            return Slowdowns()
+        return self.host_speeds.get_slowdowns(time.monotonic())
+
     def enforce_cpu_share(self) -> None:
         """Update the running record, and suspend the process while it is over its share."""
         if self._current is None:
@@ -159,7 +167,8 @@ class Environment:
         if self._process is not None and self._quota is not None:
             cpu_seconds = self._process.read_cpu_seconds()
             record.cpu_seconds = cpu_seconds - self._initial_cpu_seconds
-            has_quota = self._quota.record_usage(now, cpu_seconds)
+            slowdown = max(1.0, self.get_slowdowns().compute)  # No host is faster than a core.
+            has_quota = self._quota.record_usage(now, cpu_seconds, slowdown)
             self._process.set_suspended(self._pause_count > 0 or not has_quota)
 
     def enforce_memory_limit(self) -> None:

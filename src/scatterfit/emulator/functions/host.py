@@ -7,11 +7,13 @@ import os
 import random
 import socket
 import tempfile
+import time
 from collections.abc import Callable
 from pathlib import Path
 
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.platform import Credentials
+from scatterfit.core.function_hosts import HostSpeeds
 from scatterfit.emulator.functions.environment import Environment, create_failure
 from scatterfit.emulator.functions.process import RuntimeProcess
 from scatterfit.emulator.functions.runtime_api import handle_runtime_request
@@ -36,17 +38,26 @@ class FunctionHost:
     """Starts `handler`, and nothing else, with credentials from `issue_credentials`."""
 
     def __init__(
-        self, config: EmulatorConfig, handler: str, issue_credentials: Callable[[int], Credentials]
+        self,
+        config: EmulatorConfig,
+        address: str,
+        handler: str,
+        issue_credentials: Callable[[int], Credentials],
     ) -> None:
         self._config = config
         self._handler = handler
         self._issue_credentials = issue_credentials
         self._generator = random.Random(config.seed)
+        # Machines with the same seed must not get the same hosts.
+        self._speed_generator = random.Random(f"speeds/{config.seed}/{address}")
         self._spawn_lock = asyncio.Lock()
         self._inherited_variables = _get_inherited_variables()
 
     async def host_environment(self, environment: Environment) -> None:
         """Start the process, and serve it until it has been reaped."""
+        if self._config.host_speeds == "recorded":
+            generator = random.Random(self._speed_generator.getrandbits(64))
+            environment.host_speeds = HostSpeeds(generator, time.monotonic())
         try:
             await self._serve_runtime(environment)
         except OSError as error:

@@ -93,7 +93,7 @@ class InvokeApi:
         self._scheduler.observe_request(invocation.payload)
         if not (is_event or self._pool.has_live_host()):
             raise _ApiError(500, "ServiceException", "No worker machine is connected.")
-        is_admitted = is_event or self._pool.has_capacity()
+        is_admitted = is_event or self._pool.can_start(invocation)
         if not (is_admitted and self._faults.submit_invocation(invocation, is_event)):
             reason = "ConcurrentInvocationLimitExceeded"
             raise _ApiError(429, "TooManyRequestsException", "Rate Exceeded.", Reason=reason)

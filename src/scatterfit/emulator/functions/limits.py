@@ -45,19 +45,29 @@ def parse_function_name(name: str) -> Function:
 
 
 class CpuQuota:
-    """A token bucket of CPU seconds. An overdraft is repaid in full, however late it is seen."""
+    """A token bucket of CPU seconds. An overdraft is repaid in full, however late it is seen.
+
+    On a slow host, work is charged at a multiple, and the process is also suspended for the extra
+    time. A quota alone would not slow a process with fewer busy threads than vCPUs.
+    """
 
     def __init__(self, vcpu_count: float, now: float, cpu_seconds: float) -> None:
         self._vcpu_count = vcpu_count
         self._updated_at = now
         self._cpu_seconds = cpu_seconds
         self._balance = vcpu_count * CPU_PERIOD_SECONDS
+        self._delay_seconds = 0.0
 
-    def record_usage(self, now: float, cpu_seconds: float) -> bool:
+    def record_usage(self, now: float, cpu_seconds: float, slowdown: float = 1.0) -> bool:
         """Charge for the cumulative `cpu_seconds`, and return whether the process may run."""
-        earned = (now - self._updated_at) * self._vcpu_count
-        spent = cpu_seconds - self._cpu_seconds
-        self._balance = min(self._balance + earned - spent, self._vcpu_count * CPU_PERIOD_SECONDS)
+        elapsed_seconds = now - self._updated_at
+        used_seconds = cpu_seconds - self._cpu_seconds
+        balance = self._balance + elapsed_seconds * self._vcpu_count - used_seconds * slowdown
+        self._balance = min(balance, self._vcpu_count * CPU_PERIOD_SECONDS)
+        busy_seconds = min(used_seconds, elapsed_seconds)
+        delay_seconds = self._delay_seconds + busy_seconds * slowdown - elapsed_seconds
+        # A suspension lasts until the next check, and the excess counts toward the next one.
+        self._delay_seconds = max(delay_seconds, -elapsed_seconds)
         self._updated_at = now
         self._cpu_seconds = cpu_seconds
-        return self._balance >= 0
+        return self._balance >= 0 and self._delay_seconds <= 0

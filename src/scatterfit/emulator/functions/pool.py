@@ -41,6 +41,10 @@ class EnvironmentPool(InvocationQueue):
     def has_capacity(self) -> bool:
         return len(self._busy) < self._concurrency_quota
 
+    def get_upload_slowdown(self, environment_id: int) -> float:
+        environment = self._find_environment(environment_id)
+        return environment.get_slowdowns().upload if environment else 1.0
+
     def get_idle_seconds(self) -> float:
         """Return how long no invocation has been running or queued, except scheduled ones."""
         if all(invocation.is_scheduled for invocation in (*self._busy.values(), *self._queue)):
@@ -49,9 +53,8 @@ class EnvironmentPool(InvocationQueue):
 
     def deliver_signal(self, environment_id: int, signal: Signal) -> None:
         """Pass `signal` on, unless the environment no longer exists."""
-        for environment in [*self._busy, *self._idle_since]:
-            if environment.id == environment_id:
-                environment.deliver_signal(signal)
+        if environment := self._find_environment(environment_id):
+            environment.deliver_signal(signal)
 
     def get_usage(self, run_id: str | None) -> FunctionUsage:
         for environment in self._busy:
@@ -78,23 +81,38 @@ class EnvironmentPool(InvocationQueue):
             environment.terminate()
         await asyncio.gather(*self._host_tasks)
 
+    def _find_environment(self, environment_id: int) -> Environment | None:
+        environments = itertools.chain(self._busy, self._idle_since)
+        return next((item for item in environments if item.id == environment_id), None)
+
+    def _find_warm_environment(self, invocation: Invocation) -> Environment | None:
+        """A warm environment keeps its clock offset, so a new offset needs a cold start."""
+        if invocation.clock_offset_seconds:
+            return None
+        for environment in reversed(self._idle_since):
+            if environment.function == invocation.function and not environment.is_terminated:
+                return environment
+        return None
+
+    def _needs_new_environment(self, invocation: Invocation) -> bool:
+        return self._find_warm_environment(invocation) is None
+
     def _start_invocation(self, invocation: Invocation) -> None:
         environment = self._acquire_environment(invocation)
         self._busy[environment] = invocation
         self.ledger.add_record(environment.start_invocation(invocation))
 
     def _acquire_environment(self, invocation: Invocation) -> Environment:
-        """A warm environment keeps its clock offset, so a new offset needs a cold start."""
-        function = invocation.function
-        offset_seconds = invocation.clock_offset_seconds
-        for environment in reversed(self._idle_since):
-            if environment.function == function and not (
-                environment.is_terminated or offset_seconds
-            ):
-                del self._idle_since[environment]
-                return environment
+        if environment := self._find_warm_environment(invocation):
+            del self._idle_since[environment]
+            return environment
         log_path = self._log_directory / f"{uuid.uuid4().hex[:16]}.log"
-        environment = Environment(function, log_path, self._release_environment, offset_seconds)
+        environment = Environment(
+            invocation.function,
+            log_path,
+            self._release_environment,
+            invocation.clock_offset_seconds,
+        )
         task = asyncio.create_task(self._host_environment(environment))
         self._host_tasks.add(task)
         task.add_done_callback(self._host_tasks.discard)

@@ -64,14 +64,17 @@ class FunctionServer:
         async with contextlib.AsyncExitStack() as stack:
             arbiter_address = arbiter_host, arbiter_listener.getsockname()[1]
             host = FunctionHost(
-                self.config, self.handler, partial(self._issue_credentials, *arbiter_address)
+                self.config,
+                arbiter_host,
+                self.handler,
+                partial(self._issue_credentials, *arbiter_address),
             )
             ledger = Ledger(self.directory / LEDGER_FILE_NAME)
             stack.callback(ledger.close)
             pool = EnvironmentPool(ledger, log_directory, concurrency_quota, host.host_environment)
             stack.push_async_callback(pool.close)
             arbiter = await start_link_arbiter(
-                arbiter_listener, self.credentials, pool.deliver_signal
+                arbiter_listener, self.credentials, pool.deliver_signal, pool.get_upload_slowdown
             )
             stack.callback(arbiter.close)
             # If the supervisor fails, the group ends the server: workers never run unlimited.

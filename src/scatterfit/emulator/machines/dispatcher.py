@@ -78,10 +78,15 @@ class Dispatcher(InvocationQueue):
         ]
         return [*self._queue, *unconfirmed]
 
-    def _start_invocation(self, invocation: Invocation) -> None:
+    def _select_host(self, invocation: Invocation) -> RemoteHost:
         hosts = self._list_live_hosts()
-        host = min(hosts, key=lambda host: host.rank_placement(invocation.function))
-        host.assign_invocation(invocation)
+        return min(hosts, key=lambda host: host.rank_placement(invocation.function))
+
+    def _needs_new_environment(self, invocation: Invocation) -> bool:
+        return not self._select_host(invocation).warm_counts[invocation.function.name]
+
+    def _start_invocation(self, invocation: Invocation) -> None:
+        self._select_host(invocation).assign_invocation(invocation)
 
     def _list_live_hosts(self) -> list[RemoteHost]:
         return [h for h in self._hosts if h.missed_heartbeat_count <= SUSPECT_HEARTBEAT_COUNT]

@@ -136,7 +136,9 @@ class StoreService:
         token = _RUN_TOKEN.search(request.headers.get("user-agent", ""))
         run_id = token[1] if token else ""
         counters = self._run_counters.get_counters(run_id)
-        latency = draw_latency_seconds(self._settings, _is_read(request), self._generator)
+        latency = draw_latency_seconds(
+            self._settings, _is_read(request), self._generator, request.needs_handshake
+        )
         bucket = self._get_bucket(bucket_name)
         response_time = time.monotonic() + latency
         links = None if worker is None else self._links
