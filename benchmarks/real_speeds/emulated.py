@@ -47,15 +47,13 @@ def train_on_hosts(options, logs, config):
             sys.exit(f"the run is {result.state}: {result.reason}")
         reports = operate_on_run(result.run_id, platform, lambda _, run: read_reports(run))
     statistics = tails.measure_tails(tails.collect_task_seconds(reports, options.round_count))
-    tail_share = tails.measure_tail_share(tails.collect_end_times(reports, options.round_count))
     slowest = ", ".join(
         f"{name} {statistics[f'Slowest {name}, all']:.2f}" for name in tails.ACTIVITIES
     )
     print(
         f"{config.host_speeds}, seed {config.seed}: {result.wall_seconds:.0f} s, "
         f"{len(reports)} invocations, digest {result.model_digest[:8]}; slowest over median: "
-        f"{slowest}; autocorrelation {statistics['Autocorrelation of training, lag 1']:.2f}; "
-        f"tail {tail_share:.0%}",
+        f"{slowest}; autocorrelation {statistics['Autocorrelation of training, lag 1']:.2f}",
         flush=True,
     )
     return result.model_digest

@@ -25,6 +25,7 @@ RECORDED_JOB = {
     "shards": 48,
     "max_one_level_shards": 48,
     "memory_mb": 1769,
+    "lifetime_seconds": 675,  # What the join left of the first invocations' 900 s.
     "buckets": 23,
     "input_buckets": 24,
     "schedule": "equal",
@@ -67,7 +68,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed-count", type=int, default=5)
     parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--round-count", type=int, default=48)
+    parser.add_argument("--round-count", type=int, default=111, help="6 minutes for each seed")
     parser.add_argument("--processes", type=int, default=None, help="default: one per core")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seed_count)

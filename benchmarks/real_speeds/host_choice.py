@@ -62,7 +62,7 @@ POLICIES = [
     Policy("The same with standing spares", 1, spare_count=2, has_standing_spares=True),
     *(Policy(f"The same from a ratio of {r}", 1, spare_count=2, slow_ratio=r) for r in (1.1, 1.5)),
     *(
-        Policy(f"The same with a mean over {n} rounds", 1, spare_count=2, window_round_count=n)
+        Policy(f"The same with a window of {n}", 1, spare_count=2, window_round_count=n)
         for n in (1, 16)
     ),
     Policy("The same if a switch stops the fleet for 4 s", 1, spare_count=2, switch_seconds=4),

@@ -92,9 +92,11 @@ def measure_tail_share(end_times):
     """Return the part of the time that passes between the 90th percentile and the last worker.
 
     `end_times` has the workers' times for each of consecutive phases. A phase begins when the last
-    worker has ended the previous one.
+    worker has ended the previous one. The percentile is that of `benchmarks.timeline`.
     """
-    tail_seconds = sum(max(times) - np.quantile(times, 0.9) for times in end_times[1:])
+    tail_seconds = sum(
+        max(times) - np.quantile(times, 0.9, method="inverted_cdf") for times in end_times[1:]
+    )
     return tail_seconds / (max(end_times[-1]) - max(end_times[0]))
 
 

@@ -7,6 +7,7 @@ from benchmarks.real_speeds.tails import measure_tails, read_recorded_runs
 from scatterfit.core.function_hosts import HostSpeeds, ScalingLimit
 
 RECORDED_ROUND_SECONDS = 6.4
+RECORDED_TASK_SECONDS = 1.4
 
 
 def test_scaling_limit_admits_1000_environments_at_once_and_in_each_further_10_seconds():
@@ -27,22 +28,23 @@ def test_slowdowns_do_not_depend_on_how_often_they_are_read():
     assert values[-1] == rare.get_slowdowns(100.0) != values[0]
 
 
-def test_slowdowns_have_the_tails_of_the_first_recorded_run():
+def test_slowdowns_have_the_tails_of_the_recorded_runs():
+    def measure_task(host, start_time):
+        times = start_time + np.linspace(0, RECORDED_TASK_SECONDS, 3)
+        return np.mean([host.get_slowdowns(now) for now in times], axis=0)
+
     def measure_fleet(seed):
         hosts = [HostSpeeds(Random(f"{seed}/{index}"), 0.0) for index in range(48)]
         times = RECORDED_ROUND_SECONDS * np.arange(108)
-        values = np.array([[host.get_slowdowns(now) for host in hosts] for now in times])
+        values = np.array([[measure_task(host, now) for host in hosts] for now in times])
         names = ["training", "merge", "upload"]
         return measure_tails({name: values[..., index] for index, name in enumerate(names)})
 
     fleets = [measure_fleet(seed) for seed in range(10)]
-    actual = {name: np.mean([fleet[name] for fleet in fleets]) for name in fleets[0]}
-    expected = measure_tails(read_recorded_runs()["defaults"])
-    # A recorded merge also shared its CPU with prefetching, as only a simulated worker's does.
-    for name in [name for name in expected if "merge" not in name]:
-        assert actual[name] == pytest.approx(expected[name], rel=0.2), name
-    assert (
-        actual["Slowest training, all"]
-        < actual["Slowest merge, all"]
-        < expected["Slowest merge, all"]
-    )
+    runs = [measure_tails(run) for run in read_recorded_runs().values()]
+    for name in runs[0]:
+        recorded = [run[name] for run in runs]
+        actual = np.mean([fleet[name] for fleet in fleets])
+        # A recorded merge also shared its CPU with prefetching, which the model leaves to workers.
+        min_ratio = 0.7 if "merge" in name else 0.8
+        assert min_ratio * min(recorded) < actual < 1.2 * max(recorded), name

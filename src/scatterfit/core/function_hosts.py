@@ -17,17 +17,17 @@ NEW_ENVIRONMENTS_PER_SECOND = 100.0
 
 SPEED_INTERVAL_SECONDS = 3.0
 """The speeds of a host are constant for this long."""
-DRIFT_SECONDS = 25.0
+DRIFT_SECONDS = 15.0
 """The time constant with which the load of a host's other tenants changes."""
-PERMANENT_VARIANCE = 0.46
-DRIFT_VARIANCE = 0.33
+PERMANENT_VARIANCE = 0.52
+DRIFT_VARIANCE = 0.28
 """A host's load has a variance of 1. The rest of it is independent in each interval."""
 MERGE_LOAD_CORRELATION = 0.97
 UPLOAD_LOAD_CORRELATION = 0.2
 
 PROBABILITIES = (0.01, 0.1, 0.25, 0.5, 0.75, 0.9, 0.97, 0.99, 0.999)
-COMPUTE_QUANTILES = (0.73, 0.83, 0.91, 1.0, 1.11, 1.35, 1.75, 2.25, 4.2)
-MERGE_QUANTILES = (0.66, 0.79, 0.88, 1.0, 1.18, 1.45, 2.2, 3.3, 5.5)
+COMPUTE_QUANTILES = (0.73, 0.83, 0.91, 1.0, 1.11, 1.35, 1.85, 2.45, 4.5)
+MERGE_QUANTILES = (0.66, 0.79, 0.88, 1.0, 1.18, 1.45, 2.3, 3.5, 6.0)
 """Below the recorded ones, which include the time that a slow worker's prefetching takes away."""
 UPLOAD_QUANTILES = (1.0, 1.0, 1.0, 1.0, 1.14, 1.42, 1.8, 2.05, 3.2)
 """No link is faster than the nominal bandwidth."""
