@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import traceback
-from collections import deque
+from collections import defaultdict, deque
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -25,7 +25,10 @@ REJECTIONS = ("throttle", "internal_error", "reset")
 
 
 class FunctionPlatform:
-    """Every start is cold. An event above the quota or the scaling limit waits in a queue."""
+    """A start is cold unless a warm-up precedes it.
+
+    An event above the quota or the scaling limit waits in a queue.
+    """
 
     def __init__(self, world: World) -> None:
         self.started: list[SimulatedRuntime] = []
@@ -38,6 +41,8 @@ class FunctionPlatform:
         """None is an event of the watchdog's schedule."""
         self._scaling_limit = ScalingLimit(self._loop.now)
         self._is_start_scheduled = False
+        self._warm_ups: dict[int, list[SimulatedRuntime]] = defaultdict(list)
+        """Those whose environments are idle, by memory size."""
         self._loop.schedule(self._random.uniform(0, WATCHDOG_INTERVAL_SECONDS), self._run_schedule)
 
     def list_running_workers(self) -> list[SimulatedRuntime]:
@@ -91,26 +96,37 @@ class FunctionPlatform:
         self._loop.schedule(WATCHDOG_INTERVAL_SECONDS, self._run_schedule)
 
     def _enqueue_event(self, invocation: Invocation | None) -> None:
+        is_full = len(self.running) >= self._world.scenario.concurrency_quota
+        if invocation and invocation.is_warm_up and is_full:
+            return  # It is a synchronous request, which the platform rejects.
         self._queue.append(invocation)
         self._start_queued_events()
 
     def _start_queued_events(self) -> None:
         quota = 0 if self.is_stopped else self._world.scenario.concurrency_quota
         while self._queue and len(self.running) < quota:
-            if delay := self._scaling_limit.get_delay_seconds(self._loop.now):
+            invocation = self._queue[0]
+            warm_ups = []
+            if invocation and not invocation.is_warm_up:
+                warm_ups = self._warm_ups[invocation.fleet.memory_mb]
+            if not warm_ups and (delay := self._scaling_limit.get_delay_seconds(self._loop.now)):
                 if not self._is_start_scheduled:
                     self._is_start_scheduled = True
                     self._loop.schedule(delay, self._start_delayed_events)
                 return
-            self._scaling_limit.record_environment(self._loop.now)
-            invocation = self._queue.popleft()
+            self._queue.popleft()
             role = f"worker{invocation.worker_index}" if invocation else "watchdog"
             name = f"{role}-{len(self.started)}"
             runtime = SimulatedRuntime(self._world, name, invocation, is_function=True)
             runtime.memory_mb = runtime.memory_mb if invocation else WATCHDOG_MEMORY_MB
-            runtime.handler_start_time += self._random.uniform(
-                *self._world.scenario.cold_start_seconds
-            )
+            if warm_ups:
+                runtime.host_speeds = warm_ups.pop().host_speeds
+                runtime.has_kernels.set()
+            else:
+                self._scaling_limit.record_environment(self._loop.now)
+                runtime.handler_start_time += self._random.uniform(
+                    *self._world.scenario.cold_start_seconds
+                )
             self.started.append(runtime)
             self.running.append(runtime)
             self._loop.schedule(runtime.get_remaining_seconds(), runtime.kill)
@@ -143,5 +159,7 @@ class FunctionPlatform:
         runtime.kill()
         has_died = runtime.report is None or runtime.report.error is not None
         self._loop.schedule(INVOKE_LATENCY_SECONDS[1], runtime.has_died.set_result, has_died)
+        if runtime.invocation and runtime.invocation.is_warm_up and not has_died:
+            self._warm_ups[runtime.memory_mb].append(runtime)
         self.running.remove(runtime)
         self._start_queued_events()

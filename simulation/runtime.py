@@ -95,9 +95,9 @@ class SimulatedRuntime(Process):
         self.uplink = Link(world.loop, WORKER_BYTES_PER_SECOND)
         self.downlink = Link(world.loop, WORKER_BYTES_PER_SECOND)
         self.processor = SharedResource(world.loop, self.memory_mb / MEMORY_MB_PER_VCPU, 1.0)
-        self._host_speeds: HostSpeeds | None = None
+        self.host_speeds: HostSpeeds | None = None
         if is_function and world.scenario.has_recorded_speeds:
-            self._host_speeds = HostSpeeds(world.create_random(f"{name}/host"), world.loop.now)
+            self.host_speeds = HostSpeeds(world.create_random(f"{name}/host"), world.loop.now)
         self.start_time = self.handler_start_time = world.loop.now
         self.end_time: float | None = None
         self.report: InvocationReport | None = None
@@ -141,16 +141,16 @@ class SimulatedRuntime(Process):
         self.charge_cpu(seconds * (slowdowns.merge / slowdowns.compute))
 
     def get_slowdowns(self) -> Slowdowns:
-        if self._host_speeds is None:
+        if self.host_speeds is None:
             return Slowdowns()
-        return self._host_speeds.get_slowdowns(self.loop.now)
+        return self.host_speeds.get_slowdowns(self.loop.now)
 
     async def consume_cpu(self, seconds: float) -> None:
         """Do work that takes `seconds` on the median host.
 
         A slow host uses more CPU time for it, so `get_cpu_seconds` does not reveal the host.
         """
-        while self._host_speeds is not None and seconds > MAX_STEP_SECONDS:
+        while self.host_speeds is not None and seconds > MAX_STEP_SECONDS:
             await self.processor.consume(MAX_STEP_SECONDS * self.get_slowdowns().compute)
             seconds -= MAX_STEP_SECONDS
         await self.processor.consume(seconds * self.get_slowdowns().compute)

@@ -4,12 +4,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from scatterfit.kernels.matrix_product import (
-    list_nonzero_terms,
+    multiply_masked,
     multiply_matrices,
-    multiply_sparse,
-    multiply_sparse_transposed,
     multiply_transposed,
 )
+from tests.kernels.helpers import create_masks
 
 
 @numba.njit
@@ -32,21 +31,19 @@ def test_product_of_integers_is_exact_and_stays_within_its_view(row_count, depth
 
 
 @numba.njit
-def multiply_sparse_both_ways(left, transposed_left, right, results):
-    terms = np.empty((len(left), len(right) + 1), np.uint32)
-    list_nonzero_terms(left, terms)
-    multiply_sparse(left, right, results[0], terms)
-    multiply_sparse_transposed(transposed_left, right, results[1], terms)
+def multiply_selected_terms(left, right, result, masks):
+    multiply_masked(left, right, result, masks)
 
 
 @settings(deadline=None)
-@given(st.integers(0, 30), st.integers(0, 20), st.integers(1, 10), st.floats(0, 1))
-def test_sparse_product_has_the_bits_of_the_dense_one(row_count, depth, line_count, density):
+@given(st.integers(0, 30), st.integers(0, 140), st.integers(1, 11), st.floats(0, 1))
+def test_masked_product_has_the_bits_of_the_dense_one(row_count, depth, line_count, density):
     random = np.random.default_rng(0)
     left = random.standard_normal((row_count, depth), np.float32)
-    left[random.random(left.shape) > density] = 0
+    is_selected = random.random(left.shape) < density
     right = random.standard_normal((depth, 16 * line_count), np.float32)
     actual, expected = np.full((2, 2, row_count + 2, 16 * line_count + 2), 0.5, np.float32)
-    multiply_both_ways(left, left.T.copy(), right, expected[:, 1:-1, 1:-1])
-    multiply_sparse_both_ways(left, left.T.copy(), right, actual[:, 1:-1, 1:-1])
-    assert actual.tobytes() == expected.tobytes()
+    selected = np.where(is_selected, left, np.float32(0))
+    multiply_both_ways(selected, selected.T.copy(), right, expected[:, 1:-1, 1:-1])
+    multiply_selected_terms(left, right, actual[0, 1:-1, 1:-1], create_masks(is_selected))
+    assert actual[0].tobytes() == expected[0].tobytes()

@@ -4,6 +4,7 @@ import dataclasses
 import math
 from bisect import bisect_right
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from scatterfit.config.job import PlannedJob
@@ -12,11 +13,11 @@ from scatterfit.config.platform import DEFAULT_LIFETIME_SECONDS, MAX_LIFETIME_SE
 from scatterfit.fleet.meter import find_limit_refusal
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.checkpoints import estimate_checkpoint_bytes
-from scatterfit.planner.choice import SHARD_COUNTS, predict_memory_sizes
-from scatterfit.planner.environment import Environment
+from scatterfit.planner.choice import MAX_OBJECT_SIZE, SHARD_COUNTS, predict_memory_sizes
+from scatterfit.planner.environment import MACHINE_MEMORY_MARGIN, Environment
 from scatterfit.planner.gate import predict_gate_seconds
 from scatterfit.planner.inputs import InputProfile
-from scatterfit.planner.prediction import MACHINE_MEMORY_MARGIN, Prediction, predict_run
+from scatterfit.planner.prediction import Prediction, predict_run
 
 CERTAINTY_FACTOR = 0.8
 """A job is refused only if this fraction of the prediction exceeds its limit."""
@@ -38,7 +39,21 @@ def list_refusals(job: PlannedJob, inputs: InputProfile, environment: Environmen
         bounded_job = replace(job, model=ModelConfig(type="linear", parameter_count=1))
     prediction = predict_run(bounded_job, inputs, environment)
     refusals = list_limit_violations(job, inputs, environment, prediction, CERTAINTY_FACTOR)
+    refusals = refusals or _list_slice_refusals(job, prediction)  # The others advise more shards.
     return refusals + _list_gate_refusals(bounded_job, environment.config.bucket_count)
+
+
+def _list_slice_refusals(job: PlannedJob, prediction: Prediction) -> list[str]:
+    """A slice is one object, so that a single conditional write creates it."""
+    if prediction.slice_bytes <= MAX_OBJECT_SIZE:
+        return []
+    shard_count = job.training.shard_count
+    min_count = math.ceil(shard_count * prediction.slice_bytes / MAX_OBJECT_SIZE)
+    return [
+        f"training.shard_count is {shard_count}, but a slice then has up to "
+        f"{prediction.slice_bytes / 2**30:.1f} GiB, and one PUT stores {MAX_OBJECT_SIZE >> 30} "
+        f"GiB: set training.shard_count = {min_count} or more, or lower model.parameter_count"
+    ]
 
 
 def _list_gate_refusals(job: PlannedJob, bucket_count: int) -> list[str]:
@@ -104,7 +119,7 @@ def list_limit_violations(
 
 def _advise_memory(job: PlannedJob, inputs: InputProfile, environment: Environment) -> str:
     deployed_sizes = environment.memory_sizes_mb
-    open_job = replace(job, workers=replace(job.workers, memory_mb=None))
+    open_job = replace(job, workers=replace(job.workers, memory_mb=None), join_workers=UNSET)
     environment = dataclasses.replace(environment, memory_sizes_mb=())
     candidates = predict_memory_sizes(open_job, job.workers.count, inputs, environment)
     larger_job, prediction = candidates[0]
@@ -131,7 +146,9 @@ def _advise_smaller_slices(job: PlannedJob, inputs: InputProfile, environment: E
     for count in SHARD_COUNTS if job.workers.has_working_sets else ():
         training = replace(job.training, shard_count=count)
         candidate = replace(job, training=training, workers=replace(job.workers, count=count))
-        if predict_run(candidate, inputs, environment).required_memory_mb <= job.workers.memory_mb:
+        prediction = predict_run(candidate, inputs, environment)
+        fits_memory = prediction.required_memory_mb <= job.workers.memory_mb
+        if fits_memory and prediction.slice_bytes <= MAX_OBJECT_SIZE:
             return f", or training.shard_count = {count} with a worker for each shard"
     return ""
 

@@ -14,6 +14,7 @@ from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost, sum_usage
 from scatterfit.core.grid import create_grid, get_max_one_level_shard_count, split_evenly
+from scatterfit.core.negative_sampling import estimate_trained_fraction
 from scatterfit.core.schedule import (
     Interval,
     count_rounds,
@@ -35,8 +36,9 @@ from scatterfit.models.interface.sizes import MB
 from scatterfit.planner.checkpoints import CheckpointPlan, plan_checkpoints
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import estimate_slice_pass_seconds, list_exchange_steps
+from scatterfit.planner.fleets import FleetPrediction, predict_join_fleet
 from scatterfit.planner.gate import predict_gate_seconds, predict_gate_usage
-from scatterfit.planner.inputs import DatasetProfile, InputProfile
+from scatterfit.planner.inputs import DatasetProfile, InputProfile, select_trained_rows
 from scatterfit.planner.inspection import estimate_inspection_seconds
 from scatterfit.planner.join import JOIN_MEMORY_MARGIN, JoinPrediction, predict_join
 from scatterfit.planner.rows import (
@@ -60,8 +62,6 @@ from scatterfit.worker.budget import plan_memory_budget
 
 MEMORY_MARGIN = 1.15
 """For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
-MACHINE_MEMORY_MARGIN = 1.5
-"""For emulated workers, which share a machine with the store and with other programs."""
 UNKNOWN_MODEL_MEMORY_MB = 3008
 MAX_MODELED_ROUND_COUNT = 12
 PILOT_TIME_FACTOR = 3
@@ -74,9 +74,8 @@ EVALUATION_BYTES = 50_000
 FINAL_FIT_SECONDS = 1.0
 """To score a full sample of the training rows, fit the intercept and compare the holdout."""
 SET_ASIDE_COPY_COUNT = 3
-CLIENT_GETS_PER_SECOND = 7.5
-WORKER_GETS_PER_SECOND = 2.0
-"""The reads of claims, control records and manifests that do not depend on the rounds."""
+WARM_UP_KERNEL_SECONDS = 0.5
+"""A warm-up also loads the model's kernels."""
 JOIN_SECONDS = 1.2
 """The sequential requests of a successor: spec, control log, claim, manifests, rows and output."""
 
@@ -105,10 +104,31 @@ class Prediction:
     cpu_seconds: float
     """The CPU time for the rows alone: to parse, train and evaluate."""
     checkpoint_interval: int
+    slice_bytes: float
+    """The largest object of a checkpoint, if every row is trained."""
     retained_bytes: float
     """What a finished run leaves in the store: its versions, and the registry's copies."""
     join_usage: Usage | None
     """The part of `usage` up to the commit of the label join, if the job has one."""
+    earlier_fleets: tuple[FleetPrediction, ...] = ()
+    """Those before the training's. `peak_memory_mb` and `required_memory_mb` exclude them."""
+
+    def prepend_fleet(self, fleet: FleetPrediction) -> "Prediction":
+        """Return the prediction for a run in which `fleet` precedes the fleets of this one."""
+        step_seconds = dict(fleet.step_seconds)
+        for name, seconds in self.step_seconds.items():
+            step_seconds[name] = step_seconds.get(name, 0.0) + seconds
+        return replace(
+            self,
+            wall_seconds=fleet.seconds + self.wall_seconds,
+            usage=sum_usage([fleet.usage, self.usage]),
+            fleet_memory_mb=max(fleet.fleet_memory_mb, self.fleet_memory_mb),
+            task_seconds=max(fleet.task_seconds, self.task_seconds),
+            step_seconds=step_seconds,
+            cpu_seconds=fleet.cpu_seconds + self.cpu_seconds,
+            join_usage=fleet.usage,
+            earlier_fleets=(fleet, *self.earlier_fleets),
+        )
 
     @property
     def total_seconds(self) -> float:
@@ -128,7 +148,17 @@ class Prediction:
 
 def predict_run(job: PlannedJob, inputs: InputProfile, environment: Environment) -> Prediction:
     """Predict the run of a job that has no open setting."""
-    return _RunModel(job, inputs, environment).create_prediction()
+    if not job.join_workers:
+        return _RunModel(job, inputs, environment, is_first_fleet=True).create_prediction()
+    join_fleet = predict_join_fleet(inputs, job.join_workers, environment)
+    return predict_last_fleet(job, inputs, environment).prepend_fleet(join_fleet)
+
+
+def predict_last_fleet(
+    job: PlannedJob, inputs: InputProfile, environment: Environment
+) -> Prediction:
+    """Predict a run without the stages before its training, which have other fleets."""
+    return _RunModel(job, inputs, environment, is_first_fleet=False).create_prediction()
 
 
 class _RoundGroup(NamedTuple):
@@ -171,13 +201,19 @@ def _count_jumps(training: ResolvedTraining) -> float:
 
 
 class _RunModel:
-    def __init__(self, job: PlannedJob, inputs: InputProfile, environment: Environment) -> None:
+    def __init__(
+        self, job: PlannedJob, inputs: InputProfile, environment: Environment, is_first_fleet: bool
+    ) -> None:
+        self._is_first_fleet = is_first_fleet
         shard_count = job.training.shard_count
         workers = job.workers
         worker_count = min(workers.count, environment.config.concurrency_quota)
         self._limits = Fleet(worker_count, workers.memory_mb, workers.lifetime_seconds)
         self._job = job
-        self._inputs = inputs
+        trained_fraction = estimate_trained_fraction(job.training, inputs.summary)
+        self._inputs = select_trained_rows(inputs, trained_fraction)
+        self._all_rows = inputs.train
+        """Rows are set aside whether or not they train."""
         self._grid = create_grid(shard_count, get_max_one_level_shard_count(job.model.type))
         self._fleet = FleetModel(environment, self._limits, self._grid)
         self._budget = plan_memory_budget(job, self._fleet.worker_shard_count, workers.memory_mb)
@@ -194,7 +230,7 @@ class _RunModel:
             self._checkpoints = plan_checkpoints(
                 self._fleet, *arguments, exchange, job.training.round_count
             )
-        train = inputs.train
+        train = self._all_rows
         self._set_aside = plan_set_aside(
             job.data, job.training, inputs.summary, train.record_size, inputs.holdout.row_count > 0
         )
@@ -206,18 +242,19 @@ class _RunModel:
         self._launch = self._fleet.estimate_launch(self._import_seconds)
         self._creation, self._load = self._estimate_model_load()
         self._pilot_seconds = self._pipeline.estimate_single_shard_seconds(
-            train,
+            self._inputs.train,
             float(get_pilot_fraction(job.training)),
             PILOT_TIME_FACTOR * model.train_seconds_per_row,
         )
         self._join = JoinPrediction()
-        if inputs.join is not None:
+        if inputs.join is not None and is_first_fleet:
             self._join = predict_join(inputs.join, workers, self._limits, environment)
         self._steps: list[tuple[int, Step]] = []
         """Each step of the critical path, and how often it occurs."""
 
     def create_prediction(self) -> Prediction:
-        self._add_steps([self._launch, *self._join.steps])
+        launch = self._launch if self._is_first_fleet else self._fleet.estimate_warm_launch()
+        self._add_steps([launch, *self._join.steps])
         join_usage = self._sum_usage(0, 0.0) if self._join.steps else None
         self._add_start()
         for _ in range(1 + self._inputs.is_restart_certain):
@@ -279,6 +316,7 @@ class _RunModel:
             step_seconds=dict(step_seconds),
             cpu_seconds=cpu_seconds + holdout.parse_seconds + self._join.cpu_seconds,
             checkpoint_interval=self._checkpoints.interval,
+            slice_bytes=self._max_payloads.version_bytes / fleet.shard_count,
             retained_bytes=self._sum_version_bytes() + gate_usage.stored_bytes,
             join_usage=join_usage,
         )
@@ -323,9 +361,10 @@ class _RunModel:
             self._add_steps(list_pull_steps(self._fleet, self._model, payloads, self._grid))
 
     def _get_evaluated_fraction(self) -> float:
-        """Return the rows of the evaluation round, relative to those of the input."""
+        """Return the rows of the evaluation round, relative to the trained rows."""
         fraction = self._set_aside.evaluated_fraction + 1 / self._set_aside.sample_stride
-        return fraction + self._inputs.holdout.row_count / self._inputs.train.row_count
+        row_count = fraction * self._all_rows.row_count + self._inputs.holdout.row_count
+        return row_count / self._inputs.train.row_count
 
     def _add_steps(self, steps: list[Step], count: int = 1) -> None:
         self._steps += ((count, step) for step in steps)
@@ -390,7 +429,7 @@ class _RunModel:
         self._add_pull(self._get_evaluated_fraction())
         # Each task of the first epoch writes the rows that it sets aside, beside its contribution.
         task_count = count * count_rounds(self._job.training, 1)
-        train = self._inputs.train
+        train = self._all_rows
         size = self._set_aside.evaluated_fraction * train.row_count * train.record_size
         size = (size + self._sample_bytes) * (1 - 1 / self._job.training.round_count)
         seconds = 2 * fleet.estimate_transfer_time(size * fleet.worker_shard_count / count)
@@ -457,8 +496,11 @@ class _RunModel:
         bucket_count = self._fleet.environment.config.bucket_count
         worker_seconds = self._sum_seconds() + handover_count * overlap_seconds
         round_count = self._job.training.round_count
-        get_count = CLIENT_GETS_PER_SECOND + WORKER_GETS_PER_SECOND * limits.worker_count
-        get_count *= worker_seconds
+        get_count = self._fleet.count_polls(worker_seconds)
+        invocation_count = 1 + handover_count
+        if not self._is_first_fleet:  # Each worker has a warm-up.
+            invocation_count += 1
+            worker_seconds += self._launch.seconds + WARM_UP_KERNEL_SECONDS
         requests = RequestCounts(
             put=round(sum(count * step.put_count for count, step in self._steps)),
             get=round(get_count + sum(count * step.get_count for count, step in self._steps)),
@@ -470,6 +512,6 @@ class _RunModel:
             requests,
             stored_bytes=stored_bytes,
             short_lived_bytes=stored_bytes - round(self._sum_version_bytes()),
-            invocation_count=limits.worker_count * (1 + handover_count),
+            invocation_count=limits.worker_count * invocation_count,
             gb_seconds=worker_seconds * limits.worker_count * limits.memory_mb / 1024,
         )

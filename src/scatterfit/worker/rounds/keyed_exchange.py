@@ -10,11 +10,13 @@ from itertools import islice
 from scatterfit.core.buffers import Buffer, join_parts, split_parts
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
+from scatterfit.data.order.revision import InputRevision
 from scatterfit.preparation.keyed_exchange import KeyedExchange, check_input_size
 from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
 from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.exceptions import StagesComplete
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
 from scatterfit.worker.rounds.step_order import StepOrder
@@ -24,6 +26,15 @@ from scatterfit.worker.rounds.work_stealing import WorkStealer
 MAX_READ_GAP_SECONDS = 1.0
 LARGE_TASK_COUNT = 2
 """Of a worker's sources, and then of its owners: one transfers keys while the other computes."""
+
+
+def _extend_revision(
+    earlier: InputRevision | None, own: InputRevision | None
+) -> InputRevision | None:
+    """A manifest repeats what earlier stages have counted, so a reader needs only the last one."""
+    if own is None:
+        return earlier
+    return own.add_join_counts(earlier) if own.join is None else own
 
 
 class KeyedExchangeRound(Round):
@@ -63,6 +74,8 @@ class KeyedExchangeRound(Round):
                 await run_task(step, partial(self._run_in_order, function))
 
         await self._scheduler.serve_shards(serve_shard)
+        if self._worker.run.topology.is_fleet_end(self._index) and self._can_exit_early():
+            raise StagesComplete
         with self._worker.timeline.record_span(self._index, "read manifest"):
             await self._wait_for_commit(self._read_manifest())
 
@@ -146,7 +159,7 @@ class KeyedExchangeRound(Round):
             0,
             answer_digests=tuple(header.object_digest for header in headers),
             contribution_hash=coverage.contribution_hash,
-            revision=revision,
+            revision=_extend_revision(self._parent.revision if self._parent else None, revision),
         )
         await operations.write_manifest(manifest)
 
