@@ -32,9 +32,30 @@ prefetching when it merges. Both tables are therefore below the records. The par
 The sizes are chosen so that the median tasks take as long as they did. Times are relative to each round's median, and workers are
 selected by their training times of the previous four rounds. The model is fitted to these runs, so this shows a fit and no prediction.
 
-FIDELITY
+| Statistic | First run | Other runs | Simulated mean | Simulated range | Error |
+| --- | --- | --- | --- | --- | --- |
+| Slowest training, all | 2.07 | 2.35, 2.24 | 1.98 | 1.87 to 2.09 | -4% |
+| Slowest merge, all | 3.96 | 4.28, 4.43 | 3.87 | 3.56 to 4.22 | -2% |
+| Slowest upload, all | 2.01 | 2.78, 2.74 | 2.02 | 1.99 to 2.07 | +1% |
+| Slowest training, without the slowest tenth | 1.54 | 1.75, 1.70 | 1.66 | 1.58 to 1.72 | +8% |
+| Slowest merge, without the slowest tenth | 2.43 | 2.85, 3.33 | 2.86 | 2.61 to 3.09 | +18% |
+| Slowest upload, without the slowest tenth | 1.89 | 2.60, 2.56 | 1.94 | 1.89 to 2.01 | +3% |
+| Slowest training, a random half | 1.85 | 2.06, 2.05 | 1.75 | 1.61 to 1.84 | -5% |
+| Slowest merge, a random half | 3.30 | 3.43, 3.78 | 3.10 | 2.69 to 3.39 | -6% |
+| Slowest upload, a random half | 1.86 | 2.34, 2.43 | 1.78 | 1.75 to 1.83 | -4% |
+| Slowest training, the fastest half | 1.24 | 1.31, 1.31 | 1.23 | 1.20 to 1.29 | -1% |
+| Slowest merge, the fastest half | 1.71 | 1.82, 2.01 | 1.60 | 1.55 to 1.73 | -6% |
+| Slowest upload, the fastest half | 1.72 | 2.21, 1.89 | 1.69 | 1.66 to 1.73 | -2% |
+| Autocorrelation of training, lag 1 | 0.67 | 0.74, 0.72 | 0.66 | 0.64 to 0.69 | -2% |
+| Autocorrelation of training, lag 4 | 0.47 | 0.53, 0.57 | 0.50 | 0.47 to 0.56 | +7% |
+| Autocorrelation of training, lag 16 | 0.40 | 0.47, 0.50 | 0.41 | 0.36 to 0.49 | +2% |
+| The tail's share of the rounds' time | 0.43 |  | 0.32 | 0.30 to 0.34 | -27% |
 
-The model lacks slow downloads and slow store machines, which were not recorded. Its hosts are also independent, whereas two workers
+All statistics of the tasks are within 20%. **The tail's share is not, so the benchmark exits with 1:** the simulated tail is a quarter too short, and a
+round takes 6.0 s instead of 6.4 s. We guessed that the shorter runs of the fit missed it because they had no fleet-wide handover, but
+full-length runs, two of which had one, gave the same share. An earlier fit reached it only through uploads that were far too uneven.
+
+The probable cause is that the model lacks slow downloads and slow store machines, which were not recorded. Its hosts are also independent, whereas two workers
 shared each real machine. In the simulation a successor gets a new host, but in the first run one index stayed slow through three handovers.
 
 ### On real processes
@@ -54,7 +75,7 @@ probably because its tasks were about as short as the 0.1 s of the CPU quota's p
 
 Both the simulation and the emulator admit 1,000 new environments at once, and then 100 a second. A request waits 20 ms if it needs a new
 connection: the first one, after 100 requests, and after 5 idle seconds. **The 20 ms are assumed.** The fault-free run of 36 workers below
-takes 157 s with that cost, as it did without. Scripted fault tests and recorded seeds keep even hosts and free connections.
+takes 157 s with that cost, as an earlier one did without. Scripted fault tests and recorded seeds keep even hosts and free connections.
 
 ## The baseline
 
@@ -64,12 +85,12 @@ The wide one has 300 workers of 2,304 MB and ten times the job, and takes 80 s a
 
 | Case | Workers | Time by seed | Worst | Bill by seed | Worst | Target |
 | --- | --- | --- | --- | --- | --- | --- |
-RECORDED
+| The recorded speeds | 36 | 1.63, 1.55, 1.51, 1.40, 1.53 | **1.63** | 1.50, 1.44, 1.40, 1.32, 1.42 | **1.50** | 1.35 |
 | Every worker dies within 300 s | 36 | 3.05, 3.04, 2.85, 3.22, 3.23 | **3.23** | 3.46, 3.46, 3.22, 3.63, 3.69 | **3.69** | 1.6 |
 | An unreported quota one below the fleet | 36 | 1.75, 1.75, 1.76, 1.76, 1.77 | **1.77** | 1.50, 1.49, 1.50, 1.50, 1.51 | **1.51** | 1.8 and 1.15 |
 | One worker at half speed | 36 | 1.07, 1.08, 1.08, 1.09, 1.08 | **1.09** | 1.05, 1.06, 1.06, 1.06, 1.05 | **1.06** | 1.08 |
 | 5% of the requests are 1 s late | 36 | 1.43, 1.45, 1.41, 1.42, 1.45 | **1.45** | 1.34, 1.36, 1.33, 1.33, 1.35 | **1.36** | 1.2 |
-WIDE
+| Every worker dies within 900 s | 300 | 2.31, 2.43, 2.23 | **2.43** | 2.05, 2.28, 2.29 | **2.29** | 1.6 |
 
 | Fault, on 36 workers | Its round by seed, s | Longer than the median round, at worst | Target |
 | --- | --- | --- | --- |
@@ -77,8 +98,8 @@ WIDE
 | An outage of 60 s | 91.1, 87.0, 88.7, 88.4, 88.0 | **86.4 s** | 70 s |
 
 Every run had the fault-free digest. That needed a change to the sized model, whose payloads were all zeros, so that any two runs had equal
-digests. Each payload now starts with a word that depends on the rows and on the parent version. The wide cases have fewer seeds, because
-a run takes 3 to 6 minutes. The case `short-lifetime` has no baseline yet.
+digests. Each payload now starts with a word that depends on the rows and on the parent version. The wide fleet has fewer seeds, because
+a run takes 3 to 8 minutes. The cases `short-lifetime` and `wide-half-speed` have no baseline yet.
 
 ## What host choice and spares would gain
 
