@@ -91,6 +91,7 @@ The wide one has 300 workers of 2,304 MB and ten times the job, and takes 80 s a
 | One worker at half speed | 36 | 1.07, 1.08, 1.08, 1.09, 1.08 | **1.09** | 1.05, 1.06, 1.06, 1.06, 1.05 | **1.06** | 1.08 |
 | 5% of the requests are 1 s late | 36 | 1.43, 1.45, 1.41, 1.42, 1.45 | **1.45** | 1.34, 1.36, 1.33, 1.33, 1.35 | **1.36** | 1.2 |
 | Every worker dies within 900 s | 300 | 2.31, 2.43, 2.23 | **2.43** | 2.05, 2.28, 2.29 | **2.29** | 1.6 |
+| One worker at half speed | 300 | 1.30, 1.32 | **1.32** | 1.24, 1.25 | **1.25** | 1.08 |
 
 | Fault, on 36 workers | Its round by seed, s | Longer than the median round, at worst | Target |
 | --- | --- | --- | --- |
@@ -99,7 +100,7 @@ The wide one has 300 workers of 2,304 MB and ten times the job, and takes 80 s a
 
 Every run had the fault-free digest. That needed a change to the sized model, whose payloads were all zeros, so that any two runs had equal
 digests. Each payload now starts with a word that depends on the rows and on the parent version. The wide fleet has fewer seeds, because
-a run takes 3 to 8 minutes. The cases `short-lifetime` and `wide-half-speed` have no baseline yet.
+a run takes 3 to 8 minutes. The case `short-lifetime` has no baseline yet.
 
 ## What host choice and spares would gain
 
