@@ -122,6 +122,7 @@ class FunctionPlatform:
             if warm_ups:
                 runtime.host_speeds = warm_ups.pop().host_speeds
                 runtime.has_kernels.set()
+                runtime.has_invoker = True
             else:
                 self._scaling_limit.record_environment(self._loop.now)
                 runtime.handler_start_time += self._random.uniform(
