@@ -12,6 +12,6 @@ therefore declare an id, and an inspection must find no two different rows with 
 counts only if that inspection has read all rows, and a data frame's index never does. Without an id, a comment says
 that variants are not comparable. No hash has changed, so existing jobs and chains keep their split.
 
-**Limit:** The job now runs the join, which drops duplicates. `init` takes as long as an inspection.
+**Limit:** The job now runs the join, which drops duplicates. `init` now samples the rows.
 
 **Test:** `test_variants_of_the_job_hold_out_the_same_rows` and the two tests after it in `tests/service/test_init.py`.

@@ -15,6 +15,8 @@ from scatterfit.data.fingerprints import compute_fingerprints
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.errors import InvalidInputError
 
+SAMPLE_EFFORT = 0.75
+"""Below 1, no large compressed file is decoded to its end, which would take minutes."""
 MAX_CHANCE_PROBABILITY = 1e-9
 """That a field has values only in positive rows although it is independent of the label."""
 
@@ -33,7 +35,7 @@ def inspect_proposal(
 ) -> SampleFindings | None:
     """Return None for rows that `config` cannot read. Training then reports the cause."""
     try:
-        dataset, rows = inspect_files(files, config, source)
+        dataset, rows = inspect_files(files, config, source, effort=SAMPLE_EFFORT)
     except InvalidInputError:
         return None
     features = get_features(dataset.config)
