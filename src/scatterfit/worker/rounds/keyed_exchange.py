@@ -22,12 +22,9 @@ from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
 from scatterfit.worker.rounds.step_order import StepOrder
 from scatterfit.worker.rounds.tasks import RowFunction, translate_corruption
-from scatterfit.worker.rounds.waiting import READ_CONCURRENCY
 from scatterfit.worker.rounds.work_stealing import WorkStealer
 
 MAX_READ_GAP_SECONDS = 1.0
-POLLED_INPUT_COUNT = 8
-"""Once these exist, about nine tenths of all inputs do."""
 SCAN_MARGIN_BYTES = 32 << 20
 MAX_CACHED_SIZE = 1 << 16
 """If a source retains no more bytes than this, its answer need not download them."""
@@ -206,22 +203,8 @@ class KeyedExchangeRound(Round):
                 timer = asyncio.get_running_loop().call_later(MAX_READ_GAP_SECONDS, busy_mark.close)
                 busy_mark.callback(timer.cancel)
 
-        await self._wait_for_most_inputs(task)
         with ExitStack() as busy_mark:
             return await self._operations.read_inputs(task, observe_size)
-
-    async def _wait_for_most_inputs(self, task: Task) -> None:
-        """Poll a sample of many inputs, because an early reader would otherwise poll them all."""
-        inputs = self._stage.graph.list_inputs(task)
-        missing = [source for source in inputs if source not in self._waiter.present]
-        if len(missing) <= READ_CONCURRENCY:
-            return
-
-        async def find_output(source: Task) -> bool | None:
-            return await self.outputs.has_output(source) or None
-
-        sample = self._worker.runtime.random.sample(missing, POLLED_INPUT_COUNT)
-        await self._waiter.read_all(f"wait for {task.step}", sample, find_output)
 
     async def _read_parts(self, task: Task) -> tuple[Coverage, list[Buffer]]:
         """Return what each shard has sent to the shard of `task`, each exactly once."""

@@ -16,12 +16,13 @@ from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.sections import Section
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
-from scatterfit.worker.rounds.waiting import Result, Waiter
+from scatterfit.worker.rounds.waiting import MAX_EAGER_SHARD_COUNT, Result, Waiter
 
 MIN_LARGE_SIZE = WORKER_BYTES_PER_SECOND // 10
 """Inputs of this size in all take the link several times as long as a request's latency."""
 MIN_LATE_SECONDS = 0.15
 """About an upload's time. With less delay, the others' outputs would not exist yet."""
+KEY_STEPS = (Step.KEYS, Step.RELAYED_KEYS)
 GROWTH_FACTOR = 4
 """Early reads that find all their outputs are followed by this many times as many."""
 
@@ -76,6 +77,8 @@ class SectionReader:
         read: Callable[[Task], Awaitable[Result | None]],
     ) -> list[Result]:
         """Like `Waiter.read_all`, for a `read` that calls `read_section`."""
+        if sources[0].step in KEY_STEPS and len(sources) > MAX_EAGER_SHARD_COUNT:
+            return await self._waiter.read_many_inputs(activity, sources, read)
         if not self._has_large_sections(sources[0]):
             return await self._waiter.read_all(activity, sources, read)
         is_present = partial(self._is_present, section_index=section_index)

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from random import Random
 from typing import TypeVar
 
-from scatterfit.core.concurrency import TaskScope, get_monotonic_time, map_concurrently
+from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time, map_concurrently
 from scatterfit.core.grid import Grid
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.timing import Durations, Progress
@@ -28,6 +28,8 @@ READ_CONCURRENCY = 48
 MAX_INDEPENDENT_WAIT_COUNT = 4
 MAX_EAGER_SHARD_COUNT = 16
 """With so few inputs, the polls that a late first attempt saves cost less than its delay."""
+QUEUE_CONCURRENCY = 12
+"""These fill the link. Many more reads would all end at once, after a second without progress."""
 FIRST_ATTEMPT_COUNT = 4
 ATTEMPTS_PER_SUCCESS = 3
 """`Waiter.read_large_inputs` starts with that many reads, and adds these after each success."""
@@ -171,6 +173,47 @@ class Waiter:
             self.waits.remove(wait)
         self._durations.add_sample(activity, get_monotonic_time() - start_time)
         return [results[task] for task in tasks]
+
+    async def read_many_inputs(
+        self, activity: str, tasks: Sequence[Task], read: Callable[[Task], Awaitable[Result | None]]
+    ) -> list[Result]:
+        """Like `read_all`, for so many inputs that they take the link for seconds.
+
+        An early reader polls only a random sample. Once that exists, so do most other inputs.
+        """
+        unknown = [task for task in tasks if task not in self.present]
+        sample = self._random.sample(unknown, min(len(unknown), QUEUE_CONCURRENCY))
+        results = await self._read_queue(activity, sample, read)
+        results |= await self._read_queue(activity, [t for t in tasks if t not in results], read)
+        return [results[task] for task in tasks]
+
+    async def _read_queue(
+        self, activity: str, tasks: Sequence[Task], read: Callable[[Task], Awaitable[Result | None]]
+    ) -> dict[Task, Result]:
+        """Read a few `tasks` at a time. One that is missing moves to the end of the queue."""
+        start_time = get_monotonic_time()
+        wait = self._create_wait(activity, tasks)
+        queue = deque((task, start_time) for task in wait.pending)
+        results: dict[Task, Result] = {}
+
+        async def read_queued_inputs() -> None:
+            while queue:
+                task, due_time = queue.popleft()
+                await asyncio.sleep(max(0.0, due_time - get_monotonic_time()))
+                if (result := await self._read_input(wait, task, read)) is None:
+                    interval_seconds = self._get_poll_interval(start_time, len(wait.pending))
+                    queue.append((task, get_monotonic_time() + interval_seconds))
+                    continue
+                results[task] = result
+                if queue:  # A search for the blocker would only repeat the queued reads.
+                    wait.overdue_time = get_monotonic_time() + MAX_POLL_INTERVAL_SECONDS
+
+        self.waits.append(wait)
+        try:
+            await gather(read_queued_inputs() for _ in range(QUEUE_CONCURRENCY))
+        finally:
+            self.waits.remove(wait)
+        return results
 
     def record_input(self, task: Task) -> None:
         """Record that the output of `task` has appeared, which shows that the round advances."""

@@ -16,7 +16,7 @@ from scatterfit.worker.rounds.waiting import Waiter
 
 MIN_ROUND_SECONDS = 10.0
 """In a shorter round, the search for a task costs more than stealing it saves."""
-POLL_INTERVAL_SECONDS = 1.0
+POLL_INTERVAL_SECONDS = 2.0
 MAX_SEARCHED_WORKER_COUNT = 8
 """By one search. If each of a wide fleet searched all others, that would double its requests."""
 
