@@ -60,7 +60,7 @@ def describe_stream(row_count, file_count, layout):
         requires_times=True,
         layout=replace(layout, unit_size=layout.unit_size or files[0].size),
         row_count=round(row_count),
-        exchange_size=round(14.6 * row_count),
+        exchange_size=round(13.2 * row_count),
     )
 
 

@@ -34,8 +34,8 @@ def test_any_fleet_gives_the_reference_digest_and_the_counts_of_duckdb(
     assert result.duplicate_row_count == settings.row_count - result.row_count
     assert result.frequent_row_ids == expected.frequent_row_ids
     (frequent_id,) = result.frequent_row_ids
-    query = "SELECT count(id) FROM records GROUP BY id ORDER BY 1 DESC"
-    assert (frequent_id.record_count,) == database.sql(query).fetchone()
+    query = "SELECT count(id) FROM records GROUP BY id ORDER BY 1 DESC LIMIT 1"
+    assert [(frequent_id.record_count,)] == database.sql(query).fetchall()
     assert f"have the data.row_id {frequent_id.text!r}" in format_result(result)
     for name, label in result.labels.items():
         assert label.positive_count == len(database.sql(f"FROM joined WHERE {name}"))

@@ -36,12 +36,13 @@ REPLY_SIZE_PER_EVENT = 3
 REPLY_SIZE_PER_ROW = 0.075
 """Assumes 2.5% duplicates."""
 ANSWER_FRACTION = 0.5
-SUMMARY_SIZE = 20_000
+SUMMARY_SIZE = 60_000
+"""For each stream of events."""
 STEP_NAME = "join"
 
-# Measured on the calibration machine. See journal/label-join.md.
-SOURCE_SECONDS_PER_RECORD = 100e-9
-OWNER_SECONDS_PER_RECORD = 35e-9
+# Measured on the calibration machine. See journal/join-cost.md.
+SOURCE_SECONDS_PER_RECORD = 90e-9
+OWNER_SECONDS_PER_RECORD = 40e-9
 PARQUET_SECONDS_PER_BYTE = 2e-9
 TEXT_SECONDS_PER_BYTE = 7e-9
 FILE_SECONDS = 9e-3
@@ -50,6 +51,15 @@ MAX_HELD_TASK_COUNT = 3
 """A worker that takes over holds two owners and a source, if they fit. See `LargeTasks`."""
 JOIN_MEMORY_MARGIN = 1.03
 SCAN_BYTES = 150 << 20
+LINK_UTILIZATION = 0.9
+MAX_TRANSFER_DELAY_SECONDS = 0.5
+"""The slowest of many short transfers is far slower than their mean, but long ones even out."""
+
+
+class _JoinFleetModel(FleetModel):
+    def estimate_slowest_transfer_time(self, size: float) -> float:
+        seconds = self.estimate_transfer_time(size) / LINK_UTILIZATION + MAX_TRANSFER_DELAY_SECONDS
+        return min(seconds, super().estimate_slowest_transfer_time(size))
 
 
 def plan_join_stage(join: LabelJoin, workers: ResolvedWorkers) -> StageSpec:
@@ -88,7 +98,7 @@ def predict_join(
     count = stage.shard_count or 1
     grid = create_grid(count)
     limits = replace(limits, worker_count=min(count, limits.worker_count))
-    fleet = FleetModel(environment, limits, grid)
+    fleet = _JoinFleetModel(environment, limits, grid)
     key_size, reply_size = (stage.output_sizes[step] for step in (TaskStep.KEYS, TaskStep.REPLIES))
     record_count = sum(stream.row_count for stream in join.list_inputs())
     scan = _estimate_scan(fleet, join)
@@ -102,18 +112,18 @@ def predict_join(
         fleet.estimate_write(STEP_NAME, count, reply_size),
         *_list_read_steps(fleet, grid, reply_size, False),
         fleet.estimate_write(STEP_NAME, count, ANSWER_FRACTION * reply_size),
-        fleet.estimate_read(STEP_NAME, 1, 2 * count, count * SUMMARY_SIZE),
+        fleet.estimate_read(STEP_NAME, 1, 2 * count, count * len(join.events) * SUMMARY_SIZE),
         fleet.estimate_write(STEP_NAME, 1, 0),
         fleet.estimate_read(STEP_NAME, limits.worker_count, 1, 0),
     )
     capacity = get_max_task_size(workers.memory_mb) // max(1, key_size)
     held_count = min(max(1, capacity), MAX_HELD_TASK_COUNT)
+    scan_bytes = min(SCAN_BYTES, 2 * scan.downloaded_bytes)
+    table_bytes = (TASK_MEMORY_FACTOR - 1) * held_count * key_size
     return JoinPrediction(
         steps,
         limits.worker_count * scan.cpu_seconds + count * owner_seconds,
-        PARQUET_RUNTIME_BYTES
-        + TASK_MEMORY_FACTOR * held_count * key_size
-        + min(SCAN_BYTES, 2 * scan.downloaded_bytes),
+        PARQUET_RUNTIME_BYTES + held_count * key_size + max(scan_bytes, table_bytes),
         task_seconds + fleet.estimate_transfer_time(key_size),
     )
 
