@@ -28,5 +28,9 @@ each other would then postpone a real stall for ever.
 `tests/simulation/test_queued_runs.py::test_a_run_without_any_concurrency_stalls_on_time` is expected to fail.
 
 Seed 70001837 of the simulator has a quota of 2 for four workers, and every write of the store's clock fails for 480 s. Workers replace each other before their own timeout,
-and a client sees `running` 407 s after the last progress, where 330 s are promised. The run then succeeds with the right model. In seed 70002589, where writes of control
-records fail and the only worker is paused, that takes 382 s. No cause was traced or fix tried, and `tests/simulation/test_combined_histories.py` expects both seeds to fail.
+and a client sees `running` 407 s after the last progress, where 330 s are promised. The run then succeeds with the right model.
+No cause was traced or fix tried, and `tests/simulation/test_combined_histories.py` expects that seed to fail.
+
+**Fixed:** In seed 70002589, that took 382 s. The first copy of a restart's control record was deleted, and `read_stall_time` dated a restart without that copy to the
+present, so its grace never ended. It now reads the backup. With the faults of that seed, 4 of 13 simulated histories were late before, and none is now.
+`tests/simulation/test_lost_records.py` scripts the case.

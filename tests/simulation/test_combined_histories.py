@@ -16,7 +16,7 @@ def test_all_draws_together_violate_no_promise(seed):
     check_seed(seed)
 
 
-@pytest.mark.parametrize("seed", [66000637, 66008796])
+@pytest.mark.parametrize("seed", [66000637, 66008796, 70002589])
 def test_stall_is_reported_on_time_after_a_restart_or_without_the_clock(seed):
     check_seed(seed)
 
@@ -27,6 +27,5 @@ def test_stall_is_reported_on_time_after_an_outage_and_a_restart_by_the_watchdog
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one kind of write keeps failing")
-@pytest.mark.parametrize("seed", [70001837, 70002589])
-def test_stall_is_reported_on_time_without_the_clock_or_control_records(seed):
-    check_seed(seed)
+def test_stall_is_reported_on_time_behind_a_quota_and_without_the_clock():
+    check_seed(70001837)
