@@ -23,12 +23,13 @@ from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_spli
 from scatterfit.data.labels.cursors import OpenCursor, open_label_cursor
 from scatterfit.data.labels.labelling_source import find_labelling_source
 from scatterfit.data.order.alignment import list_file_ends, locate_task
-from scatterfit.data.order.plan import ReadPlan, Window, split_window
+from scatterfit.data.order.plan import STREAM_COUNT, ReadPlan, Window, split_window
 from scatterfit.data.sources.content import (
     WHOLE_FILE_SIZE,
     Content,
     open_content,
     read_head,
+    read_parquet_tail,
     stream_content,
 )
 from scatterfit.data.sources.reading import FileReader, ReadAhead
@@ -71,6 +72,8 @@ class RangeReader:
         self._source = source
         self._layout = layout or Layout()
         self._read_cached_head = lru_cache(CACHED_HEAD_COUNT)(partial(read_head, source=source))
+        read_tail = partial(read_parquet_tail, source=source)
+        self._read_cached_tail = lru_cache(CACHED_HEAD_COUNT)(read_tail)
 
     def open_cursor(self, file_range: FileRange) -> Cursor:
         """Return a cursor at the start of `file_range`, which has begun to download it."""
@@ -83,6 +86,8 @@ class RangeReader:
             content = open_content(
                 FileReader(file, self._source, self._source.read_file(file, 0, file.size))
             )
+        elif self._is_named_parquet(file) and (parquet := self._read_cached_tail(file)):
+            content = parquet
         elif file_range.size < file.size > WHOLE_FILE_SIZE:
             content = open_content(self._read_cached_head(file))
         else:
@@ -146,6 +151,8 @@ class RangeReader:
             whole = parts[0]._replace(end=parts[-1].end)
             cached = cursors.pop(whole[:2], None)
             size = whole.size + self._layout.decoded_size
+            if self._request.read_ahead_size:  # This budget counts only what is downloaded.
+                size -= round(whole.size * (1 - self._layout.read_fraction))
             openings.add_call(size, partial(self._prepare_cursor, whole, cached))
         return self._read_sequences(deque(sequences), len(ranges), openings, cursors)
 
@@ -180,6 +187,11 @@ class RangeReader:
         )
         is_small = 0 < file.size <= MAX_CURSOR_SIZE
         return layout.format == "parquet" and has_all_columns and has_all_rows and is_small
+
+    def _is_named_parquet(self, file: InputFile) -> bool:
+        """Return whether the request for the head of `file` is unlikely to show anything new."""
+        is_large = file.size > WHOLE_FILE_SIZE
+        return is_large and self._layout.format == "parquet" and file.name.endswith(".parquet")
 
     def _observe_records(self, file_index: int, open_cursor: OpenCursor) -> OpenCursor:
         """Wrap the cursors of a file before the join and the labels' windows drop any rows."""
@@ -231,10 +243,12 @@ class RowReader:
         source: FileSource,
         request: RowRequest | None = None,
         is_sampled: bool = False,
+        read_ahead_size: int = 0,
     ) -> None:
         """With a `request` for other features, the rows and their order stay the same.
 
         With `is_sampled`, batches have the `positions` from which negative sampling draws.
+        `read_ahead_size` is that of `RowRequest`, for all streams of a task together.
         """
         request = request or dataset.request
         self._request = request
@@ -248,9 +262,14 @@ class RowReader:
             request = request._replace(
                 columns=columns, is_sampled=True, accepts_hash_columns=not dataset.order.is_mixed
             )
+        self._plan = ReadPlan(dataset, shard_count)
+        self._open_ahead_size = max(OPEN_AHEAD_SIZE, read_ahead_size)
+        if read_ahead_size > OPEN_AHEAD_SIZE:
+            min_count = STREAM_COUNT if dataset.order.shuffles_blocks else 1
+            stream_count = max(self._plan.count_groups(), min_count)
+            request = request._replace(read_ahead_size=read_ahead_size // stream_count)
         self._columns = request.columns
         self.dataset = dataset
-        self._plan = ReadPlan(dataset, shard_count)
         self._file_ends = list_file_ends(dataset)
         self._ranges = _CountingReader(dataset, request, source)
         self._lock = threading.Lock()
@@ -308,7 +327,7 @@ class RowReader:
                 _list_stream_ranges(chain.from_iterable(steps), index),
                 cursors,
                 _list_stream_ranges(next_windows, index),
-                OPEN_AHEAD_SIZE / count,
+                self._open_ahead_size / count,
             )
             for index in range(count)
         ]

@@ -208,7 +208,7 @@ def _compute_max_byte_ratio(dataset: Dataset) -> float:
 
 
 def count_file_gets(layout: Layout, file_size: int) -> int:
-    """Parquet's first bytes and its footer take a request each, unless the file is read whole."""
+    """Parquet's footer takes a request, unless the file is read whole."""
     if file_size <= WHOLE_FILE_SIZE:
         return min(file_size, 1)
     if layout.format != "parquet":
@@ -216,7 +216,7 @@ def count_file_gets(layout: Layout, file_size: int) -> int:
     if file_size <= MAX_CURSOR_SIZE and layout.read_fraction >= MIN_WHOLE_FILE_FRACTION:
         return 1
     span_size = max(layout.unit_size, READ_SIZE * (layout.range_count <= 1), 1)
-    return 2 + layout.range_count * max(1, round(file_size / span_size))
+    return 1 + layout.range_count * max(1, round(file_size / span_size))
 
 
 def _estimate_row_seconds(dataset: Dataset) -> float:

@@ -13,7 +13,12 @@ from scatterfit.models.interface.sizes import KEY_INDEX_SIZE, KEY_SIZE, ModelPro
 from scatterfit.planner.inputs import DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
 from scatterfit.worker.allocator import MAX_UNTRIMMED_GROWTH
-from scatterfit.worker.budget import WORKING_SET_CONCURRENCY, WORKING_SET_ROUND_COUNT, MemoryBudget
+from scatterfit.worker.budget import (
+    WORKING_SET_CONCURRENCY,
+    WORKING_SET_ROUND_COUNT,
+    MemoryBudget,
+    plan_read_ahead,
+)
 from scatterfit.worker.prefetch import PREFETCHED_ROUND_COUNT
 
 RELATIVE_ERROR = 1.75
@@ -223,7 +228,12 @@ def estimate_peak_bytes(
     else:
         stream_bytes = train.stream_count * STREAM_DOWNLOAD_COUNT * train.download_size
         spare_bytes = SPARE_DOWNLOAD_COUNT * train.download_size + UNBUFFERED_BATCH_BYTES
-        row_bytes += min(stream_bytes + spare_bytes, 2 * train.read_bytes)
+        download_bytes = min(stream_bytes + spare_bytes, 2 * train.read_bytes)
+        if payloads.has_working_sets and count == 1:
+            task_share = max(round_fractions) / fleet.shard_count
+            task_sizes = task_share * parsed_bytes, task_share * train.read_bytes
+            download_bytes = max(download_bytes, plan_read_ahead(budget, *task_sizes).peak_bytes)
+        row_bytes += download_bytes
         if train.unit_fraction:
             cached_bytes = min(stream_bytes, train.stream_count * train.max_file_size)
             row_bytes += min((count - 1) * cached_bytes, CURSOR_CACHE_SIZE, train.read_bytes)

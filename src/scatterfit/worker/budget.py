@@ -47,6 +47,12 @@ class MemoryBudget(NamedTuple):
     """The most slices that are in memory at a time, however many the worker has taken over."""
 
 
+class ReadAheadPlan(NamedTuple):
+    distance: int
+    """The stored bytes that are downloaded ahead of the parser."""
+    peak_bytes: int
+
+
 PREPARATION_BUDGET = MemoryBudget(prefetch_bytes=MIN_BUFFER_BYTES, merge_count=1, cached_count=0)
 """For a fleet without a model, whose memory is planned for the records of its keyed exchanges."""
 
@@ -94,6 +100,24 @@ def plan_memory_budget(job: ResolvedJob, owned_count: int, memory_mb: int) -> Me
         retained_bytes=retained_bytes,
         max_slice_count=min(cached_count + own_merge_count, max(owned_count, 1)) + takeover_count,
     )
+
+
+def plan_read_ahead(
+    budget: MemoryBudget, task_row_bytes: float, task_read_bytes: float
+) -> ReadAheadPlan:
+    """Plan the downloads of logs for a worker with working sets and one shard.
+
+    It parses rows only during the barriers, which are too short for their download. With a whole
+    task ahead, the link works during the training instead. The downloads get the memory that the
+    parsed rows leave. The arguments are the parsed and the stored bytes of the largest task.
+    """
+    free_bytes = budget.prefetch_bytes + budget.retained_bytes
+    free_bytes = max(0, free_bytes - round(WORKING_SET_ROUND_COUNT * task_row_bytes))
+    # A reader schedules no more than the task that it parses and the next one.
+    if free_bytes >= 2 * task_read_bytes:
+        return ReadAheadPlan(round(task_read_bytes), round(2 * task_read_bytes))
+    # The file that it parses, the later ones, and the last of those each hold up to the distance.
+    return ReadAheadPlan(free_bytes // 3, free_bytes)
 
 
 def estimate_model_sizes(job: ResolvedJob) -> tuple[int, int, int]:

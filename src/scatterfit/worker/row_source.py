@@ -6,11 +6,14 @@ from concurrent.futures import Executor
 from functools import partial
 from itertools import islice
 
+from scatterfit.config.job import PlannedJob
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.negative_sampling import estimate_trained_fraction
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.schedule import get_holdout_interval
+from scatterfit.core.schedule import get_holdout_interval, get_round_fraction
+from scatterfit.data.dataset import Dataset
 from scatterfit.data.negatives.training_reader import TrainingReader
 from scatterfit.data.reader import RowReader
 from scatterfit.preparation.join.reading import iterate_source_keys
@@ -19,6 +22,7 @@ from scatterfit.protocol.join import open_joined_source
 from scatterfit.protocol.replay import ReplayRun
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.stages import Stage, StageKind
+from scatterfit.worker.budget import plan_memory_budget, plan_read_ahead
 from scatterfit.worker.scored_rows import iterate_scored_rows
 
 MIN_BATCH_SIZE = 5 << 19
@@ -113,7 +117,8 @@ class StoreRowSource:
             assert self._joined_files is not None
             spec = self._run.spec
             train = self._run.get_inputs(stage).train
-            reader = TrainingReader(train, spec.job.training, spec.set_aside, self._joined_files)
+            arguments = (spec.set_aside, self._joined_files, _choose_read_ahead(spec.job, train))
+            reader = TrainingReader(train, spec.job.training, *arguments)
             self._training_readers = {stage.rounds: reader}
         schedule_index = stage.get_schedule_index(round_index)
         yield from reader.read_round(schedule_index, shard_index, reads_ahead)
@@ -129,6 +134,20 @@ class StoreRowSource:
             reader = RowReader(holdout, shard_count, self._joined_files)
             self._holdout_readers = {stage.rounds: reader}
         yield from reader.read_rows(get_holdout_interval(shard_count, shard_index))
+
+
+def _choose_read_ahead(job: PlannedJob, train: Dataset) -> int:
+    """Return `RowRequest.read_ahead_size`. Other workers keep the link busy by parsing ahead."""
+    training = job.training
+    if not job.workers.has_working_sets or job.workers.count < training.shard_count:
+        return 0
+    fractions = (get_round_fraction(training, index + 1) for index in range(training.round_count))
+    task_share = float(max(fractions)) / training.shard_count
+    row_size = estimate_trained_fraction(training, train.summary) * train.parsed_row_size
+    budget = plan_memory_budget(job, 1, job.workers.memory_mb)
+    row_bytes = task_share * train.summary.row_count * row_size
+    read_bytes = task_share * train.size * train.layout.read_fraction
+    return plan_read_ahead(budget, row_bytes, read_bytes).distance
 
 
 def _join_next_batches(batches: Iterator[RowBatch]) -> RowBatch | None:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import Columns, RowBatch
-from scatterfit.data.sources.content import Content
+from scatterfit.data.sources.content import Content, PlainContent
 
 FORMATS = {
     # Text can start with PAR1 or PARE too, but not followed by a page header or a binary length.
@@ -31,6 +31,7 @@ MAX_OPEN_FOOTER_SIZE = 24 << 20
 MAX_OPEN_WINDOW_SIZE = 512 << 20
 
 _SIGNATURE_SIZE = 64
+_PARQUET_HEAD = b"PAR1\x15"
 _SIZE_NAMES = ("footer_size", "page_size", "window_size", "column_size")
 
 
@@ -101,6 +102,8 @@ class RowRequest(NamedTuple):
     share it are opened before any is read, and each is read once, as a whole."""
     is_sampled: bool = False
     """Whether `Columns.has_positions` is for negative sampling, which follows the join."""
+    read_ahead_size: int = 0
+    """The stored bytes that a cursor downloads ahead of its rows, if that is more than usual."""
     accepts_hash_columns: bool = False
     """Whether a columnar format may yield `RowBatch.hash_columns` instead of `hashes`."""
 
@@ -128,7 +131,8 @@ def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> 
     is_inspected = config.row_id in config.derived and request.columns.features.is_provisional
     if config.row_id and not (request.columns.has_row_keys or is_inspected):
         request = request._replace(config=replace(config, row_id=None))
-    head = content.read_head(_SIGNATURE_SIZE)
+    is_parquet = isinstance(content, PlainContent) and content.is_parquet
+    head = _PARQUET_HEAD if is_parquet else content.read_head(_SIGNATURE_SIZE)
     module_name = next(name for name, signature in FORMATS.items() if signature.match(head))
 
     def open_format(file_request: RowRequest) -> Cursor:

@@ -23,12 +23,16 @@ class TrainingReader:
         training: ResolvedTraining,
         plan: SetAsidePlan | None,
         source: FileSource,
+        read_ahead_size: int = 0,
     ) -> None:
+        """`read_ahead_size` is that of `RowRequest`."""
         self._dataset = dataset
         self._training = training
         self._plan = plan
         self._is_sampled = has_negative_sampling(training, dataset.summary)
-        self._reader = RowReader(dataset, training.shard_count, source, is_sampled=self._is_sampled)
+        self._reader = RowReader(
+            dataset, training.shard_count, source, None, self._is_sampled, read_ahead_size
+        )
 
     def read_round(
         self, round_index: int, shard_index: int, reads_ahead: bool = False

@@ -22,6 +22,8 @@ from scatterfit.data.sources.reading import CONCURRENCY, FileReader
 
 FIRST_READ_SIZE = 128 << 10
 """The first request for a file, from which its format follows."""
+TAIL_SIZE = 64 << 10
+"""The first request for a Parquet footer of unknown size."""
 HEAD_SIZE = 1 << 20
 """The uncompressed bytes at the start of a file that determine its schema."""
 WHOLE_FILE_SIZE = 2 << 20
@@ -57,6 +59,7 @@ class StoredBlocks:
     def __init__(self, reader: FileReader, start: int) -> None:
         self._reader = reader
         self._scheduled_end = start
+        self._read_ahead_size = READ_AHEAD_SIZE
         self._executor = ThreadPoolExecutor(CONCURRENCY)
         self._waiting: deque[range] = deque()
         self._started: deque[tuple[int, Future[Block]]] = deque()
@@ -74,6 +77,12 @@ class StoredBlocks:
             with self._lock:
                 self._waiting += starmap(range, pairwise(bounds))
                 self._start_downloads()
+
+    def extend_read_ahead(self, size: int) -> None:
+        """Download the scheduled blocks until all instances together hold `size` bytes."""
+        with self._lock:
+            self._read_ahead_size = max(self._read_ahead_size, size)
+            self._start_downloads()
 
     def peek_data(self) -> Buffer:
         """Return the bytes of the next block, which must be scheduled, without consuming it."""
@@ -107,7 +116,7 @@ class StoredBlocks:
         instances = list(self._instances)
         started_size = sum(size for blocks in instances for size, _ in blocks._started)
         for blocks in instances:
-            while blocks._waiting and started_size < READ_AHEAD_SIZE:
+            while blocks._waiting and started_size < blocks._read_ahead_size:
                 started_size += blocks._start_download()
 
     def _start_download(self) -> int:
@@ -130,7 +139,11 @@ def _read_block(reader: FileReader, offsets: range) -> Block:
 class PlainContent:
     """A file that is not compressed as a whole, and so has random access."""
 
-    def __init__(self, reader: FileReader, stored: StoredBlocks | None = None) -> None:
+    def __init__(
+        self, reader: FileReader, stored: StoredBlocks | None = None, is_parquet: bool = False
+    ) -> None:
+        self.is_parquet = is_parquet
+        """Whether the file's name and end have shown its format, so that its head is not read."""
         self.reader = reader
         self.stored = stored
         """The blocks from offset 0, if their download has begun."""
@@ -172,6 +185,11 @@ class SequentialContent:
         """Return the uncompressed bytes per stored byte of what has been decoded."""
         stored_end, end = self._checkpoints[-1]
         return end / stored_end if end else 1
+
+    def extend_read_ahead(self, size: int) -> None:
+        """See `StoredBlocks`."""
+        if self._stored is not None:
+            self._stored.extend_read_ahead(size)
 
     def prefetch_until(self, end: int) -> None:
         """Download ahead somewhat past the stored offset `end`, to complete its block."""
@@ -230,6 +248,15 @@ def read_head(file: InputFile, source: FileSource) -> FileReader:
     """Return a reader that holds the first bytes of `file`, after one request."""
     size = file.size if file.size <= WHOLE_FILE_SIZE else FIRST_READ_SIZE
     return FileReader(file, source, source.read_file(file, 0, size) if size else b"")
+
+
+def read_parquet_tail(file: InputFile, source: FileSource) -> PlainContent | None:
+    """Return the content of a Parquet file after one request, or None if it ends otherwise."""
+    start = max(0, file.size - TAIL_SIZE)
+    tail = source.read_file(file, start, file.size)
+    if bytes(tail[-4:]) != b"PAR1":
+        return None
+    return PlainContent(FileReader(file, source, tail, start), is_parquet=True)
 
 
 def open_content(reader: FileReader) -> Content:

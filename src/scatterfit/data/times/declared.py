@@ -18,7 +18,6 @@ from scatterfit.core.input_files import FileSource, InputFile, TailSource, TimeK
 from scatterfit.data.arrow.row_times import Times
 from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.formats.parquet.footer import (
-    TAIL_SIZE,
     TRAILER_SIZE,
     parse_footer_size,
     read_footer,
@@ -28,6 +27,7 @@ from scatterfit.data.formats.parquet.footer import (
 from scatterfit.data.formats.parquet.time_statistics import list_group_bounds
 from scatterfit.data.formats.time_bounds import TimeBounds, convert_bounds, get_bounded_name
 from scatterfit.data.reader import GROUPED_FILE_COUNT, list_whole_ranges, mark_small_files
+from scatterfit.data.sources.content import TAIL_SIZE
 from scatterfit.data.sources.reading import FileReader, map_ahead
 from scatterfit.data.sources.snapshots import ColumnBounds, LiveFile
 from scatterfit.data.times.values import CONCURRENCY, HEAD_SIZE, TimeReader, compute_partition_times

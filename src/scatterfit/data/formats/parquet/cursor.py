@@ -142,7 +142,8 @@ class ParquetCursor:
         self._allowed_skip_count = config.max_skipped_row_count
         self._scheduled_count = bisect_right(self._offsets, self._locate_row(start)) - 1
         """The row groups that have been skipped or added to `_spans`."""
-        self._spans = ReadAhead[Span](READ_SIZE + 1 if self._size > WHOLE_FILE_SIZE else 0)
+        read_ahead_size = max(READ_SIZE + 1, request.read_ahead_size)
+        self._spans = ReadAhead[Span](read_ahead_size if self._size > WHOLE_FILE_SIZE else 0)
         self._parts: deque[Span] = deque()
         self._decoder: SpanDecoder | None = None
         self._decoder_rows = range(0)

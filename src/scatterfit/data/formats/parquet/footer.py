@@ -15,13 +15,12 @@ from scatterfit.core.input_files import InputFile
 from scatterfit.core.memory import MIN_CHECKED_SIZE, check_free_memory
 from scatterfit.data.arrow.column_selection import FieldPath
 from scatterfit.data.arrow.parquet_projection import ColumnPaths
+from scatterfit.data.sources.content import TAIL_SIZE
 from scatterfit.data.sources.reading import FileReader
 from scatterfit.errors import InvalidInputError
 
 MAX_FOOTER_SIZE = 32 << 20
 """A decoded footer takes about ten times its stored size."""
-TAIL_SIZE = 64 << 10
-"""The first request for a footer of unknown size."""
 TRAILER_SIZE = 8
 """A file ends with the size of the footer and 4 magic bytes."""
 

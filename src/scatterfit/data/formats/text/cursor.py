@@ -71,6 +71,7 @@ class TextCursor:
         else:
             self._size = content.reader.file.size
             self._enter_plain_file(content, start, end)
+        self._stored.extend_read_ahead(request.read_ahead_size)
         self.prefetch_until(end)
 
     def prefetch_until(self, end: int) -> None:
