@@ -122,6 +122,7 @@ def _inspect_selection(
     from scatterfit.data.inspection.partition_copies import has_partition_copies
     from scatterfit.data.inspection.profiling import add_profiles
     from scatterfit.data.inspection.row_ids import check_undeclared_ids
+    from scatterfit.data.inspection.training_layout import describe_training_columns
     from scatterfit.data.sampling.sampler import Sampler
     from scatterfit.data.times.fit_times import request_times
     from scatterfit.service.submission.joining import Labelling, prepare_labels
@@ -193,7 +194,8 @@ def _inspect_selection(
         inputs = tune_inputs(job, inputs, inspection)
     inputs = replace(inputs, join=labelling.join, estimated_cutoffs=dict(labelling.cutoffs))
     train = replace(inputs.train, is_exact=train.is_exact and labelling.is_exact)
-    return replace(inputs, train=request_times(train, inputs.holdout, sampler.source))
+    train = request_times(train, inputs.holdout, sampler.source)
+    return replace(inputs, train=describe_training_columns(train, source))
 
 
 def _inspect_holdout(

@@ -98,7 +98,9 @@ def look_up_pages(
 def decompress_snappy(data: Bytes, output: Bytes) -> bool:
     """Return whether `data` is a Snappy message of exactly the size of `output`, and fill that.
 
-    Bit-packed indices hardly compress, so nearly all bytes are in long literals.
+    A kernel cannot call the library, and returning to Python for each compressed page makes the
+    whole reader 10% to 17% slower: see journal/negative-sampling.md. Bit-packed indices hardly
+    compress, so nearly all bytes are in long literals.
     """
     source = int(np.int64(data.ctypes.data))
     source_end = source + len(data)
