@@ -21,7 +21,7 @@ def test_any_fleet_gives_the_reference_digest_and_the_counts_of_duckdb(
     job = {
         "data": data,
         "model": {"type": "deepfm", "parameter_count": 20_000},
-        "training": {"shard_count": 3, "round_count": 4},
+        "training": {"shard_count": 3, "round_count": 4, "negative_sampling_rate": 0.4},
         "workers": {"count": worker_count},
         "emulator": {"faults": faults},
     }
@@ -29,6 +29,7 @@ def test_any_fleet_gives_the_reference_digest_and_the_counts_of_duckdb(
     expected = scatterfit.train_reference(job)
     assert (result.model_digest, result.labels) == (expected.model_digest, expected.labels)
     database = join_in_duckdb(generate_streams(settings), conversion_condition="clicked")
+    assert result.trained_row_count == expected.trained_row_count < 0.9 * result.row_count
     assert result.row_count == len(database.sql("FROM joined"))
     assert result.duplicate_row_count == settings.row_count - result.row_count
     for name, label in result.labels.items():
