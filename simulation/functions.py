@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import traceback
-from collections import Counter, deque
+from collections import defaultdict, deque
 from functools import partial
 from typing import TYPE_CHECKING
 
+from scatterfit.core.function_hosts import ScalingLimit
 from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.fleet import watchdog
 from scatterfit.fleet.invocation import Invocation
@@ -24,7 +25,10 @@ REJECTIONS = ("throttle", "internal_error", "reset")
 
 
 class FunctionPlatform:
-    """A start is cold unless a warm-up precedes it. An event above the quota waits in a queue."""
+    """A start is cold unless a warm-up precedes it.
+
+    An event above the quota or the scaling limit waits in a queue.
+    """
 
     def __init__(self, world: World) -> None:
         self.started: list[SimulatedRuntime] = []
@@ -35,8 +39,10 @@ class FunctionPlatform:
         self._random = world.create_random("functions")
         self._queue: deque[Invocation | None] = deque()
         """None is an event of the watchdog's schedule."""
-        self._warm_counts: Counter[int] = Counter()
-        """By memory size."""
+        self._scaling_limit = ScalingLimit(self._loop.now)
+        self._is_start_scheduled = False
+        self._warm_ups: dict[int, list[SimulatedRuntime]] = defaultdict(list)
+        """Those whose environments are idle, by memory size."""
         self._loop.schedule(self._random.uniform(0, WATCHDOG_INTERVAL_SECONDS), self._run_schedule)
 
     def list_running_workers(self) -> list[SimulatedRuntime]:
@@ -44,6 +50,11 @@ class FunctionPlatform:
 
     def find_started(self, invocation: Invocation) -> SimulatedRuntime | None:
         return next((r for r in reversed(self.started) if r.invocation is invocation), None)
+
+    def has_capacity(self) -> bool:
+        """Return whether an invocation would start at once."""
+        is_below_quota = len(self.running) < self._world.scenario.concurrency_quota
+        return is_below_quota and not self._scaling_limit.get_delay_seconds(self._loop.now)
 
     def is_idle(self) -> bool:
         return not self.list_running_workers() and not any(self._queue)
@@ -94,16 +105,26 @@ class FunctionPlatform:
     def _start_queued_events(self) -> None:
         quota = 0 if self.is_stopped else self._world.scenario.concurrency_quota
         while self._queue and len(self.running) < quota:
-            invocation = self._queue.popleft()
+            invocation = self._queue[0]
+            warm_ups = []
+            if invocation and not invocation.is_warm_up:
+                warm_ups = self._warm_ups[invocation.fleet.memory_mb]
+            if not warm_ups and (delay := self._scaling_limit.get_delay_seconds(self._loop.now)):
+                if not self._is_start_scheduled:
+                    self._is_start_scheduled = True
+                    self._loop.schedule(delay, self._start_delayed_events)
+                return
+            self._queue.popleft()
             role = f"worker{invocation.worker_index}" if invocation else "watchdog"
             name = f"{role}-{len(self.started)}"
             runtime = SimulatedRuntime(self._world, name, invocation, is_function=True)
             runtime.memory_mb = runtime.memory_mb if invocation else WATCHDOG_MEMORY_MB
-            if invocation and not invocation.is_warm_up and self._warm_counts[runtime.memory_mb]:
-                self._warm_counts[runtime.memory_mb] -= 1
+            if warm_ups:
+                runtime.host_speeds = warm_ups.pop().host_speeds
                 runtime.has_kernels.set()
                 runtime.has_invoker = True
             else:
+                self._scaling_limit.record_environment(self._loop.now)
                 runtime.handler_start_time += self._random.uniform(
                     *self._world.scenario.cold_start_seconds
                 )
@@ -115,6 +136,10 @@ class FunctionPlatform:
             )
             if invocation:
                 self._world.faults.trigger_faults(runtime, "start", str(invocation.worker_index))
+
+    def _start_delayed_events(self) -> None:
+        self._is_start_scheduled = False
+        self._start_queued_events()
 
     async def _run_handler(self, runtime: SimulatedRuntime) -> None:
         try:
@@ -136,6 +161,6 @@ class FunctionPlatform:
         has_died = runtime.report is None or runtime.report.error is not None
         self._loop.schedule(INVOKE_LATENCY_SECONDS[1], runtime.has_died.set_result, has_died)
         if runtime.invocation and runtime.invocation.is_warm_up and not has_died:
-            self._warm_counts[runtime.memory_mb] += 1
+            self._warm_ups[runtime.memory_mb].append(runtime)
         self.running.remove(runtime)
         self._start_queued_events()
