@@ -223,9 +223,10 @@ def test_row_id_is_set_only_if_it_drops_nothing_but_copies(columns, expected):
     assert ("Without data.row_id" in text) == (expected is None)
 
 
-def test_request_id_is_not_trusted_beyond_the_sample(monkeypatch):
+@pytest.mark.parametrize("name", ["request_id", "id", "event_id"])
+def test_id_that_rows_may_share_is_not_trusted_beyond_the_sample(name, monkeypatch):
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 1000)
-    generate_rows().rename(columns={"impression_id": "request_id"}).to_csv("rows", index=False)
+    generate_rows().rename(columns={"impression_id": name}).to_csv("rows", index=False)
     assert "row_id" not in tomllib.loads(scatterfit.init("rows", "clicked"))["data"]
 
 
@@ -264,6 +265,31 @@ def test_job_from_raw_streams_trains_on_their_events():
         "clicked": click_count,
         "ordered": order_count,
     }
+
+
+TIMES = pd.date_range("2026-03-01", "2026-03-02", 2000, unit="us")
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected"),
+    [
+        ({"shown_at": TIMES.strftime("%Y-%m-%dT%H:%M:%SZ")}, "shown_at"),
+        ({"shown_at": TIMES.astype("int64")}, None),
+        ({"timestamp_us": TIMES.astype("int64")}, None),
+        ({"registered_at": TIMES, "shown_at": TIMES}, None),
+        ({"registered_at": TIMES, "event_time": TIMES}, "event_time"),
+    ],
+)
+def test_time_of_a_join_is_never_a_date_or_one_of_several_columns(columns, expected):
+    write_streams()
+    Path("rows/dt=2026-03-01").mkdir(parents=True)
+    rows = generate_rows(len(TIMES)).drop(columns="Clicked").assign(**columns)
+    rows.to_parquet("rows/dt=2026-03-01/part.parquet")
+    text = scatterfit.init("rows", events={"clicked": "clicks.csv"})
+    data = tomllib.loads(text)["data"]
+    assert data.get("time") == expected
+    assert ("# Set 'data.time'" in text) == (expected is None)
+    assert not columns.keys() & {*data["categorical"], *data["numeric"]}
 
 
 def test_streams_that_cannot_be_joined_are_refused():

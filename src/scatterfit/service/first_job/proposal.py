@@ -28,6 +28,10 @@ HEADER = (
     "# and list a number under numeric only if its magnitude matters.\n"
 )
 WINDOW_COMMENT = "# Set each window_seconds to the time within which an event counts.\n"
+OPEN_TIME_COMMENT = (
+    "# Set {} to the record's own time. For epoch numbers, name a derived column\n"
+    "# such as to_timestamp(seconds) or epoch_ms(milliseconds).\n"
+)
 NO_ROW_ID_COMMENT = (
     "# Without data.row_id, holdout_fraction holds out other rows whenever the features\n"
     "# change. To compare variants of this job, set data.row_id or data.holdout.\n"
@@ -132,20 +136,23 @@ def _describe_join(rows: DescribedInput, events: Mapping[str, DescribedInput]) -
         name: {
             "input": stream.pattern,
             "key": keys[0],
-            "time": _choose_time(stream),
+            **_describe_time(stream),
             "window_seconds": (
                 CLICK_WINDOW_SECONDS if "click" in name.lower() else OTHER_WINDOW_SECONDS
             ),
         }
         for name, stream in events.items()
     }
-    return {"time": _choose_time(rows), "row_id": keys[0], "events": tables}
+    return {**_describe_time(rows), "row_id": keys[0], "events": tables}
 
 
-def _choose_time(stream: DescribedInput) -> str:
-    if not (names := list_times(stream.get_fields())):
+def _describe_time(stream: DescribedInput) -> Table:
+    """A wrong time loses labels, so the key stays open if the column or its unit is ambiguous."""
+    fields = stream.get_fields()
+    if not (names := list_times(fields)):
         raise InvalidInputError(f"{stream.file_name}: a join needs times, but no column has any")
-    return names[0]
+    is_clear = len(names) == 1 and not pa.types.is_integer(fields[names[0]].type)
+    return {"time": names[0]} if is_clear else {}
 
 
 def _choose_row_id(
@@ -154,7 +161,7 @@ def _choose_row_id(
     """Return `data` with a `row_id`, by which all variants of the job hold out the same rows.
 
     Training keeps one row of each id. So the name must declare a row's id, and the sample must not
-    contradict it. A request or an auction may have several rows, which only all rows can rule out.
+    contradict it. Most names allow shared ids, which only all rows can rule out.
     """
     features = _describe_features(roles, rows)
     for name in () if "row_id" in data else list_row_ids(rows.get_fields()):
@@ -183,6 +190,9 @@ def _format_comments(
     ]
     if "events" in data:
         comments.append(WINDOW_COMMENT)
+        tables = {"data": data} | {f"data.events.{n}": t for n, t in data["events"].items()}
+        keys = (f"{prefix}.time" for prefix, table in tables.items() if "time" not in table)
+        comments += (OPEN_TIME_COMMENT.format(ascii(key)) for key in keys)
     if "row_id" not in data:
         comments.append(NO_ROW_ID_COMMENT)
     elif findings and findings.has_shared_ids:

@@ -25,6 +25,7 @@ _ROW_IDS = [
 _FRAME_INDEX = re.compile(r"index level 0|")
 """The index of a data frame starts again in each frame, so it is neither an id nor a feature."""
 _EVENT_TIME = re.compile(r"((event|impression|click|conversion) )?(time|timestamp|ts)")
+_INSTANT = re.compile(r".* (at|timestamp)|(.* )?timestamp (s|ms|us|ns)")
 _WEIGHT = re.compile(r"((row|sample|sampling|importance) )?weight")
 _OUTCOME = re.compile(
     r"((is|was) )?(click(ed)?|conversion|converted|purchased?|install(ed)?)|conversion value"
@@ -91,8 +92,8 @@ def choose_role(field: pa.Field) -> str:
         kind = pa.int64()
     is_cyclic = find_time_unit(field.name) in (None, "hour", "weekday")
     is_time = pa.types.is_timestamp(kind) or pa.types.is_date(kind)
-    is_epoch = pa.types.is_integer(kind) and words.endswith((" at", " timestamp"))
-    if is_time or is_epoch or (is_time_name(field.name) and not is_cyclic):
+    is_encoded = (pa.types.is_integer(kind) or kind in STRING_TYPES) and _INSTANT.fullmatch(words)
+    if is_time or is_encoded or (is_time_name(field.name) and not is_cyclic):
         return TIME_ROLE
     if any(pattern.fullmatch(words) for pattern in (*_ROW_IDS, _FRAME_INDEX)):
         return ROW_ID_ROLE
@@ -112,15 +113,18 @@ def list_row_ids(fields: Mapping[str, pa.Field]) -> list[str]:
 
 
 def may_span_rows(row_id: str) -> bool:
-    """Return whether a column of this name may have one value in several different rows."""
-    return _ROW_IDS[-1].fullmatch(_split_words(row_id)) is not None
+    """Return whether a column of this name may have one value in several different rows.
+
+    A bare `id` can be a counter of each server, and a request can have several rows.
+    """
+    return _ROW_IDS[0].fullmatch(_split_words(row_id)) is None
 
 
 def list_times(fields: Mapping[str, pa.Field]) -> list[str]:
-    """Return the columns of times, the most likely time of the record first."""
-
-    def rank_column(name: str) -> tuple[bool, bool]:
-        is_event_time = _EVENT_TIME.fullmatch(_split_words(name)) is not None
-        return not is_event_time, not pa.types.is_timestamp(fields[name].type)
-
-    return sorted((n for n in fields if choose_role(fields[n]) == TIME_ROLE), key=rank_column)
+    """Return the columns that may be the time of a record. A date is too coarse for a window."""
+    names = [
+        name
+        for name, field in fields.items()
+        if choose_role(field) == TIME_ROLE and not pa.types.is_date(field.type)
+    ]
+    return [name for name in names if _EVENT_TIME.fullmatch(_split_words(name))] or names
