@@ -283,7 +283,7 @@ TIMES = pd.date_range("2026-03-01", "2026-03-02", 2000, unit="us")
 def test_time_of_a_join_is_never_a_date_or_one_of_several_columns(columns, expected):
     write_streams()
     Path("rows/dt=2026-03-01").mkdir(parents=True)
-    rows = generate_rows(len(TIMES)).drop(columns="Clicked").assign(**columns)
+    rows = generate_rows(len(TIMES)).drop(columns=["Clicked", "seen_at"]).assign(**columns)
     rows.to_parquet("rows/dt=2026-03-01/part.parquet")
     text = scatterfit.init("rows", events={"clicked": "clicks.csv"})
     data = tomllib.loads(text)["data"]
