@@ -48,6 +48,8 @@ def list_response_steps(
     size, sent_size = (
         n * payloads.response_size + model.dense_bytes for n in (key_count, sent_count)
     )
+    if not grid.is_two_level:  # A response omits its request.
+        size = sent_size = size - KEY_SIZE * key_count
     gather_seconds = count * sent_count * GATHER_SECONDS_PER_KEY
     steps = [
         fleet.estimate_computation("gather rows", gather_seconds, thread_count),

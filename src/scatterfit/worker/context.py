@@ -68,6 +68,8 @@ class WorkerContext:
     slice_locks: dict[int, asyncio.Lock] = field(default_factory=lambda: defaultdict(asyncio.Lock))
     prefetched_responses: dict[tuple[Task, int], Buffer] = field(default_factory=dict)
     """What the last update phase has read for a shard's next working set, by source and shard."""
+    sent_requests: dict[int, Sequence[Buffer]] = field(default_factory=dict)
+    """Those in the last contribution of each shard, which their responses omit."""
     listed_requests: dict[RowKey, Sequence[Buffer]] = field(default_factory=dict)
     """The keys of a later round's rows, which this worker has listed during a barrier."""
     confirmation: asyncio.Task[None] | None = None

@@ -1,7 +1,7 @@
 """The tasks that carry requests for table rows to the owners, and their responses back.
 
 A section on the way to an owner has an update, which a pull leaves empty, and a request. A section
-on the way back has the digests of its slices, and a response.
+on the way back is described in protocol/responses.py.
 """
 
 from collections.abc import Awaitable, Callable, Sequence
@@ -17,7 +17,13 @@ from scatterfit.core.model import WorkingSetModel
 from scatterfit.core.statistics import Statistics
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.coverage import get_common_coverage, get_max_payload_sizes, sum_coverage
-from scatterfit.protocol.outputs import RoundOutputs, join_digests, split_digests
+from scatterfit.protocol.outputs import RoundOutputs, join_digests
+from scatterfit.protocol.responses import (
+    can_decode_response,
+    decode_response,
+    encode_response,
+    list_slice_digests,
+)
 from scatterfit.protocol.sections import Payloads, Section
 from scatterfit.protocol.topology import Task
 from scatterfit.protocol.versions import open_version
@@ -29,12 +35,8 @@ from scatterfit.worker.rounds.tasks import TaskOperations, get_max_size, transla
 from scatterfit.worker.slices import borrow_state
 
 
-def list_slice_digests(sections: Sequence[Buffer]) -> tuple[str, ...]:
-    return tuple(split_digests(b"".join(split_parts(section)[0] for section in sections)))
-
-
 def list_messages(sections: Sequence[Buffer]) -> list[Buffer]:
-    """Return the request or the response in each of `sections`."""
+    """Return the request, or the whole response, in each of `sections`."""
     return [split_parts(section)[1] for section in sections]
 
 
@@ -55,6 +57,8 @@ class RowExchange:
         self._operations = operations
         self._prefetched_responses = worker.prefetched_responses
         worker.prefetched_responses = {}
+        self._sent_requests = worker.sent_requests
+        worker.sent_requests = {}
         self._relayed_requests: dict[Task, list[bytes]] = {}
         """What the tasks of this worker have merged, so that their relays need no download."""
 
@@ -94,8 +98,12 @@ class RowExchange:
         self, slice_index: int, digest: str, parameters: Buffer | None, sections: Sequence[Buffer]
     ) -> Payloads:
         """Return an owner's output, which has a section for each of the input `sections`."""
-        responses = self.model.gather_rows(slice_index, parameters, list_messages(sections))
-        return Payloads([join_parts([digest.encode(), response]) for response in responses])
+        requests = list_messages(sections)
+        responses = self.model.gather_rows(slice_index, parameters, requests)
+        # A relay does not keep the union that it has sent, and a pull is rare.
+        if self.graph.grid.is_two_level or not digest:
+            requests = [b""] * len(requests)
+        return Payloads(list(map(partial(encode_response, digest.encode()), responses, requests)))
 
     async def relay_responses(self, path: RowPath, task: Task) -> None:
         """Divide the responses of a slice group to a shard group among its shards."""
@@ -113,14 +121,14 @@ class RowExchange:
         sections.clear()
         await operations.write_output(task, payloads, coverage, get_max_payload_sizes(headers))
 
-    async def read_response_sections(self, task: Task) -> list[Buffer]:
-        """Return the sections with the parent version's rows for `task`, in slice order."""
+    async def read_responses(self, task: Task) -> list[Buffer]:
+        """Return the responses with the parent version's rows for `task`, in slice order."""
         if self.graph.has_pull:
-            return (await self._operations.read_inputs(task))[1]
+            return list_messages((await self._operations.read_inputs(task))[1])
         worker = self._worker
         try:
             with self._operations.record_work(f"read for {task.step}"):
-                return await self._read_parent_sections(task)
+                return await self._read_parent_responses(task)
         except CorruptObjectError:
             await worker.wait_for_confirmation()
             with translate_corruption():  # The next generation pulls the rows.
@@ -138,7 +146,7 @@ class RowExchange:
             coverage = operations.sum_complete_coverage(headers)
             await operations.write_output(task, payloads, coverage, get_max_payload_sizes(headers))
 
-    async def _read_parent_sections(self, task: Task) -> list[Buffer]:
+    async def _read_parent_responses(self, task: Task) -> list[Buffer]:
         worker = self._worker
         parent = await open_version(worker.run, task.round_index - 1)
         node = self.graph.get_response_node(UPDATE_PATH, task.shard_index)
@@ -157,7 +165,20 @@ class RowExchange:
         sections = await map_concurrently(read_section, node.input_shards)
         if list_slice_digests(sections) != parent.manifest.slice_digests:
             raise CorruptObjectError(f"the rows for {task} do not match their manifest")
-        return sections
+        requests = self._sent_requests.pop(task.shard_index, [])
+        contribution = Task(task.round_index - 1, UPDATE_PATH.request, task.shard_index)
+
+        async def read_response(index: int) -> Buffer:
+            """A worker that has not written the shard's contribution reads its request there."""
+            section, sections[index] = sections[index], b""
+            request = requests[index] if requests else b""
+            if not can_decode_response(section, request):
+                (request,) = list_messages(
+                    [await _read_committed(parent.outputs, contribution, index)]
+                )
+            return decode_response(section, request)
+
+        return await map_concurrently(read_response, range(len(sections)))
 
     async def _bypass_relay(self, outputs: RoundOutputs, relay: Task, shard_index: int) -> Buffer:
         """Compute one section of `relay`. A commit needs only the relays of one shard group."""
@@ -177,7 +198,7 @@ class RowExchange:
         digests = join_digests(list(list_slice_digests(sections)))
         column = self.graph.get_relayed_column(relay.shard_index)
         responses = self.model.split_responses(column, list_messages(sections), requests)
-        return [join_parts([digests, response]) for response in responses]
+        return [encode_response(digests, response) for response in responses]
 
 
 async def _read_committed(outputs: RoundOutputs, task: Task, section_index: int) -> Buffer:

@@ -13,6 +13,7 @@ from scatterfit.core.model import WorkingSet
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.protocol.outputs import Deltas
+from scatterfit.protocol.responses import list_slice_digests
 from scatterfit.protocol.topology import Node, Step, Task
 from scatterfit.protocol.working_set_graphs import UPDATE_PATH
 from scatterfit.worker.budget import WORKING_SET_CONCURRENCY
@@ -26,7 +27,6 @@ from scatterfit.worker.rounds.row_exchange import (
     RowExchange,
     append_requests,
     list_messages,
-    list_slice_digests,
 )
 from scatterfit.worker.rounds.scheduler import TaskRunner
 from scatterfit.worker.rounds.set_aside import iterate_set_aside
@@ -58,16 +58,16 @@ class WorkingSetRound(Round):
         function: Callable[[WorkingSet, Iterable[RowBatch | Item]], Result],
         first_items: AsyncIterator[Item] | None = None,
     ) -> tuple[Result, DroppedRowCounter]:
-        sections = await self._exchange.read_response_sections(task)
-        # The manifest has this size, so it omits the slice digests, which a pull lacks.
-        self._response_sizes[task] = get_max_size(list_messages(sections))
+        responses = await self._exchange.read_responses(task)
+        # The manifest has this size, so it must not depend on whether the round has pulled.
+        self._response_sizes[task] = get_max_size(responses)
 
         async def bind_working_set() -> RowFunction[Item, Result]:
             with self._operations.record_work("create working set"):
                 working_set = await self._worker.runtime.run_serially(
-                    lambda: self._exchange.model.create_working_set(list_messages(sections))
+                    lambda: self._exchange.model.create_working_set(responses)
                 )
-            sections.clear()
+            responses.clear()
             return partial(function, working_set)
 
         async with self._task_lock:
@@ -118,6 +118,7 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
         if (requests := self._next_requests.pop(task, None)) is None:
             list_no_keys = partial(self._exchange.model.list_keys, ())
             requests = await self._operations.compute_in_thread(task, list_no_keys)
+        self._worker.sent_requests[task.shard_index] = requests
         sections = append_requests(updates, requests)
         response_size = self._response_sizes[task]
         await self._operations.write_shard_output(task, sections, statistics, response_size)
