@@ -70,3 +70,24 @@ def test_rows_that_are_retained_after_their_prefetch_are_read_once(
     assert [batch.size for batch in consumed] == sizes
     assert retained == (consumed if sum(sizes) <= min(retained_bytes, buffer_bytes - 1) else None)
     assert read_keys == [key]
+
+
+def test_no_batch_is_read_during_a_pause():
+    batch_indices = []
+
+    async def iterate_batches(*_):
+        for index in range(3):
+            batch_indices.append(index)
+            yield SimpleNamespace(size=1)
+
+    async def read_after_pause():
+        prefetcher = Prefetcher(SimpleNamespace(iterate_batches=iterate_batches), 10, 10)
+        with prefetcher.pause_reads():
+            with prefetcher.pause_reads():
+                prefetcher.set_plan([RowKey(1, 0)])
+            for _ in range(10):
+                await asyncio.sleep(0)
+            assert batch_indices == []
+        return await prefetcher.retain_when_read(RowKey(1, 0))
+
+    assert len(asyncio.run(read_after_pause())) == 3

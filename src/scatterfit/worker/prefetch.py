@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -44,6 +45,9 @@ class Prefetcher:
         self._plan: list[RowKey] = []
         self._queues: dict[RowKey, _Queue] = {}
         self._consumed_key: RowKey | None = None
+        self._pause_count = 0
+        self._is_running = asyncio.Event()
+        self._is_running.set()
 
     def set_plan(self, plan: Sequence[RowKey]) -> None:
         """Replace the plan, and discard the rows that it no longer includes."""
@@ -53,6 +57,18 @@ class Prefetcher:
             self._discard_queue(key)
         self._retained = {key: rows for key, rows in self._retained.items() if key in kept_keys}
         self._start_read()
+
+    @contextmanager
+    def pause_reads(self) -> Iterator[None]:
+        """Leave the CPU to the block, which must need no rows. Started downloads continue."""
+        self._pause_count += 1
+        self._is_running.clear()
+        try:
+            yield
+        finally:
+            self._pause_count -= 1
+            if not self._pause_count:
+                self._is_running.set()
 
     async def iterate_batches(self, key: RowKey) -> AsyncIterator[RowBatch]:
         """Yield the rows of `key`. Call `release` afterwards, also after an interruption."""
@@ -145,6 +161,7 @@ class Prefetcher:
 
     async def _read_batch(self, queue: _Queue) -> RowBatch | None:
         """A failed read stops the prefetch, and raises when its rows are consumed."""
+        await self._is_running.wait()
         batch = await anext(queue.source, None)
         queue.is_reading = False
         queue.has_ended = batch is None

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from typing import Any, TypeVar
 
@@ -145,7 +145,9 @@ class TaskOperations:
             return check_complete(sum_coverage(headers), len(self._outputs.graph.shards))
 
     async def compute_in_thread(self, task: Task, function: Callable[[], Result]) -> Result:
-        with self.record_work(f"compute {task.step}"):
+        # With one shard, the whole fleet waits for this step, and the rows are for later rounds.
+        pause = self._worker.prefetcher.pause_reads if self.sections.has_one_shard else nullcontext
+        with self.record_work(f"compute {task.step}"), pause():
             return await self._worker.runtime.run_blocking(function)
 
     async def compute_on_replica(self, task: Task, function: Callable[[Replica], Result]) -> Result:
