@@ -72,7 +72,7 @@ def install_schedule(options):
             batch = files.create_batch(chunk, await started.pop(chunk), b"")
             source.downloaded_bytes += chunk.size
             await runtime.has_kernels.wait()
-            await runtime.processor.consume(options.parse_seconds * batch.round_fraction)
+            await runtime.consume_cpu(options.parse_seconds * batch.round_fraction)
             yield batch._replace(size=int(batch.size * options.parsed_fraction))
 
     row_function = iterate_batches if options.read_ahead_mb else SimulatedRowSource.iterate_batches
