@@ -1,6 +1,7 @@
 import numpy as np
 
-from scatterfit.kernels.page_pool import PagePool
+from scatterfit.core.memory import MIN_MAPPED_SIZE
+from scatterfit.kernels.page_pool import MAX_JOINED_SIZE, PagePool
 
 
 def test_pages_are_reused_only_after_the_last_view_is_released():
@@ -12,3 +13,11 @@ def test_pages_are_reused_only_after_the_last_view_is_released():
     del view
     assert pool.allocate_bytes(4096).any()
     assert len(pool.allocate_bytes(20_000)) == 20_000
+
+
+def test_a_joined_buffer_stays_intact_while_later_ones_are_joined():
+    pool = PagePool()
+    assert bytes(pool.join_buffers([])) == b""
+    for size in (3, MIN_MAPPED_SIZE, MAX_JOINED_SIZE):
+        first, second = (pool.join_buffers([value * size, b"end"]) for value in (b"a", b"b"))
+        assert (bytes(first), bytes(second)) == (b"a" * size + b"end", b"b" * size + b"end")

@@ -33,8 +33,8 @@ from scatterfit.kernels.pages import map_pages
 HEADER = struct.Struct("<II")
 EMPTY_BLOCK = HEADER.pack(0, 0)
 SHORT_MANTISSA_BIT_COUNTS = {Kind.SIGNED: 2, Kind.NON_NEGATIVE: 0, Kind.VECTOR: 3}
-MAX_COPIED_SIZE = 16 * 2**20
-"""A payload that can be larger gets pages of its own, into which its blocks are written."""
+MAX_COPIED_SIZE = 4 * 2**20
+"""A payload that turns out larger gets pages of its own, into which its blocks are written."""
 
 
 def derive_seed(rows: Floats) -> int:
@@ -142,11 +142,20 @@ class RowCodec:
         row_size = 1 + (self._plane_count if self._is_quantized else 4 * self.column_count)
         header_size = HEADER.size + 2 * len(self._fields) + row_size  # One byte for each plane.
         max_size = sum(header_size + len(block) * row_size for block in blocks)
-        if max_size <= MAX_COPIED_SIZE:
-            return b"".join(map(encode, blocks))
+        encoded = map(encode, blocks)
+        parts = []
+        size = 0
+        while size <= MAX_COPIED_SIZE:
+            if (part := next(encoded, None)) is None:
+                return b"".join(parts)
+            parts.append(part)
+            size += len(part)
         payload = map_pages(max_size)
-        for block in blocks:
-            payload.write(encode(block))
+        for part in parts:
+            payload.write(part)
+        parts.clear()
+        for part in encoded:
+            payload.write(part)
         return memoryview(payload)[: payload.tell()].toreadonly()
 
     def add_block(self, table: Floats, reader: PayloadReader, is_bfloat16: bool = False) -> None:

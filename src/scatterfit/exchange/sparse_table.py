@@ -17,11 +17,13 @@ from scatterfit.exchange.sparse_rows import (
 from scatterfit.exchange.stored_matrix import StoredMatrix, round_to_bfloat16
 from scatterfit.exchange.table import TableExchange
 from scatterfit.kernels.arrays import Floats, Indices, check_finite
+from scatterfit.kernels.page_pool import PagePool
 
 MAX_BLOCK_COUNT = 256
 """Every payload pays a fixed time per block, so the blocks of a larger table grow instead."""
 MERGED_ROW_COUNT = 4096
 """The rows whose temporary matrices stay in the L2 cache."""
+DELTA_POOL = PagePool()
 
 
 class SparseTableExchange(TableExchange):
@@ -61,7 +63,7 @@ class SparseTableExchange(TableExchange):
                 delta += offsets[start].tobytes(), encode_keys(offsets[part] - offsets[start])
                 delta.append(self.layout.encode_values(values, offsets[part]).get_bytes())
         check_consumed(readers)
-        return SliceState(values.get_bytes(), state.get_bytes()), b"".join(delta)
+        return SliceState(values.get_bytes(), state.get_bytes()), DELTA_POOL.join_buffers(delta)
 
     def apply_delta(self, table: Floats, slice_index: int, delta: Buffer) -> None:
         rows = self.partition.slices[slice_index]

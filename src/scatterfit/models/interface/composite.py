@@ -19,6 +19,7 @@ from scatterfit.core.metrics import Metrics, ReliabilityBin
 from scatterfit.core.model import Contribution, Replica, SliceState, WorkingSet
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
+from scatterfit.exchange.sparse_table import DELTA_POOL
 from scatterfit.exchange.table import TableExchange
 from scatterfit.kernels.arrays import Floats, compute_tensor_digest
 from scatterfit.kernels.pages import move_bytes
@@ -160,7 +161,7 @@ class CompositeModel:
         joined_parameters = _replace_payloads(old_buffers[0], parameters, join)
         del parameters  # At most one of the two buffers exists twice at a time.
         joined_state = _replace_payloads(old_buffers[1], optimizer_states, join)
-        return SliceState(joined_parameters, joined_state), join_payloads(deltas)
+        return SliceState(joined_parameters, joined_state), _join_deltas(deltas)
 
     def compute_metrics(self, evaluations: Sequence[Buffer]) -> Metrics:
         return self.combine_evaluations(evaluations)
@@ -199,12 +200,23 @@ def join_split_payloads(payloads: Sequence[Sequence[Buffer]]) -> Buffer:
     return np.concatenate([sizes.view(np.uint8), *arrays]).data  # NumPy asks for huge pages.
 
 
+def _join_deltas(deltas: Sequence[Buffer]) -> Buffer:
+    """Like `join_payloads`, on pages that an earlier round has faulted in."""
+    if len(deltas) == 1:
+        return deltas[0]
+    return DELTA_POOL.join_buffers([_encode_sizes(map(len, deltas[:-1])), *deltas])
+
+
+def _encode_sizes(sizes: Iterable[int]) -> bytes:
+    return np.fromiter(sizes, np.uint64).tobytes()
+
+
 def join_table_payloads(payloads: Sequence[Buffer]) -> Buffer:
     """Like `join_payloads`, but consume the first payload, so that a slice never exists twice."""
     table = memoryview(payloads[0])
     if len(payloads) == 1 or table.readonly:
         return join_payloads(payloads)
-    sizes = np.array(list(map(len, payloads[:-1])), np.uint64).tobytes()
+    sizes = _encode_sizes(map(len, payloads[:-1]))
     rest = b"".join(payloads[1:])
     joined = np.empty(len(sizes) + len(table) + len(rest), np.uint8).data
     joined[: len(sizes)] = sizes

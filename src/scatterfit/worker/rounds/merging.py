@@ -79,8 +79,10 @@ async def _compute_slice(
     )
     if worker.stage.is_checkpoint(version):
         payloads = create_slice_payloads(delta, await _pack_state(worker, operations, task, state))
-    else:  # A delta may be a view of the state.
+    elif task.step is Step.SLICE:  # An upload may outlast the state, which a delta may view.
         payloads = create_slice_payloads(bytes(delta))
+    else:  # Only its digest is used.
+        payloads = create_slice_payloads(delta)
     sizes = replace(
         get_max_payload_sizes(headers),
         delta=get_max_size([delta]),
