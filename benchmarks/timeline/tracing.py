@@ -115,7 +115,7 @@ def _trace_requests() -> None:
 def _get_subject(location: Location | str) -> str:
     if isinstance(location, str):  # The bucket of a DELETE.
         return "record"
-    if location.bucket.startswith("log-"):
+    if location.bucket.startswith("log-") or location.key.startswith("logs/"):
         return "log"
     match = OUTPUT_KEY.search(location.key)
     return match[1] if match else "record"

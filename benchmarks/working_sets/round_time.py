@@ -1,25 +1,26 @@
-"""Times rounds of the fortnight job's size on a few real workers, each with a core of its own.
+"""Times rounds of the fortnight job's size on real workers, each with a core of its own.
 
-    taskset -c 0-4 python -m benchmarks.working_sets.round_time DIRECTORY
+    python -m benchmarks.working_sets.round_time DIRECTORY --worker-count 16
 
-Each worker has the rows, the payloads and the slice of one of 16 shards with 96 rounds. The first
-core runs the emulator. The logs take 2 GB in DIRECTORY, and stay there for the next call.
+Each worker has the rows, the payloads and the slice of one of 16 shards with 96 rounds, also in a
+smaller fleet. The emulator gets the other cores. The logs stay in DIRECTORY for the next call, and
+a worker needs 0.4 GB of them and 1.2 GB for the run. With the Python of another checkout, the
+script measures that checkout's package.
 """
 
 import argparse
+import json
+import math
 import os
 import statistics
 import tempfile
-import threading
-from collections import defaultdict
-from contextlib import contextmanager, suppress
+from collections import Counter, defaultdict
 from itertools import pairwise
 from pathlib import Path
 
-import psutil
-
 import scatterfit
 from benchmarks.main_job import place_logs
+from benchmarks.timeline.traces import CORES_FILE_NAME, read_traces
 from benchmarks.working_sets.rows import (
     FORTNIGHT_ROW_COUNT,
     LABELS,
@@ -38,8 +39,8 @@ FULL_ROUND_COUNT = 96
 FULL_PARAMETER_COUNT = 1_000_000_000
 TASK_ROW_COUNT = FORTNIGHT_ROW_COUNT // FULL_SHARD_COUNT // FULL_ROUND_COUNT
 FILES_PER_TASK = 2
-DISTINCT_TASK_COUNT = 16
-"""Later tasks repeat these rows."""
+DISTINCT_ROUND_COUNT = 4
+"""Later rounds repeat these rows."""
 SKIPPED_ROUND_COUNT = 3
 """The first rounds have a pull and a checkpoint, and no earlier sizes or durations to go by."""
 
@@ -82,28 +83,34 @@ def create_job(options, worker_count):
     }
 
 
-@contextmanager
-def pin_workers(cores):
-    """Give each worker among the descendants of this process one of `cores`."""
-    has_ended = threading.Event()
-    pinned = {}
+def enable_tracing(directory, worker_cores):
+    """The emulator passes both variables on to its workers, which then pin and trace themselves."""
+    root = Path(__file__).parents[2]
+    (directory / CORES_FILE_NAME).write_text(json.dumps(worker_cores))
+    os.environ["TMPDIR"] = str(directory)
+    os.environ["PYTHONPATH"] = f"{root / 'benchmarks/timeline/hook'}{os.pathsep}{root}"
 
-    def pin_new_workers():
-        while not has_ended.wait(0.2):
-            for process in psutil.Process().children(recursive=True):
-                with suppress(psutil.Error, ProcessLookupError):
-                    if process.pid not in pinned and "AWS_LAMBDA_RUNTIME_API" in process.environ():
-                        pinned[process.pid] = cores[len(pinned) % len(cores)]
-                        for thread in process.threads():
-                            os.sched_setaffinity(thread.id, [pinned[process.pid]])
 
-    thread = threading.Thread(target=pin_new_workers)
-    thread.start()
-    try:
-        yield
-    finally:
-        has_ended.set()
-        thread.join()
+def print_resources(traces, rounds, worker_count):
+    """Print the means per worker and round, from the first response of `rounds` to the last."""
+    get_counts, sizes, cpu_seconds = Counter(), Counter(), Counter()
+    for trace in traces:
+        ends = {o.round_index: o.end_time for o in trace.outputs if o.step == "next-rows"}
+        start_time, end_time = ends.get(rounds[0] - 1, 0), ends.get(rounds[-1], math.inf)
+        for request in trace.requests:
+            if start_time <= request.start_time < end_time and request.method in ("GET", "HEAD"):
+                get_counts[f"{request.subject} {request.error or request.method}"] += 1
+                sizes[request.subject] += request.byte_count / 1e6
+        for index, activity, seconds in trace.computations:
+            cpu_seconds["decode" if "decode" in activity else activity] += seconds * (
+                index in rounds
+            )
+    count = len(rounds) * worker_count
+    for name, values in (("requests", get_counts), ("MB", sizes), ("CPU s", cpu_seconds)):
+        means = (f"{key} {value / count:.2f}" for key, value in sorted(values.items()) if value)
+        print(f"{name}:", ", ".join(means))
+    round_get_count = sum(value for key, value in get_counts.items() if not key.startswith("log"))
+    print(f"{round_get_count / count / (2 * worker_count):.2f} GETs per section, without the logs")
 
 
 def print_rounds(reports, rounds):
@@ -111,19 +118,15 @@ def print_rounds(reports, rounds):
     spans = defaultdict(list)
     for report in reports:
         ends = {s.round_index: s.end_seconds for s in report.spans if s.activity == "read deltas"}
-        for index, activity, start, end, *counters in report.spans:
+        for index, activity, start, end, *_ in report.spans:
             if index in rounds and (origin := ends.get(index - 1)):
-                spans[activity].append((start - origin, end - origin, end - start, *counters))
-    print("medians                     start    end  length   GET  PUT  down MB  up MB")
+                spans[activity].append((start - origin, end - origin, end - start))
+    print("medians                 start   end length")
     medians = {
         name: list(map(statistics.median, zip(*rows, strict=True))) for name, rows in spans.items()
     }
-    for name, row in sorted(medians.items(), key=lambda item: item[1]):
-        start, end, seconds, get_count, put_count, downloaded, stored = row
-        print(
-            f"{name:26} {start:6.2f} {end:6.2f} {seconds:7.3f} {get_count:5.0f} {put_count:4.0f} "
-            f"{downloaded / 1e6:8.1f} {stored / 1e6:6.1f}"
-        )
+    for name, (start, end, seconds) in sorted(medians.items(), key=lambda item: item[1]):
+        print(f"{name:23} {start:5.2f} {end:5.2f} {seconds:6.3f}")
     quartiles = statistics.quantiles(row[1] for row in spans["read deltas"])
     print("round: {1:.2f} s at the median, quartiles {0:.2f} and {2:.2f}".format(*quartiles))
 
@@ -142,29 +145,36 @@ def print_round_lengths(reports):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=lambda text: Path(text).resolve())
+    parser.add_argument("--worker-count", type=int, default=4)
     parser.add_argument("--round-count", type=int, default=14)
     parser.add_argument("--negative-rate", type=float, default=0.25)
     parser.add_argument("--memory-mb", type=int, default=1769)
     options = parser.parse_args()
-    source = options.directory / "rounds"
+    worker_count = options.worker_count
+    cores = sorted(os.sched_getaffinity(0))
+    if worker_count >= len(cores):
+        parser.error(f"--worker-count={worker_count} must be below the {len(cores)} cores")
+    source = options.directory / f"rounds-{worker_count}"
     if not source.exists():
         file_row_count = TASK_ROW_COUNT // FILES_PER_TASK
-        row_count = DISTINCT_TASK_COUNT * FILES_PER_TASK * file_row_count
+        row_count = DISTINCT_ROUND_COUNT * worker_count * FILES_PER_TASK * file_row_count
         write_logs(source, row_count, file_row_count, group_row_count=250_000)
-    service_core, *worker_cores = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, [service_core])
-    with (
-        tempfile.TemporaryDirectory(dir=options.directory) as name,
-        open_local_emulator(Path(name), EmulatorConfig()) as platform,
-        pin_workers(worker_cores),
-    ):
-        link_logs(source, Path(name, "logs"), len(worker_cores) * options.round_count)
-        job = create_job(options, len(worker_cores))
-        job["data"] |= place_logs(Path(name, "logs"), Path(name), platform.store.buckets)
-        result = scatterfit.train(job, platform=platform)
-        reports = operate_on_run(result.run_id, platform, lambda _, run: read_reports(run))
-        usage = get_run_usage(platform, result.run_id)
-    print_rounds(reports, range(SKIPPED_ROUND_COUNT + 1, options.round_count - 1))
+    os.sched_setaffinity(0, cores[:-worker_count])
+    config = EmulatorConfig(store_process_count=min(len(cores) - worker_count, 8))
+    with tempfile.TemporaryDirectory(dir=options.directory) as name:
+        directory = Path(name)
+        enable_tracing(directory, cores[-worker_count:])
+        link_logs(source, directory / "logs", worker_count * options.round_count)
+        with open_local_emulator(directory, config) as platform:
+            job = create_job(options, worker_count)
+            job["data"] |= place_logs(directory / "logs", directory, platform.store.buckets)
+            result = scatterfit.train(job, platform=platform)
+            reports = operate_on_run(result.run_id, platform, lambda _, run: read_reports(run))
+            usage = get_run_usage(platform, result.run_id)
+        traces = read_traces(directory)
+    rounds = range(SKIPPED_ROUND_COUNT + 1, options.round_count - 1)
+    print_rounds(reports, rounds)
+    print_resources(traces, rounds, worker_count)
     print_round_lengths(reports)
     peak_mb = max(record.peak_rss_bytes for record in usage.invocations) / 2**20
     print(result.reason or result.state, result.model_digest)
