@@ -102,9 +102,10 @@ def print_resources(traces, rounds, worker_count):
                 get_counts[f"{request.subject} {request.error or request.method}"] += 1
                 sizes[request.subject] += request.byte_count / 1e6
         for index, activity, seconds in trace.computations:
-            cpu_seconds["decode" if "decode" in activity else activity] += seconds * (
-                index in rounds
-            )
+            if "decode" in activity:  # It belongs to no span, so all rounds count.
+                cpu_seconds["decode"] += seconds * len(rounds) / (rounds.stop + 1)
+            elif index in rounds:
+                cpu_seconds[activity] += seconds
     count = len(rounds) * worker_count
     for name, values in (("requests", get_counts), ("MB", sizes), ("CPU s", cpu_seconds)):
         means = (f"{key} {value / count:.2f}" for key, value in sorted(values.items()) if value)

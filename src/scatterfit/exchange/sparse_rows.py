@@ -143,7 +143,7 @@ class RowCodec:
         header_size = HEADER.size + 2 * len(self._fields) + row_size  # One byte for each plane.
         max_size = sum(header_size + len(block) * row_size for block in blocks)
         encoded = map(encode, blocks)
-        parts = []
+        parts: list[bytes] = []
         size = 0
         while size <= MAX_COPIED_SIZE:
             if (part := next(encoded, None)) is None:
