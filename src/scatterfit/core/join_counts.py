@@ -35,7 +35,7 @@ class FrequentId(msgspec.Struct, frozen=True):
             return f"{subject} have no data.row_id, so each is a row that no event can label"
         return (
             f"{subject} have the data.row_id {self.text!r}, so all but one were dropped as "
-            "duplicates. If it is a placeholder, derive the id with nullif or filter its rows"
+            "duplicates. If it is a placeholder, exclude it with data.filter or nullif"
         )
 
 

@@ -10,6 +10,7 @@ import pytest
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileRange, InputFile
+from scatterfit.data.formats.interface import Layout
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.preparation.join.reading import iterate_keys
 from scatterfit.preparation.join.spec import KeyInput
@@ -38,7 +39,12 @@ def read_keys(name):
     """Return the keys and the number of requests."""
     file = InputFile(name, Path(name).stat().st_size)
     config = DataConfig(train=(), row_id="id", label="label", categorical=("id",))
-    stream = KeyInput(files=(file,), config=config, requires_times=False)
+    stream = KeyInput(
+        files=(file,),
+        config=config,
+        requires_times=False,
+        layout=Layout(format="parquet", read_fraction=0.7),
+    )
     storage = CountingStorage()
     batches = iterate_keys(stream, [FileRange(0, 0, file.size)], storage)
     return np.concatenate([batch.row_keys for batch in batches]), storage.request_count
