@@ -10,6 +10,7 @@ from scatterfit.protocol import topology
 from scatterfit.protocol.stages import StageKind
 from scatterfit.service.maintenance.pruning import prune_run
 from scatterfit.worker.rounds import keyed_exchange
+from scatterfit.worker.rounds.large_tasks import LargeTasks
 from scatterfit.worker.rounds.loop import ROUND_CLASSES
 from scatterfit.worker.rounds.training import TrainingRound
 from simulation.checker import check_history
@@ -157,3 +158,36 @@ def test_worker_that_polls_one_commit_beyond_a_replay_continues_from_the_latest(
 def test_damage_to_a_replayed_answer_needs_no_replay_while_its_original_is_intact():
     keys = ["0000/0/answer-0000", "0000/1/answer-0003"]
     simulate_and_check(SCENARIO, *(Fault("corrupt_object", key) for key in keys), seed=1)
+
+
+@pytest.mark.parametrize("exchange_shard_count", [3, 4, 20])
+def test_a_worker_that_takes_over_holds_one_large_task_at_a_time(exchange_shard_count, monkeypatch):
+    monkeypatch.setattr(keyed_exchange.KeyedExchangeRound, "estimate_task_size", lambda _: 2**40)
+    monkeypatch.setattr(
+        topology, "MAX_DIRECT_KEY_SHARD_COUNT", 3 if exchange_shard_count < 20 else 20
+    )
+    try_admission = LargeTasks._try_admission
+    discarded_steps = []
+
+    def check_admission(self, entry):
+        is_admitted = try_admission(self, entry)
+        steps = [other.step for other in self._admitted]
+        assert len(steps) <= 1 or steps == [topology.Step.KEYS] * 2
+        readers = (other for other in self._admitted if other.reading)
+        discarded_steps.extend(other.step for other in readers if other.reading.cancelling())
+        return is_admitted
+
+    monkeypatch.setattr(LargeTasks, "_try_admission", check_admission)
+    scenario = replace(SCENARIO, exchange_shard_count=exchange_shard_count)
+    for key in ["/keys-0000", "/keys-0002", "/relayed-keys-0000", "/replies-0002"]:
+        simulate_and_check(scenario, Fault("kill", key, WRITES, timing="before"))
+    assert discarded_steps
+
+
+def test_owners_request_each_of_many_sources_about_once(monkeypatch):
+    monkeypatch.setattr(topology, "MAX_DIRECT_KEY_SHARD_COUNT", 60)
+    workload = Workload(train_seconds=6)  # Workers then search for tasks to steal.
+    changes = {"shard_count": 30, "round_count": 1, "exchange_shard_count": 60}
+    world = simulate_and_check(SCENARIO, workload=workload, **changes)
+    requests = [r for r in world.history.requests if "/keys-" in r.key]
+    assert 60**2 <= sum(request.method in ("get", "head") for request in requests) < 1.5 * 60**2
