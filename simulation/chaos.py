@@ -66,6 +66,12 @@ OUTAGES = ("slow_down", "outage", "store_restart", "full_disk")
 SECTION_READ_SIZE = "scatterfit.protocol.outputs.MAX_READ_SIZE"
 MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
 BUNDLE_READERS = "scatterfit.protocol.topology.READERS_PER_BUNDLE"
+LARGE_EXCHANGE_CONSTANTS = {
+    "scatterfit.worker.rounds.large_tasks.RESERVED_BYTES": 2**40,
+    "scatterfit.worker.rounds.keyed_exchange.MAX_CACHED_SIZE": 0,
+    "scatterfit.worker.rounds.section_reader.MAX_EAGER_SHARD_COUNT": 0,
+}
+"""A worker then holds one task at a time, reads what a source retains, and queues its reads."""
 DIRECT_KEY_SHARD_COUNT = "scatterfit.protocol.topology.MAX_DIRECT_KEY_SHARD_COUNT"
 MIN_PACKED_SIZE = "scatterfit.worker.rounds.merging.MIN_PACKED_PARAMETER_BYTES"
 LARGE_TRANSFER_PROBABILITY = 0.6
@@ -143,6 +149,8 @@ def _add_stages(scenario: Scenario, random: Random) -> Scenario:
         return scenario
     shard_count = scenario.shard_count + random.choice([0, 1, 5])
     constants = {**scenario.constants, DIRECT_KEY_SHARD_COUNT: random.choice([1, shard_count])}
+    if shard_count % 2:
+        constants |= LARGE_EXCHANGE_CONSTANTS
     return replace(scenario, exchange_shard_count=shard_count, constants=constants)
 
 

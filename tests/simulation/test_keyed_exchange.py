@@ -162,7 +162,7 @@ def test_damage_to_a_replayed_answer_needs_no_replay_while_its_original_is_intac
 
 @pytest.mark.parametrize("exchange_shard_count", [3, 4, 20])
 def test_a_worker_that_takes_over_holds_one_large_task_at_a_time(exchange_shard_count, monkeypatch):
-    monkeypatch.setattr(keyed_exchange.KeyedExchangeRound, "estimate_task_size", lambda _: 2**40)
+    monkeypatch.setattr("scatterfit.worker.rounds.large_tasks.RESERVED_BYTES", 2**40)
     monkeypatch.setattr(
         topology, "MAX_DIRECT_KEY_SHARD_COUNT", 3 if exchange_shard_count < 20 else 20
     )
@@ -179,8 +179,8 @@ def test_a_worker_that_takes_over_holds_one_large_task_at_a_time(exchange_shard_
 
     monkeypatch.setattr(LargeTasks, "_try_admission", check_admission)
     scenario = replace(SCENARIO, exchange_shard_count=exchange_shard_count)
-    for key in ["/keys-0000", "/keys-0002", "/relayed-keys-0000", "/replies-0002"]:
-        simulate_and_check(scenario, Fault("kill", key, WRITES, timing="before"))
+    for key in ["keys-0000", "keys-0001", "keys-0002", "replies-0002"]:
+        simulate_and_check(scenario, Fault("pause", key, WRITES, seconds=60, timing="before"))
     assert discarded_steps
 
 

@@ -6,8 +6,8 @@ from collections.abc import Iterable
 from contextlib import ExitStack
 from functools import cached_property, partial
 
+from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.buffers import Buffer, encode_part_sizes, join_parts, split_parts
-from scatterfit.core.memory import trim_heap
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.order.revision import InputRevision
@@ -22,9 +22,12 @@ from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
 from scatterfit.worker.rounds.step_order import StepOrder
 from scatterfit.worker.rounds.tasks import RowFunction, translate_corruption
+from scatterfit.worker.rounds.waiting import QUEUE_CONCURRENCY
 from scatterfit.worker.rounds.work_stealing import WorkStealer
 
-MAX_READ_GAP_SECONDS = 1.0
+MIN_READ_GAP_SECONDS = 1.0
+RECORD_STEPS = (Step.RELAYED_KEYS, Step.REPLIES)
+"""Those that read large inputs."""
 SCAN_MARGIN_BYTES = 32 << 20
 MAX_CACHED_SIZE = 1 << 16
 """If a source retains no more bytes than this, its answer need not download them."""
@@ -144,7 +147,7 @@ class KeyedExchangeRound(Round):
             async with self._owner_read_lock:
                 if await self._stealer.is_stored(task):
                     return None
-                trim_heap()  # The scan, or a read that was cancelled, has left free pages.
+                self._large_tasks.free_unused_memory()
                 return (await self._read_parts(task))[1]
 
         async def compute_replies(records: list[Buffer] | None) -> list[Buffer] | None:
@@ -196,11 +199,16 @@ class KeyedExchangeRound(Round):
     async def _read_sections(self, task: Task) -> tuple[list[Header], list[Buffer]]:
         """While sections keep arriving, the worker is busy, so that it writes heartbeats."""
 
+        # The concurrent reads share the link, so they may all end at the same time.
+        share = min(1, QUEUE_CONCURRENCY / len(self._stage.graph.list_inputs(task)))
+        burst_seconds = share * self.estimate_task_size() / WORKER_BYTES_PER_SECOND
+        gap_seconds = MIN_READ_GAP_SECONDS + 2 * burst_seconds * (task.step in RECORD_STEPS)
+
         def observe_size(size: int) -> None:
             check_input_size(size)
             with busy_mark.pop_all():
                 busy_mark.enter_context(self._worker.progress.mark_busy())
-                timer = asyncio.get_running_loop().call_later(MAX_READ_GAP_SECONDS, busy_mark.close)
+                timer = asyncio.get_running_loop().call_later(gap_seconds, busy_mark.close)
                 busy_mark.callback(timer.cancel)
 
         with ExitStack() as busy_mark:

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from scatterfit.core.concurrency import TaskScope
-from scatterfit.core.memory import has_free_memory
+from scatterfit.core.memory import has_free_memory, trim_heap
 from scatterfit.protocol.topology import Step
 
 Item = TypeVar("Item")
@@ -50,6 +50,7 @@ class LargeTasks:
 
     def __init__(self, memory_mb: int, task_size: float) -> None:
         self._capacity = max(1, get_max_task_size(memory_mb) // max(1, task_size))
+        self._task_memory_size = int(TASK_MEMORY_FACTOR * task_size)
         self._waiting: list[_Entry] = []
         self._admitted: list[_Entry] = []
         self._has_changed = asyncio.Event()
@@ -74,6 +75,11 @@ class LargeTasks:
                 await asyncio.wait([entry.reading])
                 if not entry.reading.cancelled():
                     return await consume_input(entry.reading.result())
+
+    def free_unused_memory(self) -> None:
+        """Return the pages that a scan or a cancelled read has left, if a task may need them."""
+        if not has_free_memory(self._task_memory_size):
+            trim_heap()
 
     @contextmanager
     def mark_upload(self) -> Iterator[None]:

@@ -84,9 +84,10 @@ class TakeoverMonitor:
             if not overdue:
                 continue
             wait = random.choice(overdue)
+            overdue_seconds = now - wait.overdue_time  # An input that arrives may postpone that.
             blocker = await self._find_blocker(wait)
             if blocker is None or not await self._try_takeover(*blocker):
-                pause_seconds = min(3.0, 0.3 * math.sqrt(now - wait.overdue_time))
+                pause_seconds = min(3.0, 0.3 * math.sqrt(overdue_seconds))
                 await asyncio.sleep(pause_seconds + delay_seconds)
 
     async def _find_blocker(self, wait: Wait) -> tuple[Task, int] | None:
