@@ -29,7 +29,7 @@ MAX_INDEPENDENT_WAIT_COUNT = 4
 MAX_EAGER_SHARD_COUNT = 16
 """With so few inputs, the polls that a late first attempt saves cost less than its delay."""
 FIRST_ATTEMPT_COUNT = 4
-ATTEMPTS_PER_SUCCESS = 3
+ATTEMPTS_PER_SUCCESS = 2
 """`Waiter.read_large_inputs` starts with that many reads, and adds these after each success."""
 MIN_LARGE_WAIT_SECONDS = 0.05
 """Its first poll interval is that of a wait of this length."""
@@ -138,15 +138,19 @@ class Waiter:
         results: dict[Task, Result] = {}
         has_finished = asyncio.Event()
         attempt_count = FIRST_ATTEMPT_COUNT
+        follows_miss = False
 
         async def try_input(task: Task, is_probe: bool) -> None:
-            nonlocal attempt_count
+            nonlocal attempt_count, follows_miss
             if (result := await self._read_input(wait, task, read)) is None:
                 queue.append(task)
                 attempt_count = 0
+                follows_miss = True
             else:
                 results[task] = result
-                attempt_count += ATTEMPTS_PER_SUCCESS * is_probe
+                if is_probe:  # One success after a miss says little about the other inputs.
+                    attempt_count += 1 if follows_miss else ATTEMPTS_PER_SUCCESS
+                follows_miss = False
             has_finished.set()
 
         self.waits.append(wait)
