@@ -19,7 +19,7 @@ from scatterfit.service.submission.defaults import resolve_job
 
 CALDER_LAYOUT = Layout(format="parquet", row_size=76, unit_size=30_400_000)
 CALDER_FIELDS = (18_900, 16_400, 5), (10_800, 8500, 4), (3500, 1750, 4), (1260, 550, 5), (45, 0, 21)
-IMPRESSION_LAYOUT = Layout(format="parquet", row_size=67, unit_size=16_700_000)
+IMPRESSION_LAYOUT = Layout(format="parquet", row_size=67, unit_size=16_700_000, read_fraction=0.53)
 IMPRESSION_FIELDS = (40_350, 39_750, 2), (15_400, 9500, 4), (5800, 1700, 2), (43, 0, 12)
 EVENT_LAYOUT = Layout(format="jsonl", row_size=25, expansion=3.7, is_streamed=True)
 HOLDOUT_ROW_COUNT = 2_000_000
@@ -69,7 +69,7 @@ def describe_fortnight_join(row_count=5e9):
         "clicked": describe_stream(0.022 * row_count, 720, EVENT_LAYOUT),
         "converted": describe_stream(0.0022 * row_count, 540, EVENT_LAYOUT),
     }
-    layout = replace(IMPRESSION_LAYOUT, read_fraction=0.52)
+    layout = replace(IMPRESSION_LAYOUT, read_fraction=0.56)
     return LabelJoin(describe_stream(1.01 * row_count, 3570, layout), events)
 
 

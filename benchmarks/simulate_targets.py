@@ -13,12 +13,14 @@ from benchmarks.full_size_jobs import resolve_full_size_job
 from benchmarks.plan_targets import TARGETS, print_plan
 from scatterfit.cli.application import parse_overrides
 from scatterfit.core.grid import create_grid, get_max_one_level_shard_count
+from scatterfit.core.negative_sampling import estimate_trained_fraction
 from scatterfit.core.schedule import get_pilot_fraction
 from scatterfit.core.set_aside import SAMPLE_ROW_COUNT
 from scatterfit.models.interface.family import load_family
 from scatterfit.models.interface.sizes import KEY_SIZE
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import list_exchange_steps
+from scatterfit.planner.inputs import select_trained_rows
 from scatterfit.planner.plans import create_plan
 from scatterfit.planner.prediction import predict_run
 from scatterfit.planner.sizes import estimate_payloads
@@ -39,14 +41,16 @@ STEP_OPTIONS = {
 
 def list_options(job, inputs, environment):
     """Return the options of `simulate_job`. Payloads have the size of the mean round."""
-    training, workers, train = job.training, job.workers, inputs.train
+    training, workers = job.training, job.workers
+    trained = select_trained_rows(inputs, estimate_trained_fraction(training, inputs.summary))
+    train = trained.train
     count = training.shard_count
     grid = create_grid(count, get_max_one_level_shard_count(job.model.type))
     task_count = count * training.round_count
     model = load_family(job.model).profile_model(job.model, training, inputs.summary)
     fleet = FleetModel(environment, Fleet(count, workers.memory_mb, 900), grid)
     sizes = estimate_payloads(
-        model, inputs, grid, 1 / training.round_count, workers.has_working_sets
+        model, trained, grid, 1 / training.round_count, workers.has_working_sets
     )
     budget = plan_memory_budget(job, 1, workers.memory_mb)
     steps = list_exchange_steps(fleet, model, sizes, grid, budget)

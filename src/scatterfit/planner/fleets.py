@@ -5,6 +5,7 @@ predicted once, and the search combines each with every candidate for the traini
 """
 
 import math
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,9 +18,12 @@ from scatterfit.planner.environment import MACHINE_MEMORY_MARGIN, Environment
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.join import JOIN_MEMORY_MARGIN, STEP_NAME, plan_join_stage, predict_join
 from scatterfit.planner.steps import FleetModel, sum_seconds
+from scatterfit.preparation.join.spec import LabelJoin
 from scatterfit.protocol.control import Fleet
 
-WORKER_COUNTS = (2, 4, 8, 12, 16, 24, 32, 48, 64, 80, 100, 128, 160, 200, 250, 300)
+WORKER_COUNTS = (2, 4, 8, 12, 16, 24, 32, 48, 64, 100, 150, 200, 300)
+TASK_COUNTS = range(1, 7)
+"""The shards of a worker for which the search adds the exact count."""
 MEMORY_SIZES_MB = (768, 1024, 1280, 1769, 3008)
 """What is tried if the platform has a function of any size."""
 MIN_TIME_GAIN = 0.03
@@ -99,24 +103,26 @@ def list_join_fleets(
     if key not in inputs.join_fleets:
         fleets = (
             predict_join_fleet(inputs, workers, environment)
-            for workers in _list_workers(bounds, environment)
+            for workers in _list_workers(inputs.join, bounds, environment)
         )
         feasible = [fleet for fleet in fleets if _is_feasible(fleet, environment)]
         inputs.join_fleets[key] = _remove_dominated(feasible, environment)
     return inputs.join_fleets[key]
 
 
-def _list_workers(bounds: WorkersConfig, environment: Environment) -> list[ResolvedWorkers]:
+def _list_workers(
+    join: LabelJoin, bounds: WorkersConfig, environment: Environment
+) -> Iterator[ResolvedWorkers]:
     max_count = min(bounds.count or WORKER_COUNTS[-1], environment.max_worker_count)
-    counts = {min(count, max_count) for count in (*WORKER_COUNTS, max_count)}
     sizes = environment.memory_sizes_mb or MEMORY_SIZES_MB
     max_size = bounds.memory_mb or MEMORY_SIZES_MB[-1]
-    return [
-        ResolvedWorkers(count=count, memory_mb=size, lifetime_seconds=bounds.lifetime_seconds)
-        for count in sorted(counts)
-        for size in sorted({*sizes, bounds.memory_mb or sizes[0]})
-        if size <= max_size
-    ]
+    for size in sorted({size for size in (*sizes, bounds.memory_mb or 0) if 0 < size <= max_size}):
+        workers = ResolvedWorkers(count=1, memory_mb=size, lifetime_seconds=bounds.lifetime_seconds)
+        # Other counts add shards so that all workers get equally many, and with them requests.
+        shard_count = plan_join_stage(join, workers).shard_count or 1
+        even_counts = (math.ceil(shard_count / task_count) for task_count in TASK_COUNTS)
+        counts = {min(count, max_count) for count in (*WORKER_COUNTS, *even_counts, max_count)}
+        yield from (replace(workers, count=count) for count in sorted(counts))
 
 
 def _is_feasible(fleet: FleetPrediction, environment: Environment) -> bool:

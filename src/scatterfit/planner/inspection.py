@@ -7,7 +7,7 @@ START_SECONDS = 1.0
 SECONDS_PER_FILE = 0.25e-3
 SAMPLING_SECONDS = 5.0
 """To sample and tune."""
-JOIN_SAMPLING_SECONDS = 25.0
+JOIN_SAMPLING_SECONDS = 8.0
 FULL_SAMPLE_BYTES = 300e6
 """The sample of a smaller input takes proportionally less time."""
 

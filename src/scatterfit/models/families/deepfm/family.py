@@ -25,7 +25,8 @@ from scatterfit.models.interface.sizes import ModelProfile, ModelSizes
 from scatterfit.models.network.defaults import estimate_retained_gain
 
 MAX_BATCH_SIZE = 1024
-TRAIN_SECONDS_PER_WEIGHT = 0.08e-9
+TRAIN_SECONDS_PER_WEIGHT = 0.038e-9
+EVALUATION_SECONDS_PER_WEIGHT = 0.027e-9
 """Per row, forward and backward, with AVX2."""
 
 
@@ -80,7 +81,7 @@ class DeepFmFamily(ModelFamily):
             quantized_update_size=table.quantized_update_size + FM_SHAPE.group_count,
             train_seconds_per_row=trained_pass_count * (table.train_seconds_per_row + row_seconds),
             evaluation_seconds_per_row=pass_count
-            * (table.evaluation_seconds_per_row + row_seconds / 3),
+            * (table.evaluation_seconds_per_row + weight_count * EVALUATION_SECONDS_PER_WEIGHT),
             dense_bytes=8 * weight_count * (len(summary.heads) or 1),
         )
 
