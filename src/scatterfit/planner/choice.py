@@ -14,7 +14,7 @@ from scatterfit.config.job import (
     WorkersConfig,
     assign_workers,
 )
-from scatterfit.core.billing import MEMORY_MB_PER_VCPU
+from scatterfit.core.billing import MEMORY_MB_PER_VCPU, compute_cost
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, MACHINE_MEMORY_MARGIN, Environment
@@ -32,6 +32,9 @@ LARGE_MEMORY_PRICE_FACTOR = 1.2
 NEGLIGIBLE_USD = 0.005
 FLEET_CHANGE_USD = 0.001
 """What a further fleet must save, so that an error of the prediction slows no small job."""
+MIN_SEPARATE_JOIN_USD = 0.0003
+MAX_SHARED_JOIN_USD = 0.05
+"""The function bills of a join between which both one fleet and two are considered."""
 MAX_OBJECT_SIZE = 5 << 30
 """The limit of one PUT on S3."""
 MEMORY_SIZES_MB = range(128, 10_240 + 1, 64)
@@ -117,10 +120,15 @@ def predict_memory_sizes(
     A join runs on the same `worker_count` workers, or on each fleet of its own that may be best.
     """
     join_fleets = list_join_fleets(inputs, job.workers, environment)
+    # Each arrangement doubles the search, so it is left out where it cannot gain noticeably.
+    join_usd = compute_cost(join_fleets[0].usage).functions if join_fleets else 0.0
+    if join_usd < MIN_SEPARATE_JOIN_USD:
+        join_fleets = []
     candidates: list[Candidate] = []
     for workers in _list_updates(job):
         arguments = replace(job, workers=workers), worker_count, inputs, environment
-        candidates += _predict_sizes(predict_run, *arguments)
+        if join_usd < MAX_SHARED_JOIN_USD:
+            candidates += _predict_sizes(predict_run, *arguments)
         for training in _predict_sizes(predict_last_fleet, *arguments) if join_fleets else ():
             candidates += (
                 Candidate(
