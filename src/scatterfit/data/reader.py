@@ -54,6 +54,11 @@ Cursors = dict[tuple[int, int], Future[Cursor]]
 """Cursors by file index and offset. They save decoding the start of a unit, or awaiting a GET."""
 RangeFunction = Callable[[int, int], Iterator[RowBatch]]
 """Like `Cursor.read_rows`."""
+BatchFunction = Callable[[RowBatch], RowBatch]
+
+
+def _keep_batch(batch: RowBatch) -> RowBatch:
+    return batch
 
 
 class RangeReader:
@@ -257,10 +262,14 @@ class RowReader:
         if dataset.order.sorts_by_time:
             request = request._replace(columns=request.columns._replace(has_times=True))
         self._is_sampled = is_sampled
+        # The intercept's fit needs the rows of both labels in the order in which they are mixed.
+        is_sampled_last = dataset.is_resident or dataset.skips_training
+        self._is_sampled_last = is_sampled_last or dataset.order.has_label_groups
         if is_sampled and not dataset.is_resident:
-            columns = request.columns._replace(has_positions=True)
             request = request._replace(
-                columns=columns, is_sampled=True, accepts_hash_columns=not dataset.order.is_mixed
+                columns=request.columns._replace(has_positions=True),
+                is_sampled=True,
+                accepts_hash_columns=not self._is_sampled_last,
             )
         self._plan = ReadPlan(dataset, shard_count)
         self._open_ahead_size = max(OPEN_AHEAD_SIZE, read_ahead_size)
@@ -286,10 +295,12 @@ class RowReader:
         round_index: int,
         shard_index: int,
         reads_ahead: bool = False,
+        sample_batch: BatchFunction = _keep_batch,
     ) -> Iterator[RowBatch]:
         """Yield the rows that a shard trains on in a round.
 
-        With `reads_ahead`, the downloads continue into the shard's next round.
+        With `reads_ahead`, the downloads continue into the shard's next round. `sample_batch` gets
+        each batch, if possible before the rows are mixed, and must return assembled hashes.
         """
         interval, span = locate_task(self._file_ends, training, round_index, shard_index)
         if interval[0] == interval[1]:
@@ -297,8 +308,11 @@ class RowReader:
         next_task = None
         if reads_ahead and round_index < training.round_count:
             next_task = locate_task(self._file_ends, training, round_index + 1, shard_index)
+        if not self._is_sampled_last:
+            return self.read_rows(interval, span, shard_index, next_task, sample_batch)
         batches = self.read_rows(interval, span, shard_index, next_task)
-        return map(_remove_rows, batches) if self.dataset.skips_training else batches
+        batches = map(_remove_rows, batches) if self.dataset.skips_training else batches
+        return map(sample_batch, batches)
 
     def read_rows(
         self,
@@ -306,6 +320,7 @@ class RowReader:
         span: Interval | None = None,
         shard_index: int = 0,
         next_task: tuple[Interval, Interval] | None = None,
+        sample_batch: BatchFunction = _keep_batch,
     ) -> Iterator[RowBatch]:
         """Yield the rows of `interval`, a part of `span`, in batches that may be empty.
 
@@ -322,7 +337,7 @@ class RowReader:
         steps = list(map(split_window, windows)) if is_mixed else [windows]
         cursors = self._cursors.pop(shard_index, {})
         count = max((len(window.streams) for window in windows), default=1)
-        readers = [
+        ranges = [
             self._ranges.iterate_ranges(
                 _list_stream_ranges(chain.from_iterable(steps), index),
                 cursors,
@@ -331,6 +346,7 @@ class RowReader:
             )
             for index in range(count)
         ]
+        readers = [map(partial(map, sample_batch), stream) for stream in ranges]
         cursors.clear()
         if is_mixed:
             yield from self._mix_windows(steps, readers)
@@ -341,7 +357,7 @@ class RowReader:
             self._cursors[shard_index] = cursors
 
     def _mix_windows(
-        self, windows: list[list[Window]], readers: list[Iterator[Iterator[RowBatch]]]
+        self, windows: list[list[Window]], readers: Sequence[Iterator[Iterator[RowBatch]]]
     ) -> Iterator[RowBatch]:
         from scatterfit.data.order.mixing import shuffle_window
 
@@ -402,7 +418,7 @@ def _remove_rows(batch: RowBatch) -> RowBatch:
 
 
 def _read_step(
-    step: Window, readers: list[Iterator[Iterator[RowBatch]]]
+    step: Window, readers: Sequence[Iterator[Iterator[RowBatch]]]
 ) -> Iterator[tuple[int, RowBatch]]:
     for index, ranges in enumerate(step.streams):
         for _ in ranges:

@@ -57,6 +57,11 @@ class RowOrder(msgspec.Struct, frozen=True, kw_only=True):
         return bool(self._has_groups or self.shuffles_blocks or self.file_periods)
 
     @property
+    def has_label_groups(self) -> bool:
+        """Whether some of the streams that are read side by side have mostly one label."""
+        return any((self.interleaves_labels, self.file_labels, self.ranges, self.spreads_runs))
+
+    @property
     def _has_groups(self) -> bool:
         return any((self.interleaves_labels, self.file_groups, self.ranges, self.spreads_runs))
 

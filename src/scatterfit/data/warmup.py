@@ -42,6 +42,7 @@ def compile_other_kernels() -> None:
     from scatterfit.data.negatives.rates import multiply_by_field
     from scatterfit.data.negatives.sampler import NegativeSampler
     from scatterfit.data.profile.period_labels import compile_period_kernels
+    from scatterfit.data.profile.row_counts import count_untimed_rows
 
     parser = TextParser(create_criteo_schema(2), _COLUMNS)
     RowSearch(create_criteo_schema(2), 0, True, 0).advance_to(0, b"")
@@ -52,6 +53,7 @@ def compile_other_kernels() -> None:
     NegativeSampler(training, InputSummary(2, 1, 1, 0.5)).sample_batch(rows)
     multiply_by_field(np.ones(rows.row_count, np.float32), RateField(0, (), ()), rows.hashes[:, 0])
     compile_period_kernels()
+    count_untimed_rows(rows, _COLUMNS.features)
     json_parser = TextParser(replace(create_criteo_schema(2), fields=(0, 0)), _COLUMNS)
     decoder = JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser, lists_keys=True)
     decoder.decode_text(b'{"a": {"b": 1}}', 1, True, 0)

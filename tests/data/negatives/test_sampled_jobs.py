@@ -44,7 +44,9 @@ FEATURE_TABLES = {
 def read_ranges(monkeypatch):
     """Inputs of this size would be resident, and would have one batch per row group."""
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
+    monkeypatch.setattr("scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE", 0)
     monkeypatch.setattr("scatterfit.data.formats.tables.BATCH_VALUE_COUNT", 8000)
+    monkeypatch.setattr("scatterfit.data.order.plan.MIN_BLOCK_COUNT", 32)
     monkeypatch.setattr("scatterfit.core.set_aside.SAMPLE_ROW_COUNT", 4000)
 
 
@@ -120,9 +122,13 @@ def test_sampling_sets_the_same_rows_aside_and_late_assembly_changes_nothing(nam
     assert any(has_columns)
 
 
-@pytest.mark.parametrize("model_type", ["linear", "fm", "deepfm"])
-def test_counts_equal_those_without_sampling(model_type):
+@pytest.mark.parametrize(
+    ("model_type", "is_shuffled"),
+    [("linear", False), ("fm", True), ("deepfm", False), ("deepfm", True)],
+)
+def test_counts_equal_those_without_sampling(model_type, is_shuffled):
     data = write_labelled_rows(FEATURE_TABLES["malformed rows and weights"] | {"filter": "ad <> 3"})
+    data["shuffle"] = is_shuffled
     result, expected = (
         scatterfit.train_reference(create_job(data, rate, model_type)) for rate in (RATE, 1)
     )

@@ -103,7 +103,8 @@ def sum_unsampled(rows):
 
 
 @pytest.mark.parametrize("file_format", ["parquet", "csv", "gzip", "jsonl"])
-def test_tasks_and_order_do_not_change_the_kept_rows(tmp_path, file_format):
+def test_tasks_and_order_do_not_change_the_kept_rows(tmp_path, file_format, monkeypatch):
+    monkeypatch.setattr("scatterfit.data.order.plan.MIN_BLOCK_COUNT", 32)
     columns = generate_columns()
     draws = compute_draws(write_files(columns, tmp_path, file_format))
     is_kept = (columns["clicked"] == 1) | (draws < RATE)
@@ -113,8 +114,11 @@ def test_tasks_and_order_do_not_change_the_kept_rows(tmp_path, file_format):
     assert np.array_equal(rows.hashes, expected)
     assert np.array_equal(rows.row_indices[:, 0], np.flatnonzero(is_kept))
     assert (rows.negative_rates == RATE).all()
-    for order in (FILE_ORDER, RowOrder(shuffles_blocks=True, seed=1)):
-        rows = concatenate_batches(read_tasks(replace(dataset, order=order), 3, 4))
+    mixed_orders = RowOrder(shuffles_blocks=True, seed=1), RowOrder(file_groups=(0, 1))
+    for order in (FILE_ORDER, *mixed_orders, RowOrder(file_groups=(0, 1), file_labels=(0, 1))):
+        tasks = read_tasks(replace(dataset, order=order), 3, 4)
+        assert all((np.diff(task.row_indices[:, 0].astype(int)) > 0).all() for task in tasks)
+        rows = concatenate_batches(tasks)
         assert sorted(rows.hashes.tolist()) == sorted(expected.tolist())
         dropped_count = np.count_nonzero(~is_kept)
         assert sum_unsampled(rows) == Statistics(dropped_count, untrained_row_count=dropped_count)

@@ -1,17 +1,19 @@
 """Reads the rows of a run's training tasks, and samples them if the job does. Imports no kernel."""
 
-import dataclasses
-from collections.abc import Iterable, Iterator
-from itertools import chain
+from collections.abc import Iterator
+from functools import cache
+from typing import TYPE_CHECKING
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.input_files import FileSource
 from scatterfit.core.negative_sampling import has_negative_sampling
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.schedule import get_epoch_index
 from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.reader import RowReader
+
+if TYPE_CHECKING:
+    from scatterfit.data.negatives.task_sampler import TaskSampler
 
 
 class TrainingReader:
@@ -38,36 +40,17 @@ class TrainingReader:
         self, round_index: int, shard_index: int, reads_ahead: bool = False
     ) -> Iterator[RowBatch]:
         """Like `RowReader.read_round`, without the rows that negative sampling drops."""
-        batches = self._reader.read_round(self._training, round_index, shard_index, reads_ahead)
-        return self._sample_task(batches, round_index, shard_index) if self._is_sampled else batches
-
-    def _sample_task(
-        self, batches: Iterator[RowBatch], round_index: int, shard_index: int
-    ) -> Iterator[RowBatch]:
-        # A worker downloads the first rows while another thread imports NumPy.
-        if (first_batch := next(batches, None)) is None:
+        task = (self._training, round_index, shard_index, reads_ahead)
+        if not self._is_sampled:
+            yield from self._reader.read_round(*task)
             return
-        from scatterfit.data.negatives.sampler import NegativeSampler
 
-        epoch_index = get_epoch_index(self._training, round_index)
-        sampler = NegativeSampler(self._training, self._dataset.summary, epoch_index)
-        batches = chain([first_batch], batches)
-        del first_batch
-        yield from sampler.sample_batches(self._set_rows_aside(batches, round_index, shard_index))
+        @cache  # A worker downloads the first rows while another thread imports NumPy.
+        def get_sampler() -> "TaskSampler":
+            from scatterfit.data.negatives.task_sampler import TaskSampler
 
-    def _set_rows_aside(
-        self, batches: Iterable[RowBatch], round_index: int, shard_index: int
-    ) -> Iterator[RowBatch]:
-        """The holdout, the intercept's sample and the profile need the rows before sampling."""
-        from scatterfit.data.batches import create_empty_batch
-        from scatterfit.data.holdout.set_aside import EncodedSetAside, RowSplitter
+            return TaskSampler(self._dataset, self._training, self._plan, round_index, shard_index)
 
-        if self._plan is None:
-            yield from batches
-            return
-        splitter = RowSplitter(self._plan, self._dataset.config, shard_index, (), round_index)
-        yield from splitter.split_batches(batches)
-        if splitter.is_first_epoch:
-            observations = (EncodedSetAside(splitter.encode_rows()),)
-            no_rows = create_empty_batch(self._dataset.columns)
-            yield dataclasses.replace(no_rows, observations=observations)
+        yield from self._reader.read_round(*task, lambda batch: get_sampler().sample_batch(batch))
+        if get_sampler.cache_info().currsize:
+            yield get_sampler().create_last_batch()

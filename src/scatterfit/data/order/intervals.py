@@ -40,6 +40,9 @@ def select_times(batch: RowBatch, intervals: Intervals) -> "NDArray[np.bool_]":
 
     if batch.times is None or not intervals:
         return np.full(batch.row_count, bool(intervals))
+    if len(intervals) == 1:  # Comparisons vectorize, unlike a search. They are false for NaN.
+        start, end = map(np.float64, intervals[0])
+        return np.asarray(~((batch.times < start) | (batch.times >= end)))
     is_inside: NDArray[np.bool_] = (
         np.searchsorted(np.ravel(intervals), batch.times, "right") % 2 == 1
     )

@@ -73,6 +73,8 @@ def _drain_shuffled(pending: list[StreamBatch], columns: Columns, seeds: list[in
     rows = collect_batches([batch for _, batch in sorted(pending, key=itemgetter(0))], columns)
     pending.clear()
     shuffled = select_rows(rows, _create_generator(seeds).permutation(rows.row_count))
+    if rows.row_indices is not None:  # They measure the progress of the training.
+        shuffled = dataclasses.replace(shuffled, row_indices=np.sort(rows.row_indices, axis=0))
     return count_dropped_rows(shuffled, rows)
 
 

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec
 from scatterfit.config.times import MICROSECONDS_PER_HOUR
@@ -29,34 +30,70 @@ from scatterfit.data.order.intervals import ALL_TIMES, select_times, subtract_in
 from scatterfit.data.order.times import merge_intervals
 from scatterfit.data.profile.interface import ProfiledTask, ProfileMember
 from scatterfit.data.profile.period_labels import index_periods
+from scatterfit.kernels.decorators import inline_kernel, kernel
 
 
 def count_rows(batch: RowBatch, features: FeatureSpec) -> RowCounts:
     """Return the count of each hour and the sample of each day in which `batch` has rows."""
     if batch.times is None or not (has_time := ~np.isnan(batch.times)).any():
         return RowCounts()
-    rows = slice(None) if has_time.all() else has_time
-    times = batch.times[rows].astype(np.int64)
-    row_hours = times // MICROSECONDS_PER_HOUR
-    time_hashes = _mix_bits((times - row_hours * MICROSECONDS_PER_HOUR).view(np.uint64))
+    times = batch.times
     values = compute_fingerprints(batch, features) + (batch.labels > 0)
-    value_hashes = _mix_bits(values[rows] + time_hashes) & np.uint64(CHECKSUM_MODULUS - 1)
+    if not has_time.all():
+        times, values = times[has_time], values[has_time]
+    row_hours, time_hashes, value_hashes, instant_hashes = _hash_times(
+        times.astype(np.int64), values
+    )
     hours, indices = index_periods(row_hours)
-    sums = np.zeros((3, len(hours)), np.uint64)
-    sums[0] = np.bincount(indices, minlength=len(hours))
-    np.add.at(sums[1], indices, time_hashes)
-    np.add.at(sums[2], indices, value_hashes)
-    counts = map(RowCount._make, (sums.T % np.uint64(CHECKSUM_MODULUS)).tolist())
+    sums = _sum_hashes(indices, len(hours), time_hashes, value_hashes)
+    counts = map(RowCount._make, (sums % np.uint64(CHECKSUM_MODULUS)).tolist())
     by_hour = {hour: c for hour, c in zip(hours.tolist(), counts, strict=True) if c.row_count}
     days = sorted({hour // 24 for hour in by_hour})[-MAX_SAMPLED_DAY_COUNT:]
-    is_one_day = hours[0] // 24 == hours[-1] // 24
-    day_rows = {day: slice(None) if is_one_day else row_hours // 24 == day for day in days}
-    instant_hashes = _mix_bits(times.view(np.uint64)) & np.uint64(CHECKSUM_MODULUS - 1)
+    row_days = None if hours[0] // 24 == hours[-1] // 24 else row_hours // 24
+    day_rows = {day: slice(None) if row_days is None else row_days == day for day in days}
     samples, time_samples = (
         {day: _sample_hashes(hashes[selection]) for day, selection in day_rows.items()}
         for hashes in (value_hashes, instant_hashes)
     )
     return RowCounts(by_hour, samples=samples, time_samples=time_samples)
+
+
+@kernel
+def _hash_times(
+    times: NDArray[np.int64], values: Fingerprints
+) -> tuple[NDArray[np.int64], Fingerprints, Fingerprints, Fingerprints]:
+    """Return each row's hour, the terms of both checksums of `RowCount`, and its time's hash."""
+    hours = np.empty(len(times), np.int64)
+    time_hashes = np.empty(len(times), np.uint64)
+    value_hashes = np.empty(len(times), np.uint64)
+    instant_hashes = np.empty(len(times), np.uint64)
+    mask = np.uint64(CHECKSUM_MODULUS - 1)
+    hour = 0
+    for row in range(len(times)):
+        if np.uint64(times[row] - hour * MICROSECONDS_PER_HOUR) >= np.uint64(MICROSECONDS_PER_HOUR):
+            hour = times[row] // MICROSECONDS_PER_HOUR
+        hours[row] = hour
+        time_hashes[row] = _mix_bits(np.uint64(times[row] - hour * MICROSECONDS_PER_HOUR))
+        value_hashes[row] = _mix_bits(values[row] + time_hashes[row]) & mask
+        instant_hashes[row] = _mix_bits(np.uint64(times[row])) & mask
+    return hours, time_hashes, value_hashes, instant_hashes
+
+
+@kernel
+def _sum_hashes(
+    indices: NDArray[np.int64],
+    hour_count: int,
+    time_hashes: Fingerprints,
+    value_hashes: Fingerprints,
+) -> NDArray[np.uint64]:
+    """Return the fields of a `RowCount` for each of `indices`, modulo 2**64."""
+    sums = np.zeros((hour_count, 3), np.uint64)
+    for row in range(len(indices)):
+        index = np.uint64(indices[row])
+        sums[index, 0] += np.uint64(1)
+        sums[index, 1] += time_hashes[row]
+        sums[index, 2] += value_hashes[row]
+    return sums
 
 
 def count_untimed_rows(batch: RowBatch, features: FeatureSpec) -> RowCounts:
@@ -66,10 +103,16 @@ def count_untimed_rows(batch: RowBatch, features: FeatureSpec) -> RowCounts:
 
 
 def _sample_hashes(hashes: Fingerprints) -> HashSample:
-    ordered = np.sort(hashes)
-    is_kept = np.ones(len(ordered), np.bool_)
-    is_kept[2:] = ordered[2:] != ordered[:-2]
-    return HashSample(len(hashes), tuple(ordered[is_kept][:SAMPLE_SIZE].tolist()))
+    """The hashes are uniform, so only the lowest few are sorted, unless those repeat often."""
+    limit = 2 * SAMPLE_SIZE * CHECKSUM_MODULUS // max(len(hashes), 1)
+    while True:
+        is_complete = limit >= CHECKSUM_MODULUS
+        ordered = np.sort(hashes if is_complete else hashes.compress(hashes < np.uint64(limit)))
+        is_kept = np.ones(len(ordered), np.bool_)
+        is_kept[2:] = ordered[2:] != ordered[:-2]
+        if len(lowest := ordered[is_kept][:SAMPLE_SIZE]) == SAMPLE_SIZE or is_complete:
+            return HashSample(len(hashes), tuple(lowest.tolist()))
+        limit *= 8
 
 
 def create_row_observer(
@@ -97,7 +140,9 @@ def create_row_observer(
     )
 
     def observe_rows(batch: RowBatch) -> RowBatch:
-        counted = batch if times == ALL_TIMES else select_rows(batch, select_times(batch, times))
+        counted = batch
+        if times != ALL_TIMES and not (is_counted := select_times(batch, times)).all():
+            counted = select_rows(batch, is_counted)
         if not (counts := count_rows(counted, features)).hours:
             return batch
         counts = replace(counts, files={file_index: sum_counts(counts.hours.values())})
@@ -106,10 +151,11 @@ def create_row_observer(
     return observe_rows
 
 
-def _mix_bits(values: Fingerprints) -> Fingerprints:
+@inline_kernel
+def _mix_bits(value: np.uint64) -> np.uint64:
     """Maps 0 to 0."""
-    values = values * np.uint64(0x9E3779B97F4A7C15)
-    return values ^ (values >> np.uint64(29))
+    value = value * np.uint64(0x9E3779B97F4A7C15)
+    return value ^ (value >> np.uint64(29))
 
 
 class _Counter:
