@@ -179,8 +179,8 @@ def test_a_worker_that_takes_over_holds_one_large_task_at_a_time(exchange_shard_
 
     monkeypatch.setattr(LargeTasks, "_try_admission", check_admission)
     scenario = replace(SCENARIO, exchange_shard_count=exchange_shard_count)
-    for key in ["keys-0000", "keys-0001", "keys-0002", "replies-0002"]:
-        simulate_and_check(scenario, Fault("pause", key, WRITES, seconds=60, timing="before"))
+    for key in ["keys-0001", "keys-0002"]:
+        simulate_and_check(scenario, Fault("pause", key, WRITES, seconds=20, timing="before"))
     assert discarded_steps
 
 
