@@ -1,5 +1,7 @@
 # The label join
 
+[The cost of the label join](join-cost.md) has the later changes of the records, the memory and the frequent keys.
+
 ## The problem
 
 Raw impressions and events needed Spark or DuckDB in front of a job. The [prototype](stages.md#the-keyed-exchange) of a join on the

@@ -28,7 +28,8 @@ from scatterfit.worker.rounds.work_stealing import WorkStealer
 MIN_READ_GAP_SECONDS = 1.0
 RECORD_STEPS = (Step.RELAYED_KEYS, Step.REPLIES)
 """Those that read large inputs."""
-SCAN_MARGIN_BYTES = 32 << 20
+SCAN_MARGIN_BYTES = 128 << 20
+"""For the downloads that are ahead of a source when it pauses."""
 MAX_CACHED_SIZE = 1 << 16
 """If a source retains no more bytes than this, its answer need not download them."""
 
@@ -124,6 +125,7 @@ class KeyedExchangeRound(Round):
 
         async with self._large_tasks.admit_source():
             if not await self._stealer.is_stored(task):
+                self._large_tasks.free_unused_memory()
                 await self._stealer.run_until_stored(task, write_keys())
 
     async def _relay_keys(self, task: Task) -> None:

@@ -6,6 +6,7 @@ that very source. The owner then discards its records, and reads them again afte
 """
 
 import asyncio
+import gc
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import asynccontextmanager, contextmanager
@@ -77,8 +78,9 @@ class LargeTasks:
                     return await consume_input(entry.reading.result())
 
     def free_unused_memory(self) -> None:
-        """Return the pages that a scan or a cancelled read has left, if a task may need them."""
+        """Return the pages that earlier tasks have left, if the next task may need them."""
         if not has_free_memory(self._task_memory_size):
+            gc.collect()  # The traceback of a failed request is a cycle that holds its body.
             trim_heap()
 
     @contextmanager

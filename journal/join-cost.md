@@ -1,0 +1,131 @@
+# The cost of the label join
+
+## The problem
+
+At full size, with 5 billion rows in 29,500 files, the [join](label-join.md) took 193 s on 48 workers and about $0.3 (measured). It
+exchanged 72 GB of keys with 249,000 GETs. The whole job may cost $0.45, so the aim was $0.10 and 40 s. A placeholder row id also sent all
+its copies to one owner, which ran out of memory: 130M copies cost five times the bill, and 400M failed the run.
+
+**The aim is missed.** The join now simulates at $0.16 in 59 s, or $0.19 in 39 s, where it took $0.26 for 53 s. Dollars are list prices.
+Measured figures are from three cores of a machine with a load of 55 to 70 on 32 cores, so their CPU times are high and noisy.
+
+## The roofline
+
+Projected for 5.17 billion records with 38 stored bytes of id and time each. A worker of 1,024 MB costs $0.0000167 a second, and has
+0.58 cores and 78 MB/s in each direction. Its link then allows 280 ns of CPU per row, and a GET costs as much as 1.9 MB.
+
+| Part | Least | Why | Simulated on 100 × 1,024 MB |
+| --- | --- | --- | --- |
+| Downloading ids and times | $0.042 | 196 GB | $0.050, limited by the CPU |
+| GETs of the input | $0.010 | One for each row group | $0.010 |
+| Uploading records | 0 | It can overlap with the download | $0.008 for each worker's last task |
+| Downloading records | $0.015 | 68 GB | $0.015 |
+| GETs of records | $0.014 | 190² pairs, for the tasks that fit | $0.016 |
+| The owners' CPU | 0 | It could overlap with their download | $0.008 |
+| The launch, and waiting for the slowest | 0 | | $0.015 |
+| Outputs, heartbeats and usage records | $0.003 | Three PUTs for each shard | $0.019 |
+| Polls of outputs, claims and commits | 0 | | $0.015 |
+| An hour of storage | $0.002 | | $0.002 |
+| **All** | **$0.086** | | **$0.158** |
+
+So $0.10 leaves almost nothing for coordination. Any exact join of these ids costs at least the first two lines, $0.052.
+
+## Fewer bytes for rows without an event
+
+Over 90% of the rows match nothing and have no duplicate, and their owner needs neither their time nor their position. But only the
+owner can tell which rows those are. Each design that omits them therefore needs a second look at the source's records.
+
+| Design | Bytes per record | Bill beyond the input, projected | Verdict |
+| --- | --- | --- | --- |
+| Whole records, once | 13.2 | $0.074 | Kept |
+| Sorted 40-bit fingerprints, then the candidates' records | 3.3 | $0.103 | Rejected |
+| The same, with relays for the fingerprints | 6.6 | $0.101 | Rejected |
+| A filter of the events, and sorted 87-bit hashes for the other rows | 8 | | Rejected: a duplicate still needs both times |
+| Key ranges that prove uniqueness | 0 | | Rejected: random ids have no ranges |
+
+`python -m benchmarks.join_designs` has the model. None of the rejected designs was built. Fingerprints save $0.015 of transfers, but
+every source must keep its records until the second look, or download the input again for $0.05. So all 68 GB must be in memory at once,
+which takes twice the workers, and each of those waits at four more barriers. With a small quota they do not fit at all.
+
+I expected fingerprints to win. Bytes turned out to be cheap, and workers that wait and requests dear.
+
+## What changed
+
+| Change | Measured | Its own gain, simulated on 100 × 1,024 MB |
+| --- | --- | --- |
+| A worker holds one task instead of five | 749 MB for tasks of 300 MB | Tasks of 360 instead of 107 MB. Against 400 shards, 200 save $0.059. The 700 that the old rule gives were too slow to simulate |
+| Fewer polls and searches | | 155,000 → 102,000 GETs, $0.021 |
+| Columns of Elias gamma codes instead of whole bytes | 14.8 → 13.3 bytes per record with 200 owners, and a reply from 8 to an estimated 2.5 | 3.8 s, $0.009 |
+| Less CPU | In ns per row: reading 183 → 158, source 90 → 56, owner 70 → 53 | 3.8 s, $0.007 |
+| A Parquet gap of up to 1 MB is downloaded | One GET less per row group, if small columns separate the id and the time | None with this generator |
+
+The gains of the codes and the CPU are means of three seeds, whose bills range over $0.006.
+
+- **Memory.** Parts were joined from small chunks and then copied twice. Each now grows in its own mapping, and is uploaded from there.
+  The owner's table had a slot for every row. Now two passes over the keys tag the candidates, and the filter is freed before the table
+  exists. With many candidates there are several passes, so the memory no longer depends on the duplicates or the click rate. The rest
+  of the factor of five was for a takeover, which now discards an owner's records instead (`worker/rounds/large_tasks.py`).
+- **Polls.** Each idle worker searched all others for a task to steal, which is quadratic too. An owner that was still downloading looked
+  overdue, so its monitor sent a HEAD for each queued GET. An early owner polled 48 missing sources. Now a thief samples 8 workers, an
+  owner polls 12 sources until they exist, and a wait is not overdue while its queue advances.
+- **CPU.** A NumPy test for exponents in text ids took about 30 ns. Owners counted times by sorting them, and the commit summed 200 such lists in
+  the same way. Both now add to an array.
+
+| Fleet and shards | Before | After | The planner |
+| --- | --- | --- | --- |
+| 48 × 1,769 MB, 288 | 99 s, $0.221 | | |
+| 46 × 1,024 MB, 184 | | 111 s, $0.137 | |
+| 100 × 1,769 MB, 300 before and 100 after | 53 s, $0.258 | 57 s, $0.204 | 59 s, $0.199 |
+| 100 × 1,024 MB, 200 | | 58 to 60 s, $0.154 to $0.160 | 61 s, $0.147 |
+| 200 × 1,024 MB, 200 | | 39 s, $0.194 | 38 s, $0.174 |
+
+These are from `python -m benchmarks.simulate_keyed_exchange`, with an hour of storage instead of the day that it prints. Its hosts are
+equal, and its input takes 25,000 GETs, so it is too optimistic for both versions: the first row's real run took twice as long.
+
+Real workers on one machine show little of this, because 12 shards have few requests. On 45M impressions and 2 × 1,024 MB,
+`python -m benchmarks.join_workers` alternated three times (measured):
+
+| | Seconds | CPU, ns per impression | GETs | Peak, MB |
+| --- | --- | --- | --- | --- |
+| Before | 28.1, 28.6, 28.0 | 473, 520, 537 | about 1,300 | 537 to 542 |
+| After | 27.3, 28.7, 28.9 | 471, 475, 480 | about 1,110 | 490 to 496 |
+
+In one process, `python -m benchmarks.label_join` took 308 and 293 ns before, and 297 and 214 ns after, with DuckDB's flags. The workers'
+other 200 ns are spread over the event loop, page faults, the HTTP client and 300 small files of events.
+
+## Frequent keys
+
+A source groups each block's keys only if a counter of their hashes exceeds 8, which takes 2 ns per row.
+[The design](../docs/design/join.md#frequent-keys) says what it then sends.
+
+| Option | Verdict |
+| --- | --- |
+| A cache of recent keys | No bound: two frequent keys can evict each other, and descending times replace the entry in every row |
+| A table of all keys of a source | It doubles the source's memory |
+| Sending the duplicates' positions through the owner and the relays | A relay would hold those of 14 sources. They are a section of the source's own output instead |
+| Spreading a key's events over all owners | Each would need the row, which no source knows to be affected |
+| Recovering the id's text from its hash | That works only up to 16 bytes. The reader observes each batch's frequent values instead |
+
+`python -m benchmarks.frequent_row_id` on 4 × 1,024 MB, one run each, with DuckDB's counts (measured):
+
+| 420M records | Seconds | Peak, MB | Bill |
+| --- | --- | --- | --- |
+| 400M copies of one id | 55 | 717 | $0.0064 |
+| Distinct ids | 50 | 780 | $0.0060 |
+
+The copies cost 1.08 times as much. They are no cheaper, because the slots are planned for distinct ids and are transferred with their padding.
+
+## Failures
+
+- With 48 reads of equal sections, all ended at once. In the second between two such bursts the owner did not count as busy, so it wrote no
+  heartbeat, and 40 owners were taken over. It now reads 12 at a time, and the permitted gap follows from their size.
+- Postponing a wait's overdue time made the monitor take the square root of a negative number. Only a simulation with long tasks showed it.
+- A second source that paused at 32 MB of free memory peaked at 987 of 1,024 MB, since its downloads continue. It now pauses at 128 MB.
+- Under `chaos`, tasks of 230 MB peaked at 947 MB, probably because the tracebacks of failed requests held their bodies. A worker that is short
+  of memory now collects garbage before a task. One run each then had 703 MB, and 906 MB with tasks of 340 MB, and the exact counts.
+
+## What remains
+
+In the order of their projected gains: fewer heartbeats, usage records and control polls for small workers ($0.02); relays and answers on a
+few workers, so that the others exit after their replies ($0.01); an owner that downloads its next task while it computes ($0.004); and
+hashing ids directly from Parquet pages, which saves three copies or 25 ns ($0.004).
