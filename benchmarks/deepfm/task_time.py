@@ -1,7 +1,7 @@
 """The CPU time per row of one task on a working set: key lookup, training and encoding.
 
     export NUMBA_CPU_NAME=x86-64-v3 NUMBA_CPU_FEATURES=+avx2
-    python -m benchmarks.deepfm.task_time --type deepfm --workload wide
+    python -m benchmarks.deepfm.task_time --type deepfm --workload wide --baseline CHECKOUT
 
 The rows are those of a stream of 1 billion impressions, and the table has 1 billion parameters.
 `fortnight` has the stream's 20 fields. `wide` adds 66 crosses and 3 lists of about five elements.
@@ -11,8 +11,12 @@ earlier release. The digest must not depend on the CPU.
 """
 
 import argparse
+import os
+import subprocess
+import sys
 import time
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import xxhash
@@ -145,7 +149,21 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--parameter-count", type=int, default=1_000_000_000)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--repeat-count", type=int, default=5)
+    parser.add_argument("--baseline", type=Path, help="a checkout with a .venv to alternate with")
+    parser.add_argument("--is-baseline", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
+
+
+def start_baseline(checkout: Path) -> subprocess.Popen:
+    """Return a process that prints the result of one task for each line of its input."""
+    return subprocess.Popen(
+        [checkout / ".venv/bin/python", __file__, *sys.argv[1:], "--is-baseline"],
+        env=os.environ | {"PYTHONPATH": str(checkout)},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+        bufsize=1,
+    )
 
 
 def main() -> None:
@@ -153,10 +171,26 @@ def main() -> None:
     version, history = train_pilot(arguments)
     batches = generate_batches(STREAM_ROW_COUNT // 2 + np.arange(arguments.row_count), arguments)
     time_task(version, history, batches[:1])  # Loads the remaining kernels.
-    results = [time_task(version, history, batches) for _ in range(arguments.repeat_count)]
-    times = [1e9 * seconds / arguments.row_count for seconds, _ in results]
-    print("digest", *{digest for _, digest in results}, "tasks", *map(round, times))
-    print(f"median {np.median(times):.0f} ns per row")
+    if arguments.is_baseline:
+        for _ in sys.stdin:
+            print(time_task(version, history, batches)[0], flush=True)
+        return
+    baseline = start_baseline(arguments.baseline) if arguments.baseline else None
+    times, baseline_times, digests = [], [], set()
+    for _ in range(arguments.repeat_count):
+        if baseline:
+            print(file=baseline.stdin)
+            baseline_times.append(1e9 * float(baseline.stdout.readline()) / arguments.row_count)
+        seconds, digest = time_task(version, history, batches)
+        times.append(1e9 * seconds / arguments.row_count)
+        digests.add(digest)
+    print("digest", *digests)
+    print(f"median {np.median(times):.0f} ns per row of", *map(round, times))
+    if baseline:
+        baseline.communicate()
+        print(f"baseline {np.median(baseline_times):.0f} of", *map(round, baseline_times))
+        low, median, high = np.quantile(np.divide(times, baseline_times), [0, 0.5, 1])
+        print(f"ratio {median:.2f} ({low:.2f} to {high:.2f})")
 
 
 if __name__ == "__main__":
