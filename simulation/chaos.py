@@ -6,6 +6,7 @@ from random import Random
 from typing import Any
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.core.latency import NEW_CONNECTION_SECONDS
 from scatterfit.protocol.working_set_graphs import PULL_PATH, UPDATE_PATH
 from simulation.faults import READS, STORE_METHODS, WRITES, Fault
 from simulation.jobs import TORCH_TYPES, draw_job
@@ -36,6 +37,7 @@ EXCHANGE_PROBABILITY = 0.25
 EXCHANGE_FLEET_PROBABILITY = 0.6
 WORKING_SET_PROBABILITY = 0.4
 PACKING_PROBABILITY = 0.5
+RECORDED_SPEED_PROBABILITY = 0.4
 WORKING_SET_KEYS = tuple(f"{step}-*" for step in (*PULL_PATH, *UPDATE_PATH[2:]))
 EXCHANGE_KEYS = ("keys-*", "relayed-keys-*", "replies-*", "relayed-replies-*", "answer-*")
 WRITTEN_KEYS = (
@@ -66,6 +68,12 @@ MIN_SLOT_SIZE = "scatterfit.protocol.outputs.MIN_SLOT_SIZE"
 BUNDLE_READERS = "scatterfit.protocol.topology.READERS_PER_BUNDLE"
 DIRECT_KEY_SHARD_COUNT = "scatterfit.protocol.topology.MAX_DIRECT_KEY_SHARD_COUNT"
 MIN_PACKED_SIZE = "scatterfit.worker.rounds.merging.MIN_PACKED_PARAMETER_BYTES"
+LARGE_TRANSFER_PROBABILITY = 0.6
+LARGE_TRANSFER_SIZES = (
+    "scatterfit.worker.rounds.section_reader.MIN_LARGE_SIZE",
+    "scatterfit.storage.download_queue.MIN_QUEUED_SIZE",
+    "scatterfit.storage.download_queue.PENDING_SIZE",
+)
 SMALL_INPUT_SIZES = (
     "scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE",
     "scatterfit.data.inspection.order_choice.MAX_RESIDENT_SIZE",
@@ -113,6 +121,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
     scenario = _add_exchange_fleet(scenario, Random(f"{seed}/fleets"))
     scenario = _add_earlier_exchanges(scenario, Random(f"{seed}/earlier exchanges"))
     scenario = _add_working_sets(scenario, Random(f"{seed}/working sets"))
+    scenario = _add_recorded_speeds(scenario, Random(f"{seed}/recorded speeds"))
     scenario = _add_orphaned_outputs(scenario, Random(f"{seed}/orphaned outputs"))
     scenario = _add_record_partition(scenario, Random(f"{seed}/record partition"))
     return _add_blocked_writes(scenario, Random(f"{seed}/blocked writes"))
@@ -165,7 +174,18 @@ def _add_working_sets(scenario: Scenario, random: Random) -> Scenario:
     if random.random() >= WORKING_SET_PROBABILITY:
         return scenario
     constants = {MIN_PACKED_SIZE: 0} if job and random.random() < PACKING_PROBABILITY else {}
+    if random.random() < LARGE_TRANSFER_PROBABILITY:
+        constants |= dict.fromkeys(LARGE_TRANSFER_SIZES, 0)
     return replace(scenario, has_working_sets=True, constants={**scenario.constants, **constants})
+
+
+def _add_recorded_speeds(scenario: Scenario, random: Random) -> Scenario:
+    """Give the hosts uneven speeds, and new connections a cost. Neither justifies a stall."""
+    if random.random() >= RECORDED_SPEED_PROBABILITY:
+        return scenario
+    return replace(
+        scenario, has_recorded_speeds=True, new_connection_seconds=NEW_CONNECTION_SECONDS
+    )
 
 
 def _add_record_partition(scenario: Scenario, random: Random) -> Scenario:
