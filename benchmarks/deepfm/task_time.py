@@ -67,7 +67,7 @@ def generate_batches(indices: np.ndarray, arguments: argparse.Namespace) -> list
         times, values = sample_features(part)
         outcomes = row_kernels.sample_outcomes(workload.seed, part, times, values)[1]
         flags = outcomes.T.astype(np.uint8, "C")
-        batch = RowBatch(np.float32(flags[:, 0]), labelled_stream._hash_values(values, bins))
+        batch = RowBatch(np.float32(flags[:, 0]), labelled_stream.hash_values(values, bins))
         if arguments.type == "deepfm":
             batch = finish_labels(replace(batch, label_flags=flags), TWO_HEADS, None)
         batches.append(widen_batch(batch, part[0]) if arguments.workload == "wide" else batch)
@@ -158,7 +158,7 @@ def start_baseline(checkout: Path) -> subprocess.Popen:
     """Return a process that prints the result of one task for each line of its input."""
     return subprocess.Popen(
         [checkout / ".venv/bin/python", __file__, *sys.argv[1:], "--is-baseline"],
-        env=os.environ | {"PYTHONPATH": str(checkout)},
+        env=os.environ | {"PYTHONPATH": f"{checkout}/src:{Path.cwd()}"},
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,

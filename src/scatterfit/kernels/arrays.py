@@ -1,5 +1,6 @@
 """Conversions between arrays and bytes that give every kernel a single signature."""
 
+import math
 from collections.abc import Iterator, Mapping
 from typing import Any, TypeVar
 
@@ -12,6 +13,7 @@ from scatterfit.errors import ModelError
 from scatterfit.kernels.pages import map_pages
 
 Bytes = NDArray[np.uint8]
+CACHE_LINE_SIZE = 64
 DIGEST_BLOCK_ROW_COUNT = 16384
 
 Floats = NDArray[np.float32]
@@ -49,6 +51,14 @@ def allocate_rows(row_count: int, column_count: int) -> Floats:
     """
     memory = map_pages(4 * row_count * column_count)
     return np.ndarray((row_count, column_count), np.float32, memory)
+
+
+def allocate_aligned(*shape: int) -> Floats:
+    """Return zeros that start on a cache line."""
+    size = math.prod(shape)
+    values = np.zeros(size + CACHE_LINE_SIZE // 4, np.float32)
+    start = -values.ctypes.data % CACHE_LINE_SIZE // 4
+    return values[start : start + size].reshape(shape)
 
 
 def create_non_finite_error(description: str) -> ModelError:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from scatterfit.kernels.arithmetic import ONE, ZERO
-from scatterfit.kernels.arrays import Bytes, Floats
+from scatterfit.kernels.arrays import Bytes, Floats, allocate_aligned
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel_without_refcounts
 from scatterfit.kernels.matrix_product import multiply_masked, view_matrix
 from scatterfit.kernels.packed_product import multiply_packed_masked, pack_factors
@@ -29,7 +29,6 @@ from scatterfit.kernels.vector import (
 )
 from scatterfit.models.families.deepfm.layers import (
     Network,
-    allocate_aligned,
     allocate_unit_rows,
     copy_aligned,
     count_layers,
@@ -271,8 +270,8 @@ def _update_weights(state: DenseState, index: int, inputs: Floats, step: RmsProp
                 multiply_packed_masked(factors, packed_tile, gradients, masks, scales)
             else:
                 multiply_masked(state.unit_errors[first_unit:], tile, gradients, masks)
-            for column in range(0, tile.shape[1], LANE_COUNT):
-                for offset in range(UNIT_BLOCK_SIZE):
+            for offset in range(UNIT_BLOCK_SIZE):
+                for column in range(0, tile.shape[1], LANE_COUNT):
                     gradient = load_vector(gradients, offset, column)
                     unit = first_unit + offset
                     _apply_rmsprop(weights, moments, unit, first_column + column, gradient, step)

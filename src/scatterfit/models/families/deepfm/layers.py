@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import hash_key
-from scatterfit.kernels.arrays import Floats
+from scatterfit.kernels.arrays import Floats, allocate_aligned
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel
 from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT
 
@@ -28,14 +28,6 @@ class Network(NamedTuple):
     """Where each layer starts in `parameters`, and where the last one ends."""
     unit_offsets: NDArray[np.int64]
     """The same for the input and each layer's output, in a row that has the values of all units."""
-
-
-def allocate_aligned(*shape: int) -> Floats:
-    """Return zeros that start on a cache line."""
-    size = math.prod(shape)
-    values = np.zeros(size + CACHE_LINE_COLUMN_COUNT, np.float32)
-    start = -(values.ctypes.data // values.itemsize) % CACHE_LINE_COLUMN_COUNT
-    return values[start : start + size].reshape(shape)
 
 
 def copy_aligned(values: Floats) -> Floats:

@@ -5,11 +5,11 @@ The weights and their moments stay in float32, and so does every prediction outs
 
 from typing import NamedTuple
 
-from scatterfit.kernels.arrays import Floats
+from scatterfit.kernels.arrays import Floats, allocate_aligned
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts
 from scatterfit.kernels.packed_product import multiply_packed, pack_rows
 from scatterfit.kernels.transposition import transpose_matrix
-from scatterfit.models.families.deepfm.layers import Network, allocate_aligned
+from scatterfit.models.families.deepfm.layers import Network
 from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT
 
 MAX_INPUT_WIDTH = 2048

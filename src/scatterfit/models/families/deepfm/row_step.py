@@ -9,10 +9,9 @@ from typing import NamedTuple
 import numpy as np
 
 from scatterfit.kernels.arithmetic import ONE
-from scatterfit.kernels.arrays import Floats
+from scatterfit.kernels.arrays import Floats, allocate_aligned
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts
 from scatterfit.kernels.vector import LANE_COUNT
-from scatterfit.models.families.deepfm.layers import allocate_aligned
 
 
 class RowTerms(NamedTuple):

@@ -6,20 +6,18 @@ error and its curvature, as in type `fm`.
 
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.statistics import LOSS_SCALE, Statistics
+from scatterfit.core.statistics import Statistics
 from scatterfit.data.row_weights import (
     compute_relative_weights,
     count_rows,
     get_negative_rates,
     get_row_indices,
 )
-from scatterfit.errors import ModelError
-from scatterfit.kernels.arithmetic import compute_loss, compute_probability
+from scatterfit.kernels.arithmetic import compute_probability
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel_without_refcounts
 from scatterfit.models.families.deepfm.any_rank import shrink_row, update_row
@@ -43,6 +41,11 @@ from scatterfit.models.families.deepfm.logits import (
 )
 from scatterfit.models.families.deepfm.row_step import RowTerms, StepScratch, allocate_step_scratch
 from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
+from scatterfit.models.families.fm.progressive_loss import (
+    Predictions,
+    add_progressive_sums,
+    create_divergence_error,
+)
 from scatterfit.models.families.fm.row_step import Row
 from scatterfit.models.families.fm.shape import FM_WIDTH
 from scatterfit.models.families.fm.step_sizes import StepSettings
@@ -61,8 +64,8 @@ class _Workspace(NamedTuple):
     errors: Floats
     """One row, as `update_layers` expects it."""
     curvatures: Floats
-    totals: NDArray[np.float64]
-    """Its two rows have the weighted losses and the weighted predictions."""
+    predictions: Predictions
+    """One for each row of the batch."""
     unsaved: Indices
     """Scratch space for `save_values`."""
     scratch: StepScratch
@@ -100,19 +103,17 @@ def train_batch(
         minibatch=minibatch,
         errors=np.zeros((1, len(dense.derivatives)), np.float32),
         curvatures=np.empty_like(minibatch.logits),
-        totals=np.empty((2, len(minibatch.logits))),
+        predictions=np.empty(rows.row_count),
         unsaved=np.empty_like(minibatch.hash_buckets),
         scratch=allocate_step_scratch(rows.max_value_count, width),
     )
     negative_rates = view_read_only(get_negative_rates(batch))
     row_indices = get_row_indices(batch, first_row_index)
     sample = _Sample(labels, weights, negative_rates, rows, row_indices)
-    loss, prediction = _train_rows(
-        table, get_kernel_width(width), dense, settings, plan, sample, lists, log, workspace
-    )
-    if loss < 0:
-        raise ModelError("training diverged to a non-finite logit; lower the learning rates")
-    return msgspec.structs.replace(counts, scaled_loss_sum=loss, scaled_prediction_sum=prediction)
+    kernel_width = get_kernel_width(width)
+    if not _train_rows(table, kernel_width, dense, settings, plan, sample, lists, log, workspace):
+        raise create_divergence_error()
+    return add_progressive_sums(counts, labels, weights, negative_rates, workspace.predictions)
 
 
 @kernel_without_refcounts
@@ -123,14 +124,16 @@ def _fill_errors(
     start: int,
     end: int,
     workspace: _Workspace,
-) -> tuple[int, int]:
-    """Return the scaled sums of the losses and the predictions, or -1 at a non-finite logit."""
+) -> bool:
+    """Also fill the curvatures and the predictions. Return whether all logits are finite."""
     labels, weights = sample.labels[start:end], sample.weights[start:end]
     negative_rates = sample.negative_rates[start:end]
     logits, errors = workspace.minibatch.logits, workspace.errors[0]
-    losses, predictions = workspace.totals[0], workspace.totals[1]
+    predictions = workspace.predictions[start:end]
+    is_finite = True
     # The compiler vectorizes these loops only if they are separate.
     for row in range(len(labels)):
+        is_finite &= np.isfinite(logits[row])
         predictions[row] = compute_probability(np.float64(settings.bias + logits[row]))
     for row in range(len(labels)):
         label, weight, prediction = labels[row], weights[row], predictions[row]
@@ -139,18 +142,7 @@ def _fill_errors(
         errors[row] = weight * (probability - (label if label else negative_target))
         workspace.curvatures[row] = weight * compute_curvatures(probability, label, settings)[0]
     errors[len(labels) :] = 0
-    for row in range(len(labels)):
-        label, negative_rate = labels[row], np.float64(negative_rates[row])
-        scale = LOSS_SCALE * weights[row] / (1.0 if label else negative_rate)
-        losses[row] = scale * compute_loss(predictions[row], label)
-        predictions[row] *= scale
-    loss_sum = prediction_sum = 0
-    for row in range(len(labels)):
-        if not np.isfinite(logits[row]):
-            return -1, -1
-        loss_sum += int(losses[row] + 0.5)
-        prediction_sum += int(predictions[row] + 0.5)
-    return loss_sum, prediction_sum
+    return is_finite
 
 
 @kernel_without_refcounts
@@ -212,25 +204,19 @@ def _train_rows(
     lists: Lists | None,
     log: UndoLog,
     workspace: _Workspace,
-) -> tuple[int, int]:
-    """Return the totals of `_fill_errors`."""
+) -> bool:
+    """Return False at a non-finite logit."""
     assert width is not None or table.shape[1] == log.entry_numbers.shape[1] == FM_COLUMN_COUNT
     minibatch, row_indices = workspace.minibatch, sample.row_indices
     saved_width = FM_WIDTH if width is None else width
-    loss_sum = prediction_sum = 0
     for start in range(0, sample.rows.row_count, plan.batch_size):
         count, hash_count = embed_rows(table, width, sample.rows, lists, start, minibatch)
         save_values(table, saved_width, log, minibatch.hash_buckets[:hash_count], workspace.unsaved)
         end = start + count
         activations = minibatch.activations[:count]
         run_forward_pass(dense, activations, minibatch.logits)
-        loss, prediction = _fill_errors(
-            settings, plan.negative_target, sample, start, end, workspace
-        )
-        if loss < 0:
-            return -1, -1
-        loss_sum += loss
-        prediction_sum += prediction
+        if not _fill_errors(settings, plan.negative_target, sample, start, end, workspace):
+            return False
         fill_derivatives(dense, activations)
         scale = np.float32(compute_step_scale(plan, row_indices[start] / plan.batch_size))
         derivatives = dense.derivatives[:count]
@@ -238,4 +224,4 @@ def _train_rows(
         moment_weight = _compute_moment_weight(plan, row_indices[start], row_indices[end - 1])
         step = RmsPropStep(np.float32(scale * plan.dense_step_size), moment_weight)
         update_layers(dense, activations, workspace.errors, step)
-    return loss_sum, prediction_sum
+    return True

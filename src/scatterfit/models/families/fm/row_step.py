@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from scatterfit.kernels.arithmetic import ONE, ZERO
-from scatterfit.kernels.arrays import Floats, Indices, allocate_rows
+from scatterfit.kernels.arrays import Floats, Indices, allocate_aligned
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts
 from scatterfit.kernels.transposition import gather_four_columns, gather_two_columns
 from scatterfit.kernels.vector import (
@@ -27,6 +27,7 @@ from scatterfit.kernels.vector import (
 )
 from scatterfit.models.families.fm.flat_rows import Lists
 from scatterfit.models.families.fm.logits import (
+    BLOCK_ROW_COUNT,
     add_lists,
     combine_sums,
     compute_element_value,
@@ -51,7 +52,7 @@ class RowScratch(NamedTuple):
     """Scratch space for the fields of one row, padded to a multiple of `LANE_COUNT` fields."""
 
     base_parameters: Floats
-    """The parameters at which the loss is linearized, with one row per field."""
+    """The parameters at which the loss is linearized, with one row per field of a block."""
     gradients: Floats
     """The gradient of the logit with respect to `base_parameters`."""
     norms: Floats
@@ -78,12 +79,18 @@ class Row(NamedTuple):
 
 def create_row_scratch(max_value_count: int, width: int) -> RowScratch:
     size = (max_value_count // LANE_COUNT + 1) * LANE_COUNT
-    matrices, vectors = np.split(allocate_rows(2 * width + 5, size), [2 * width])
-    arrays = [*matrices.reshape(2, size, width), *vectors[:, np.newaxis]]
-    arrays += [np.arange(size, dtype=np.uint32), np.empty((3, width), np.float32)]
-    scratch = RowScratch(*arrays)
-    scratch.values[:] = 1
-    return scratch
+    norms, linear_steps, factor_steps, sensitivities = allocate_aligned(4, 1, size)
+    return RowScratch(
+        base_parameters=allocate_aligned(BLOCK_ROW_COUNT * size, width),
+        gradients=allocate_aligned(size, width),
+        norms=norms,
+        linear_steps=linear_steps,
+        factor_steps=factor_steps,
+        logit_sensitivities=sensitivities,
+        values=np.ones((1, size), np.float32),
+        field_indices=np.arange(size, dtype=np.uint32),
+        totals=np.empty((3, width), np.float32),
+    )
 
 
 @inline_kernel_without_refcounts

@@ -14,12 +14,11 @@ step sizes and damping treat every lighter row as one of `StepSettings.high_weig
 
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
-from scatterfit.core.statistics import LOSS_SCALE, Statistics
+from scatterfit.core.statistics import Statistics
 from scatterfit.data.batches import select_rows
 from scatterfit.data.row_weights import (
     compute_relative_weights,
@@ -27,19 +26,22 @@ from scatterfit.data.row_weights import (
     get_negative_rates,
     get_row_indices,
 )
-from scatterfit.errors import ModelError
 from scatterfit.kernels.arithmetic import (
     ONE,
-    compute_loss,
     compute_probability,
     prefetch_row,
 )
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
-from scatterfit.kernels.vector import LANE_COUNT
+from scatterfit.kernels.vector import LANE_COUNT, load_vector, store_vector
 from scatterfit.models.families.fm import any_rank
 from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
 from scatterfit.models.families.fm.logits import BLOCK_ROW_COUNT, prefetch_block
+from scatterfit.models.families.fm.progressive_loss import (
+    Predictions,
+    add_progressive_sums,
+    create_divergence_error,
+)
 from scatterfit.models.families.fm.row_step import (
     Row,
     RowScratch,
@@ -82,6 +84,10 @@ class _Workspace(NamedTuple):
     unsaved: Indices
     """Scratch space for `save_values`."""
     fields: RowScratch
+    sums: Floats
+    """Per row of a block, the sum of its fields' `base_parameters`."""
+    predictions: Predictions
+    """One for each row of the batch."""
 
 
 def train_batch(
@@ -118,15 +124,17 @@ def train_batch(
         block[:block_size].reshape(BLOCK_ROW_COUNT, rows.max_value_count),
         np.empty(block_size, np.uint32),
         create_row_scratch(rows.max_value_count, FM_WIDTH if shape.is_specialized else width),
+        np.empty((BLOCK_ROW_COUNT, FM_WIDTH), np.float32),
+        np.empty(rows.row_count),
     )
     kernels = {FM_WIDTH: _train_fm_rows, LINEAR_WIDTH: _train_linear_rows}
     train_rows = kernels.get(width, _train_rows_of_any_rank)
     labels = view_read_only(batch.labels)
-    sample = _Sample(labels, weights, get_negative_rates(batch), row_indices, rows)
-    loss, prediction = train_rows(table, sample, lists, settings, log, workspace)
-    if loss < 0:
-        raise ModelError("training diverged to a non-finite logit; lower the learning rates")
-    return msgspec.structs.replace(counts, scaled_loss_sum=loss, scaled_prediction_sum=prediction)
+    negative_rates = view_read_only(get_negative_rates(batch))
+    sample = _Sample(labels, weights, negative_rates, row_indices, rows)
+    if not train_rows(table, sample, lists, settings, log, workspace):
+        raise create_divergence_error()
+    return add_progressive_sums(counts, labels, weights, negative_rates, workspace.predictions)
 
 
 @inline_kernel_without_refcounts
@@ -164,6 +172,113 @@ def compute_curvatures(
 
 
 @inline_kernel_without_refcounts
+def _locate_row(
+    rows: FlatRows, lists: Lists | None, index: int, group_start: int, workspace: _Workspace
+) -> tuple[Row, RowScratch]:
+    """Return a row of the loaded block, and scratch space with its own `base_parameters`."""
+    start = get_offset(rows, lists, index)
+    if lists is None:  # With a constant length, the compiler prepares each pass only once.
+        hash_buckets = workspace.block_rows[index & (BLOCK_ROW_COUNT - 1)]
+        row = Row(hash_buckets, len(hash_buckets), index)
+    else:
+        block_start = lists.offsets[index & -BLOCK_ROW_COUNT]
+        hash_buckets = workspace.block[start - block_start : lists.offsets[index + 1] - block_start]
+        row = Row(hash_buckets, rows.field_count, index)
+    parameters = workspace.fields.base_parameters[start - get_offset(rows, lists, group_start) :]
+    return row, RowScratch(parameters, *workspace.fields[1:])
+
+
+@inline_kernel_without_refcounts
+def _predict_rows(
+    table: Floats,
+    width: int,
+    is_specialized: bool,
+    rows: FlatRows,
+    lists: Lists | None,
+    settings: StepSettings,
+    log: UndoLog,
+    workspace: _Workspace,
+    start: int,
+    end: int,
+) -> bool:
+    """Fill the parents, sums and predictions of some rows. Return whether the logits are finite."""
+    predictions = workspace.predictions[start:end]
+    for index in range(start, end):
+        row, fields = _locate_row(rows, lists, index, start, workspace)
+        if is_specialized:
+            has_factors = width > LINEAR_WIDTH
+            logit, sums = load_parents(table, has_factors, settings, log, row, lists, fields)
+            store_vector(workspace.sums, index - start, 0, sums)
+        else:
+            logit = any_rank.load_parents(table, settings, log, row, lists, fields)
+        if not np.isfinite(logit):
+            return False
+        predictions.flat[index - start] = settings.bias + logit
+    for index in range(len(predictions)):
+        predictions[index] = compute_probability(predictions[index])
+    return True
+
+
+@inline_kernel_without_refcounts
+def _update_row(
+    table: Floats,
+    width: int,
+    is_specialized: bool,
+    sample: _Sample,
+    lists: Lists | None,
+    settings: StepSettings,
+    log: UndoLog,
+    workspace: _Workspace,
+    group_start: int,
+    index: int,
+) -> None:
+    has_factors = width > LINEAR_WIDTH
+    l2 = settings.l2_regularization
+    row, fields = _locate_row(sample.rows, lists, index, group_start, workspace)
+    hash_buckets = row.hash_buckets
+    next_start = get_offset(sample.rows, lists, index + BLOCK_ROW_COUNT)
+    for offset in range(0, len(hash_buckets), HASHES_PER_CACHE_LINE):
+        prefetch_row(sample.rows.hashes, next_start + offset)
+    prediction, label = workspace.predictions.flat[index], sample.labels.flat[index]
+    # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
+    negative_rate = np.float64(sample.negative_rates.flat[index])
+    probability = prediction / (prediction + (1 - prediction) * negative_rate)
+    if lists is None:
+        row_weight = high_weight = ONE
+        curvature = step_curvature = np.float32(probability * (1 - probability))
+    else:
+        row_weight = sample.weights.flat[index]
+        high_weight = settings.high_weight
+        curvature, high_curvature = compute_curvatures(probability, label, settings)
+        step_curvature = max(row_weight * curvature, high_curvature)
+    if is_specialized:
+        sums = load_vector(workspace.sums, index - group_start, 0)
+        fill_gradients(has_factors, sums, row, lists, fields)
+    prepare_steps(table, width, settings, log, step_curvature, row, lists, fields)
+    response, change = (
+        sum_fields(table, has_factors, settings, hash_buckets, lists, fields)
+        if is_specialized
+        else any_rank.sum_fields(table, settings, hash_buckets, fields)
+    )
+    error = np.float32(probability - label) + curvature * change
+    stiffness = step_curvature + max(row_weight, high_weight) * l2
+    if row_weight > high_weight and not settings.is_linearized:
+        stiffness = max(stiffness, row_weight * abs(error) / MAX_LOGIT_CHANGE)
+    # If the row count was underestimated, the steps grow again after the expected end.
+    decay = abs(settings.decay_end_index - sample.row_indices.flat[index]) * settings.decay_slope
+    # An implicit step does not overshoot its row, however large the step sizes are.
+    weight = np.float32(min(FINAL_DECAY + decay, 1.0))
+    weight = row_weight * weight / (ONE + weight * stiffness * response)
+    terms = weight * error, weight * curvature, weight * l2
+    if not is_specialized:
+        any_rank.apply_steps(table, settings, terms, hash_buckets, fields)
+    elif has_factors and terms[2] == 0:  # A constant keeps this test out of the loop.
+        apply_steps(table, has_factors, False, settings, terms, hash_buckets, fields)
+    else:
+        apply_steps(table, has_factors, True, settings, terms, hash_buckets, fields)
+
+
+@inline_kernel_without_refcounts
 def _train_rows(
     table: Floats,
     width: int,
@@ -173,78 +288,27 @@ def _train_rows(
     settings: StepSettings,
     log: UndoLog,
     workspace: _Workspace,
-) -> tuple[int, int]:
-    """Return the scaled sums of the losses and the predictions, or -1 at a non-finite logit."""
-    has_factors = width > LINEAR_WIDTH
-    scaled_loss_sum = 0
-    prediction_sum = 0
-    l2 = settings.l2_regularization
-    fields = workspace.fields
-    labels, weights, negative_rates, row_indices, rows = sample
-    block_start = 0
-    for index, row_index in enumerate(row_indices):
-        start = get_offset(rows, lists, index)
-        next_start = get_offset(rows, lists, index + BLOCK_ROW_COUNT)
-        if index % BLOCK_ROW_COUNT == 0:
-            block_start = start
-            _load_block(table, width, rows.hashes[start:next_start], settings, log, workspace)
-        if lists is None:  # With a constant length, the compiler prepares each pass only once.
-            hash_buckets = workspace.block_rows[index % BLOCK_ROW_COUNT]
-            row = Row(hash_buckets, len(hash_buckets), index)
-        else:
-            end = lists.offsets[index + 1]
-            hash_buckets = workspace.block[start - block_start : end - block_start]
-            row = Row(hash_buckets, rows.field_count, index)
-        for offset in range(0, len(hash_buckets), HASHES_PER_CACHE_LINE):
-            prefetch_row(rows.hashes, next_start + offset)
-        if is_specialized:
-            logit, sums = load_parents(table, has_factors, settings, log, row, lists, fields)
-        else:
-            logit = any_rank.load_parents(table, settings, log, row, lists, fields)
-        if not np.isfinite(logit):
-            return -1, -1
-        prediction = compute_probability(np.float64(settings.bias + logit))
-        # Among the sampled rows, the odds of a click are higher by 1 / negative_rate.
-        negative_rate = np.float64(negative_rates[index])
-        probability = prediction / (prediction + (1 - prediction) * negative_rate)
-        label = labels[index]
-        if lists is None:
-            row_weight = high_weight = ONE
-            curvature = step_curvature = np.float32(probability * (1 - probability))
-        else:
-            row_weight = weights[index]
-            high_weight = settings.high_weight
-            curvature, high_curvature = compute_curvatures(probability, label, settings)
-            step_curvature = max(row_weight * curvature, high_curvature)
-        if is_specialized:
-            fill_gradients(has_factors, sums, row, lists, fields)
-        prepare_steps(table, width, settings, log, step_curvature, row, lists, fields)
-        response, change = (
-            sum_fields(table, has_factors, settings, hash_buckets, lists, fields)
-            if is_specialized
-            else any_rank.sum_fields(table, settings, hash_buckets, fields)
-        )
-        loss = compute_loss(prediction, label) * LOSS_SCALE
-        rate = 1.0 if label else negative_rate
-        scaled_loss_sum += int(row_weight * loss / rate + 0.5)
-        prediction_sum += int(row_weight * prediction / rate * LOSS_SCALE + 0.5)
-        error = np.float32(probability - label) + curvature * change
-        stiffness = step_curvature + max(row_weight, high_weight) * l2
-        if row_weight > high_weight and not settings.is_linearized:
-            stiffness = max(stiffness, row_weight * abs(error) / MAX_LOGIT_CHANGE)
-        # If the row count was underestimated, the steps grow again after the expected end.
-        decay = abs(settings.decay_end_index - row_index) * settings.decay_slope
-        # An implicit step does not overshoot its row, however large the step sizes are.
-        weight = np.float32(min(FINAL_DECAY + decay, 1.0))
-        weight = row_weight * weight / (ONE + weight * stiffness * response)
-        terms = weight * error, weight * curvature, weight * l2
-        if not is_specialized:
-            any_rank.apply_steps(table, settings, terms, hash_buckets, fields)
-        elif has_factors and terms[2] == 0:  # A constant keeps this test out of the loop.
-            apply_steps(table, has_factors, False, settings, terms, hash_buckets, fields)
-        else:
-            apply_steps(table, has_factors, True, settings, terms, hash_buckets, fields)
-    return scaled_loss_sum, prediction_sum
+) -> bool:
+    """Return False at a non-finite logit."""
+    rows = sample.rows
+    # A linearized prediction depends only on the parent version, so those of a whole block are
+    # computed in vectors, and are not part of the dependency chain from one step to the next.
+    group_size = BLOCK_ROW_COUNT if is_specialized and settings.is_linearized else 1
+    for start in range(0, rows.row_count, group_size):
+        if start % BLOCK_ROW_COUNT == 0:
+            block_end = get_offset(rows, lists, start + BLOCK_ROW_COUNT)
+            hashes = rows.hashes[get_offset(rows, lists, start) : block_end]
+            _load_block(table, width, hashes, settings, log, workspace)
+        end = min(start + group_size, rows.row_count)
+        if not _predict_rows(
+            table, width, is_specialized, rows, lists, settings, log, workspace, start, end
+        ):
+            return False
+        for index in range(start, end):
+            _update_row(
+                table, width, is_specialized, sample, lists, settings, log, workspace, start, index
+            )
+    return True
 
 
 # Separate kernels make `width` and `is_specialized` constants.
@@ -256,7 +320,7 @@ def _train_fm_rows(
     settings: StepSettings,
     log: UndoLog,
     workspace: _Workspace,
-) -> tuple[int, int]:
+) -> bool:
     # After these checks, the compiler treats the strides as constants.
     assert table.shape[1] == FM_COLUMN_COUNT
     assert log.entry_numbers.shape[1] == FM_COLUMN_COUNT
@@ -275,7 +339,7 @@ def _train_linear_rows(
     settings: StepSettings,
     log: UndoLog,
     workspace: _Workspace,
-) -> tuple[int, int]:
+) -> bool:
     return _train_rows(table, LINEAR_WIDTH, True, sample, lists, settings, log, workspace)
 
 
@@ -287,6 +351,6 @@ def _train_rows_of_any_rank(
     settings: StepSettings,
     log: UndoLog,
     workspace: _Workspace,
-) -> tuple[int, int]:
+) -> bool:
     width = workspace.fields.gradients.shape[1]
     return _train_rows(table, width, False, sample, lists, settings, log, workspace)
