@@ -25,6 +25,7 @@ from benchmarks.deepfm import labelled_stream
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
+from scatterfit.core.memory import retain_freed_memory
 from scatterfit.core.rows import HeadSummary, InputSummary, RowBatch
 from scatterfit.data.inspection.profiling import subsample_rows
 from scatterfit.data.inspection.row_overlap import measure_overlap
@@ -168,6 +169,7 @@ def start_baseline(checkout: Path) -> subprocess.Popen:
 
 def main() -> None:
     arguments = parse_arguments()
+    retain_freed_memory()  # As in a worker.
     version, history = train_pilot(arguments)
     batches = generate_batches(STREAM_ROW_COUNT // 2 + np.arange(arguments.row_count), arguments)
     time_task(version, history, batches[:1])  # Loads the remaining kernels.

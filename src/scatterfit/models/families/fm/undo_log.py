@@ -86,9 +86,13 @@ def reset_undo_log(table: Floats, shape: RowShape, log: UndoLog) -> UndoLog:
     return log
 
 
-def flush_undo_log(log: UndoLog) -> None:
-    """Move the pending hash buckets into the bitmap. Doing this during training is slower."""
-    _set_bits(log.touched_bits, log.pending[: log.counts[0] - log.counts[1]])
+def flush_undo_log(log: UndoLog, is_listed: bool = True) -> None:
+    """Move the pending hash buckets into the bitmap. Doing this during training is slower.
+
+    Without `is_listed`, they are only dropped, and the caller finds them with `find_saved`.
+    """
+    if is_listed:
+        _set_bits(log.touched_bits, log.pending[: log.counts[0] - log.counts[1]])
     log.counts[1] = log.counts[0]
 
 
@@ -121,12 +125,6 @@ def _undo_changes_of_any_rank(
     rows[:, value_count:] = 0
     table[hash_buckets] = rows
     return changes
-
-
-def undo_remaining_changes(table: Floats, shape: RowShape, log: UndoLog, rows: range) -> None:
-    """Restore every hash bucket among `rows` that `undo_changes` has not restored."""
-    hash_buckets = list_touched_hash_buckets(log, rows)
-    undo_changes(table, shape, log, hash_buckets[find_saved(shape, log, hash_buckets)])
 
 
 def find_saved(shape: RowShape, log: UndoLog, hash_buckets: Indices) -> NDArray[np.bool_]:

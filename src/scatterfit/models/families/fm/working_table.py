@@ -28,7 +28,6 @@ from scatterfit.models.families.fm.undo_log import (
     list_touched_hash_buckets,
     reset_undo_log,
     undo_changes,
-    undo_remaining_changes,
 )
 
 RESTORED_BLOCK_ROW_COUNT = 2**15
@@ -120,14 +119,16 @@ class WorkingTable:
         try:
             for batch in batches:
                 part = train_batch(table, batch, statistics.row_count, log)
-                flush_undo_log(log)
+                flush_undo_log(log, is_listed=not self._table.is_packed)
                 statistics = sum_statistics((statistics, part))
             extract_block = partial(self._extract_block, compute_update)
             sections = self._spec.exchange.stream_sections(extract_block, shard_index)
         except BaseException:
             flush_undo_log(log)
-            for block in split_into_blocks(range(len(table)), RESTORED_BLOCK_ROW_COUNT):
-                undo_remaining_changes(table, shape, log, block)
+            hash_buckets = range(self._spec.partition.row_count)
+            for block in split_into_blocks(hash_buckets, RESTORED_BLOCK_ROW_COUNT):
+                _, rows = self._list_rows(block)
+                undo_changes(table, shape, log, rows[find_saved(shape, log, rows)])
             raise
         finally:
             self._log = reset_undo_log(table, shape, log)
@@ -140,19 +141,24 @@ class WorkingTable:
             return batch
         return replace(batch, list_hashes=self._table.pack_hashes(batch.list_hashes))
 
+    def _list_rows(self, block: range) -> tuple[Indices, Indices]:
+        """Return the hash buckets among `block` that training may have changed, and their rows."""
+        if self._table.is_packed:
+            return self._table.list_packed_rows(block)
+        touched = list_touched_hash_buckets(self._log, block)
+        return touched, touched
+
     def _extract_block(
         self, compute_update: Callable[[LocalChanges], Floats], block: range
     ) -> tuple[Indices, Floats] | None:
         """Restore the hash buckets among `block`. Return the touched ones and their update."""
         shape = self._spec.shape
         log = self._log
+        touched, rows = self._list_rows(block)
         if self._table.is_packed:
-            touched, rows = self._table.list_packed_rows(block)
-            is_saved = find_saved(shape, log, rows)  # Negative sampling leaves some unused.
+            is_saved = find_saved(shape, log, rows)  # Rows that did not train leave some unused.
             touched = touched[is_saved]
             rows = rows[is_saved]
-        else:
-            touched = rows = list_touched_hash_buckets(log, block)
         if not len(touched):
             return None
         return touched, compute_update(undo_changes(self._table.rows, shape, log, rows))
