@@ -2,7 +2,7 @@ import asyncio
 import errno
 import os
 from concurrent.futures import ThreadPoolExecutor
-from itertools import count
+from itertools import chain, count, repeat
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -100,7 +100,8 @@ def test_damaged_or_missing_file_is_refused_by_name(small_shards):
 def test_full_disk_at_any_file_keeps_the_earlier_export(monkeypatch, small_shards):
     digest = scatterfit.train_reference(create_job(), "model").model_digest
     for file_count in range(6):
-        effects = [None] * file_count + [OSError(errno.ENOSPC, "disk full")]
+        # Other threads may still write, and succeed, after the one failure.
+        effects = chain([None] * file_count, [OSError(errno.ENOSPC, "disk full")], repeat(None))
         monkeypatch.setattr(os, "fsync", Mock(side_effect=effects))
         with pytest.raises(InvalidJobError, match="disk full"):
             scatterfit.train_reference(create_job(seed=1), "model")
