@@ -58,6 +58,8 @@ class Trial(NamedTuple):
     row_count: int = 32_000_000
     seed: int = 0
     """Of the truth, the rows and the training."""
+    training_seed: int | None = None
+    """Replaces it in the training only, which shows the noise of a comparison."""
     type: str | None = None
     """The default is `deepfm` with two heads, or `fm` for a truth with one label."""
     deadline_seconds: float = 300
@@ -136,7 +138,7 @@ def resolve_job(trial: Trial, model_type: str, keys: dict[str, Any], summary):
     def resolve_keys(keys):
         return resolve_computation(load_job(tables | {"training": keys}), train, inputs.join)
 
-    keys = {"seed": trial.seed} | keys
+    keys = {"seed": trial.seed if trial.training_seed is None else trial.training_seed} | keys
     defaults = resolve_keys(keys).training
     for name in RATE_NAMES:
         if (scale := getattr(trial, f"{name}_scale")) != 1:

@@ -38,7 +38,7 @@ LATE_COLLINEARITY_RATIO = 0.5
 EARLY_ROUND_FRACTION = 0.4
 """On large shards only the early rounds oscillate, and the collinearity falls during those."""
 GROUP_COUNT = FM_SHAPE.group_count
-FREQUENT_CURVATURE = 3000.0
+FREQUENT_CURVATURE = 20_000.0
 """A hash bucket with this linear accumulator, about as many clicks, gets half the owner's decay."""
 
 
