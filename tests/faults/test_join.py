@@ -15,13 +15,13 @@ def test_any_fleet_gives_the_reference_digest_and_the_counts_of_duckdb(
     monkeypatch.setattr("scatterfit.preparation.join.spec.SMALL_TASK_SIZE", 150_000)
     monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
     monkeypatch.setattr("scatterfit.service.submission.joining.MAX_LOCAL_SIZE", 0)
-    settings = StreamSettings(worker_count, 20_000, "uuid")
+    settings = StreamSettings(worker_count, 20_000, "uuid", frequent_id_count=2)
     write_streams(settings)
     data = create_data_table("", LABEL_NAMES) | {"conditional_labels": {"converted": "clicked"}}
     job = {
         "data": data,
         "model": {"type": "deepfm", "parameter_count": 20_000},
-        "training": {"shard_count": 3, "round_count": 4},
+        "training": {"shard_count": 3, "round_count": 4, "negative_sampling_rate": 0.4},
         "workers": {"count": worker_count},
         "emulator": {"faults": faults},
     }
@@ -29,6 +29,7 @@ def test_any_fleet_gives_the_reference_digest_and_the_counts_of_duckdb(
     expected = scatterfit.train_reference(job)
     assert (result.model_digest, result.labels) == (expected.model_digest, expected.labels)
     database = join_in_duckdb(generate_streams(settings), conversion_condition="clicked")
+    assert result.trained_row_count == expected.trained_row_count < 0.9 * result.row_count
     assert result.row_count == len(database.sql("FROM joined"))
     assert result.duplicate_row_count == settings.row_count - result.row_count
     for name, label in result.labels.items():

@@ -5,12 +5,18 @@ import pytest
 from tests.simulation.test_histories import check_seed
 
 
+@pytest.fixture(autouse=True)
+def even_hosts(monkeypatch):
+    """Recorded speeds would change these histories. `test_host_speeds.py` has seeds with them."""
+    monkeypatch.setattr("simulation.chaos.RECORDED_SPEED_PROBABILITY", 0)
+
+
 @pytest.mark.parametrize("seed", range(300, 380))
 def test_all_draws_together_violate_no_promise(seed):
     check_seed(seed)
 
 
-@pytest.mark.parametrize("seed", [66000637, 66008796])
+@pytest.mark.parametrize("seed", [66000637, 66008796, 70002589])
 def test_stall_is_reported_on_time_after_a_restart_or_without_the_clock(seed):
     check_seed(seed)
 
@@ -21,6 +27,5 @@ def test_stall_is_reported_on_time_after_an_outage_and_a_restart_by_the_watchdog
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one kind of write keeps failing")
-@pytest.mark.parametrize("seed", [70001837, 70002589])
-def test_stall_is_reported_on_time_without_the_clock_or_control_records(seed):
-    check_seed(seed)
+def test_stall_is_reported_on_time_behind_a_quota_and_without_the_clock():
+    check_seed(70001837)

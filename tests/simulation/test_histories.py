@@ -50,6 +50,7 @@ JOB_DRAWS = ["RAMPED", "TIME", "DEEPFM", "JOIN"]
 @pytest.fixture(autouse=True)
 def basic_workloads(monkeypatch):
     """Further stages and job keys would change the histories of the recorded seeds."""
+    monkeypatch.setattr("simulation.chaos.RECORDED_SPEED_PROBABILITY", 0)
     for draw in JOB_DRAWS:
         monkeypatch.setattr(f"simulation.jobs.{draw}_PROBABILITY", 0)
     for draw in STAGE_DRAWS:
