@@ -51,3 +51,11 @@ def test_pilot_has_the_same_trained_rows_at_the_rate_of_the_job(rate):
     assert training.negative_sampling_rate == rate
     row_count = training.pilot_fraction * LARGE.row_count * (0.02 + 0.98 * rate)
     assert row_count == pytest.approx(PILOT_ROW_COUNT)
+
+
+def test_very_large_shards_of_deepfm_get_fewer_rounds_unless_the_job_sets_them():
+    small = replace(LARGE, row_count=50_000_000)
+    counts = [resolve_training(summary, shard_count=16).round_count for summary in (small, LARGE)]
+    assert counts[0] > counts[1] >= 40
+    assert resolve_training(LARGE, shard_count=16, round_count=200).round_count == 200
+    assert resolve_training(LARGE, shard_count=16, epoch_count=2).round_count == 2 * counts[0]

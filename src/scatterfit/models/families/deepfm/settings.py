@@ -12,7 +12,7 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.core.schedule import count_rounds
 from scatterfit.models.families.fm.settings import FmSettings
 from scatterfit.models.interface.sampling_defaults import choose_negative_rate
-from scatterfit.models.network.defaults import apply_schedule_defaults
+from scatterfit.models.network.defaults import MAX_EPOCH_ROUND_COUNT, apply_schedule_defaults
 
 DEFAULT_BATCH_SIZE = 64
 MAX_DEFAULT_DENSE_RATE = 0.0007
@@ -21,6 +21,10 @@ MAX_DENSE_RATE_ROW_COUNT = 50_000_000
 """Beyond this, the default falls with the square root of the row count."""
 MIN_UNSTABLE_SHARD_COUNT = 5
 """See journal/merge-stability.md."""
+VERY_LARGE_SHARD_ROW_COUNT = 20_000_000
+BASE_ROUND_COUNT = 12
+ROUNDS_PER_ROOT_OF_SHARD_COUNT = 8
+"""Such shards need fewer rounds than other networks do. See journal/sampling-quality.md."""
 
 Training = TypeVar("Training", bound=TrainingConfig)
 Width = Annotated[int, msgspec.Meta(ge=1, le=1024)]
@@ -90,4 +94,11 @@ def apply_network_defaults(
     }
     values = {key: value for key, value in defaults.items() if getattr(training, key) is None}
     training = msgspec.structs.replace(training, **values)
-    return apply_schedule_defaults(training, summary, shard_count, has_many_shards(shard_count))
+    resolved = apply_schedule_defaults(training, summary, shard_count, has_many_shards(shard_count))
+    is_very_large = (
+        shard_count > 1 and summary.row_count >= shard_count * VERY_LARGE_SHARD_ROW_COUNT
+    )
+    if training.round_count or (training.epoch_count or 1) > 1 or not is_very_large:
+        return resolved
+    round_count = round(BASE_ROUND_COUNT + ROUNDS_PER_ROOT_OF_SHARD_COUNT * math.sqrt(shard_count))
+    return msgspec.structs.replace(resolved, round_count=min(round_count, MAX_EPOCH_ROUND_COUNT))
