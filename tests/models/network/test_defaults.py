@@ -12,11 +12,11 @@ from scatterfit.models.interface.defaults import resolve_model
         (100, 4, 6, 0),
         (8_000_000, 4, 32, 0.1),
         (8_000_000, 300, 26, 0.375),
-        (5 * 10**9, 32, 91, 0.0002),
+        (500_000_000, 32, 91, 0.002),
     ],
 )
 def test_networks_share_a_schedule(model_type, row_count, shard_count, round_count, pilot_fraction):
-    summary = InputSummary(39, numeric_count=0, row_count=row_count, positive_rate=0.03)
+    summary = InputSummary(39, numeric_count=0, row_count=row_count, positive_rate=0.3)
     training = TrainingConfig(shard_count=shard_count)
     _, training = resolve_model(ModelConfig(type=model_type), training, summary)
     assert (training.round_count, training.pilot_fraction) == (round_count, pilot_fraction)

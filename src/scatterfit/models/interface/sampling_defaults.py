@@ -10,7 +10,6 @@ from scatterfit.config.model import TrainingConfig
 from scatterfit.core.label_counts import compute_unweighted_rate
 from scatterfit.core.rows import InputSummary
 
-MAX_VARIANCE_INCREASE = 0.07
 SUFFICIENT_POSITIVE_COUNT = 10_000_000
 """With fewer positive rows, each one matters more, and the increase falls with their root."""
 MIN_DROPPED_ROW_COUNT = 50_000_000
@@ -22,14 +21,16 @@ MIN_UNIFORM_RATE = 0.5
 """Without a rate model, the input may have segments whose click rate is many times the mean."""
 
 
-def choose_negative_rate(training: TrainingConfig, summary: InputSummary) -> float:
-    """Return the job's rate, or the default of types `fm`, `linear` and `deepfm`."""
+def choose_negative_rate(
+    training: TrainingConfig, summary: InputSummary, max_variance_increase: float
+) -> float:
+    """Return the job's rate, or the default of a type that tolerates `max_variance_increase`."""
     if training.negative_sampling_rate is not None:
         return training.negative_sampling_rate
     if not _allows_default_sampling(summary):
         return 1.0
     indices = set(range(len(summary.heads) or 1)).difference(summary.conditional_label_indices)
-    rate = max(_choose_head_rate(summary, label_index) for label_index in indices)
+    rate = max(_choose_head_rate(summary, index, max_variance_increase) for index in indices)
     rate = round(rate, 2)
     dropped_fraction = (1 - summary.positive_rate) * (1 - rate)
     if dropped_fraction * summary.row_count < MIN_DROPPED_ROW_COUNT:
@@ -56,12 +57,12 @@ def _allows_default_sampling(summary: InputSummary) -> bool:
     return is_unweighted and summary.row_count > MIN_DROPPED_ROW_COUNT
 
 
-def _choose_head_rate(summary: InputSummary, label_index: int) -> float:
+def _choose_head_rate(summary: InputSummary, label_index: int, max_increase: float) -> float:
     rows = summary.select_head(label_index)
     count_ratio = rows.row_count * rows.positive_rate / SUFFICIENT_POSITIVE_COUNT
     if not count_ratio:
         return 1.0
-    odds = rows.positive_rate / (MAX_VARIANCE_INCREASE * math.sqrt(min(count_ratio, 1)))
+    odds = rows.positive_rate / (max_increase * math.sqrt(min(count_ratio, 1)))
     if label_index or summary.rate_model is None:
         return max(odds / (1 + odds), MIN_UNIFORM_RATE)
     model = summary.rate_model

@@ -21,6 +21,8 @@ MAX_DENSE_RATE_ROW_COUNT = 50_000_000
 """Beyond this, the default falls with the square root of the row count."""
 MIN_UNSTABLE_SHARD_COUNT = 5
 """See journal/merge-stability.md."""
+MAX_VARIANCE_INCREASE = 0.07
+"""Of the default negative sampling. The merge rule of large shards gains more than it loses."""
 VERY_LARGE_SHARD_ROW_COUNT = 20_000_000
 BASE_ROUND_COUNT = 12
 ROUNDS_PER_ROOT_OF_SHARD_COUNT = 8
@@ -89,7 +91,7 @@ def apply_network_defaults(
     )
     defaults: dict[str, Any] = {
         "batch_size": DEFAULT_BATCH_SIZE,
-        "negative_sampling_rate": choose_negative_rate(training, summary),
+        "negative_sampling_rate": choose_negative_rate(training, summary, MAX_VARIANCE_INCREASE),
         "dense_learning_rate": round(max(dense_rate, MIN_DEFAULT_DENSE_RATE), 5),
     }
     values = {key: value for key, value in defaults.items() if getattr(training, key) is None}
