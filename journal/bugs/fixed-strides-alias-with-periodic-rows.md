@@ -28,3 +28,7 @@ stratum.
 of over 64 values in a note are still evenly spaced.
 
 **Test:** `tests/data/test_row_sampling.py`, and `test_bins_of_ranked_slates_do_not_depend_on_the_order`.
+
+**A regression of the fix:** On MovieLens-1M, whose rows are sorted by the label and grouped by user, the new blocks missed the users, and
+the loss of `fm` rose from 0.515 to 0.562. Only 34 of the 128 blocks were negative and so counted, and one pair from the same user decided the test.
+The 128 blocks are now drawn from the negative ones, and 12 of 12 draws find the users. The input still lies near `MIN_SORT_KEY_KAPPA`.

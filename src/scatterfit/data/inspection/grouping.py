@@ -19,6 +19,7 @@ from scatterfit.data.sampling.sample_scales import RowSample
 
 MIN_BLOCK_COUNT = 8
 MAX_BLOCK_COUNT = 128
+NEGATIVE_CANDIDATE_COUNT = 1024
 MIN_TIME_AGREEMENT = 1 / 4096
 """A finer time field has too few rows for each value for their order to matter."""
 MIN_ALTERNATION_COUNT = 8
@@ -52,9 +53,9 @@ def detect_grouping(
     is_label_sorted: bool,
 ) -> GroupingResult:
     """Compare blocks of the same group of files and, if the paths have dates, the same period."""
-    blocks = _cut_blocks(samples, dataset.is_exact)
+    blocks = _cut_blocks(samples, dataset.is_exact, MAX_BLOCK_COUNT)
     if is_label_sorted:  # Features differ between the labels in any order.
-        negative_blocks = [block for block in blocks if block.rows.labels.mean() < 0.5]
+        negative_blocks = _cut_negative_blocks(samples, dataset.is_exact)
         blocks = negative_blocks if len(negative_blocks) >= MIN_BLOCK_COUNT else blocks
     if len(blocks) < MIN_BLOCK_COUNT:
         return GroupingResult()
@@ -142,12 +143,19 @@ def _is_time_field(field: Field, config: DataConfig) -> bool:
     return config.time in names or any(map(is_time_name, names + re.findall(r"\w+", expressions)))
 
 
-def _cut_blocks(samples: Sequence[RowSample], is_exact: bool) -> list[RowSample]:
+def _cut_negative_blocks(samples: Sequence[RowSample], is_exact: bool) -> list[RowSample]:
+    """Draw from more blocks, since the tests are noisy with the few that would remain of them."""
+    blocks = _cut_blocks(samples, is_exact, NEGATIVE_CANDIDATE_COUNT)
+    blocks = [block for block in blocks if block.rows.labels.mean() < 0.5]
+    return [blocks[index] for index in _draw_block_indices(len(blocks), MAX_BLOCK_COUNT)]
+
+
+def _cut_blocks(samples: Sequence[RowSample], is_exact: bool, max_count: int) -> list[RowSample]:
     """Return spread blocks. Those of a whole input do not depend on its files."""
     if is_exact:
         rows = concatenate_batches([sample.rows for sample in samples])
         ends = np.cumsum([sample.rows.row_count for sample in samples])
-        indices = _draw_block_indices(rows.row_count // BLOCK_ROW_COUNT)
+        indices = _draw_block_indices(rows.row_count // BLOCK_ROW_COUNT, max_count)
         samples = [
             samples[bisect_right(ends, start)]._replace(
                 position=start / rows.row_count,
@@ -156,12 +164,12 @@ def _cut_blocks(samples: Sequence[RowSample], is_exact: bool) -> list[RowSample]
             for start in BLOCK_ROW_COUNT * indices
         ]
     samples = [sample for sample in samples if sample.rows.row_count >= BLOCK_ROW_COUNT]
-    chosen = (samples[index] for index in _draw_block_indices(len(samples)))
+    chosen = (samples[index] for index in _draw_block_indices(len(samples), max_count))
     return [s._replace(rows=select_rows(s.rows, slice(BLOCK_ROW_COUNT))) for s in chosen]
 
 
-def _draw_block_indices(block_count: int) -> NDArray[np.intp]:
+def _draw_block_indices(block_count: int, max_count: int) -> NDArray[np.intp]:
     """Return one of each stratum. Evenly spaced blocks can have one offset in all sorted files."""
-    count = min(block_count, MAX_BLOCK_COUNT)
+    count = min(block_count, max_count)
     bounds = np.arange(count + 1) * block_count // max(count, 1)
     return bounds[:-1] + (draw_row_fractions(0, count) * np.diff(bounds)).astype(np.intp)
