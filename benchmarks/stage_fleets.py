@@ -9,7 +9,7 @@ Dollars are computed at list prices.
 import argparse
 import tempfile
 import tomllib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 from unittest.mock import patch
 
@@ -44,11 +44,13 @@ def parse_join_workers(text):
     return ResolvedWorkers(count=count, memory_mb=memory_mb) if count else UNSET
 
 
-def run_job(job, platform, join_workers):
+def run_job(job, platform, join_workers, warm_ups_per_worker):
     choose_workers = defaults.choose_workers
 
     def choose_fleets(*arguments):
-        return replace(choose_workers(*arguments), join_workers=join_workers)
+        planned = choose_workers(*arguments)
+        count = round(warm_ups_per_worker * planned.workers.count) if join_workers else 0
+        return replace(planned, join_workers=join_workers, warm_up_count=count)
 
     with patch.object(defaults, "choose_workers", choose_fleets):
         return scatterfit.plan(job, platform=platform), scatterfit.train(job, platform=platform)
@@ -97,6 +99,7 @@ def format_timeline(run_id, platform, worker_count):
         f"  join {commit_time - spec.submit_time:.1f} s, first step of round 1 "
         f"{min(first_times) - commit_time:.2f} s later, first write {write_time - commit_time:.2f} "
         f"s later; {len(warm_ups)} warm-ups of up to {max(warm_ups, default=0):.1f} s\n"
+        f"  exits: {dict(Counter(report.exit_reason for report in reports))}\n"
         f"  measured: {', '.join(f'{name} {value:.1f}' for name, value in seconds.items())}"
     )
 
@@ -105,16 +108,20 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--join-workers", nargs="+", default=["0x0", "12x1024"], metavar="NxMB")
+    parser.add_argument("--warm-ups", type=float, default=1, help="for each training worker")
     parser.add_argument("--set", action="append", help="KEY=VALUE, as for `scatterfit train`")
+    parser.add_argument("--host-speeds", default="even", choices=["even", "recorded"])
     options = parser.parse_args()
     directory = options.directory.absolute()
     for text in options.join_workers:
         with (
             tempfile.TemporaryDirectory(dir=directory) as name,
-            open_local_emulator(Path(name), EmulatorConfig()) as platform,
+            open_local_emulator(
+                Path(name), EmulatorConfig(host_speeds=options.host_speeds)
+            ) as platform,
         ):
             job = create_job(directory, Path(name, "store"), platform.store.buckets, options.set)
-            plan, result = run_job(job, platform, parse_join_workers(text))
+            plan, result = run_job(job, platform, parse_join_workers(text), options.warm_ups)
             usage = get_run_usage(platform, result.run_id)
             print(
                 text, result.state, result.model_digest, f"{plan.round_count} rounds", plan.update

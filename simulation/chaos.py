@@ -154,7 +154,8 @@ def _add_exchange_fleet(scenario: Scenario, random: Random) -> Scenario:
     if scenario.exchange_shard_count:
         shard_count = max(scenario.exchange_shard_count, count)
         scenario = replace(scenario, exchange_shard_count=shard_count)
-    return replace(scenario, exchange_fleet=(count, random.choice([1024, scenario.memory_mb])))
+    fleet = count, random.choice([1024, scenario.memory_mb])
+    return replace(scenario, exchange_fleet=fleet, warm_ups_per_worker=random.choice([0, 1, 2, 2]))
 
 
 def _add_earlier_exchanges(scenario: Scenario, random: Random) -> Scenario:

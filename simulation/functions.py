@@ -25,7 +25,7 @@ REJECTIONS = ("throttle", "internal_error", "reset")
 
 
 class FunctionPlatform:
-    """A start is cold unless a warm-up precedes it.
+    """A start is cold unless a warm-up or a forwarded invocation has left an environment.
 
     An event above the quota or the scaling limit waits in a queue.
     """
@@ -120,7 +120,9 @@ class FunctionPlatform:
             runtime = SimulatedRuntime(self._world, name, invocation, is_function=True)
             runtime.memory_mb = runtime.memory_mb if invocation else WATCHDOG_MEMORY_MB
             if warm_ups:
-                runtime.host_speeds = warm_ups.pop().host_speeds
+                previous = warm_ups.pop()
+                runtime.host_speeds = previous.host_speeds
+                runtime.host_history = previous.host_history
                 runtime.has_kernels.set()
                 runtime.has_invoker = True
             else:
@@ -146,7 +148,9 @@ class FunctionPlatform:
             await asyncio.sleep(runtime.handler_start_time - self._loop.now)
             if runtime.invocation:
                 start_seconds = runtime.handler_start_time - runtime.start_time
-                result = await worker.run_worker(runtime, runtime.invocation, start_seconds)
+                result = await worker.run_worker(
+                    runtime, runtime.invocation, start_seconds, runtime.host_history
+                )
                 runtime.report = result.report
             else:
                 await watchdog.check_active_runs(runtime, runtime.create_client(), runtime.buckets)
@@ -160,7 +164,8 @@ class FunctionPlatform:
         runtime.kill()
         has_died = runtime.report is None or runtime.report.error is not None
         self._loop.schedule(INVOKE_LATENCY_SECONDS[1], runtime.has_died.set_result, has_died)
-        if runtime.invocation and runtime.invocation.is_warm_up and not has_died:
+        is_forwarder = runtime.report and runtime.report.exit_reason.startswith("forwarded")
+        if runtime.invocation and (runtime.invocation.is_warm_up or is_forwarder) and not has_died:
             self._warm_ups[runtime.memory_mb].append(runtime)
         self.running.remove(runtime)
         self._start_queued_events()

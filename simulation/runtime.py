@@ -21,6 +21,7 @@ from scatterfit.protocol.stages import Stage
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Store
+from scatterfit.worker.liveness.hosts import HostHistory
 from scatterfit.worker.rounds.tasks import TaskOperations
 from scatterfit.worker.runtime import Item, Result, RowSource
 from simulation.inputs import Batch, SimulatedRowSource
@@ -95,6 +96,7 @@ class SimulatedRuntime(Process):
         self.uplink = Link(world.loop, WORKER_BYTES_PER_SECOND)
         self.downlink = Link(world.loop, WORKER_BYTES_PER_SECOND)
         self.processor = SharedResource(world.loop, self.memory_mb / MEMORY_MB_PER_VCPU, 1.0)
+        self.host_history = HostHistory()
         self.host_speeds: HostSpeeds | None = None
         if is_function and world.scenario.has_recorded_speeds:
             self.host_speeds = HostSpeeds(world.create_random(f"{name}/host"), world.loop.now)
@@ -187,6 +189,14 @@ class SimulatedRuntime(Process):
         if self.world.real_job is not None:
             return RealRowSource(run)
         return cast(RowSource, SimulatedRowSource(self, run))
+
+    async def time_host(self, duration_seconds: float) -> float:
+        start_time = self.loop.now
+        count = 0
+        while self.loop.now < start_time + duration_seconds:
+            await self.consume_cpu(MAX_STEP_SECONDS)
+            count += 1
+        return (self.loop.now - start_time) / count
 
     async def run_blocking(self, function: Callable[[], Result]) -> Result:
         await asyncio.sleep(0)

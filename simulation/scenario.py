@@ -86,6 +86,8 @@ class Scenario:
     """If set, a toy model's rows depend on a keyed exchange, which is round 0."""
     exchange_fleet: tuple[int, int] | None = None
     """The worker count and the memory size, if the exchange or a real job's join has its own."""
+    warm_ups_per_worker: float = 1
+    """Of each fleet but the first. With more than one, the fleet chooses its hosts."""
     earlier_exchanges: tuple[Exchange, ...] = ()
     """The stages before that one."""
     restarts_training: bool = False

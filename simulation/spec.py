@@ -37,10 +37,24 @@ def _create_exchange_stage(round_index: int, exchange: Exchange) -> StageSpec:
     )
 
 
+def create_spec(world: World, submit_time: float) -> RunSpec:
+    spec = _create_plain_spec(world, submit_time)
+
+    def add_warm_ups(stage: StageSpec) -> StageSpec:
+        worker_count = stage.worker_count or spec.job.workers.count
+        return replace(
+            stage, warm_up_count=round(world.scenario.warm_ups_per_worker * worker_count)
+        )
+
+    if not any(stage.worker_count for stage in spec.stages):
+        return spec
+    return replace(spec, stages=(spec.stages[0], *map(add_warm_ups, spec.stages[1:])))
+
+
 # With tasks of these sizes, a real job's join has about as many shards as workers, or more.
 @patch("scatterfit.planner.join.MIN_TASK_SIZE", 500)
 @patch("scatterfit.preparation.join.spec.SMALL_TASK_SIZE", 3000)
-def create_spec(world: World, submit_time: float) -> RunSpec:
+def _create_plain_spec(world: World, submit_time: float) -> RunSpec:
     scenario = world.scenario
     workers = ResolvedWorkers(
         count=scenario.worker_count or scenario.shard_count,

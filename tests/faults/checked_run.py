@@ -122,7 +122,10 @@ def assign_join_workers(workers):
 
     def choose_with_join_fleet(job, inputs, environment):
         planned = choose_workers(job, inputs, environment)
-        return msgspec.structs.replace(planned, join_workers=workers) if inputs.join else planned
+        if not (inputs.join and workers):
+            return planned
+        count = 2 * planned.workers.count  # The training chooses its hosts.
+        return msgspec.structs.replace(planned, join_workers=workers, warm_up_count=count)
 
     with (
         patch.object(defaults, "choose_workers", choose_with_join_fleet),

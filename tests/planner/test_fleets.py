@@ -44,6 +44,24 @@ def test_a_large_join_gets_a_wider_fleet_than_the_training(monkeypatch):
     assert plan.wall_seconds < 0.8 * plan_fortnight().wall_seconds
 
 
+@pytest.mark.parametrize(
+    ("environment", "overrides", "expected"),
+    [
+        (Environment(), {}, 32),
+        (Environment(core_count=32), {}, 16),
+        (Environment(EmulatorConfig(host_speeds="recorded"), core_count=32), {}, 32),
+        (Environment(memory_sizes_mb=(3008,)), {}, 0),
+        (Environment(), {"workers.count": 16}, 0),
+    ],
+)
+def test_the_training_chooses_among_uneven_hosts_within_the_bounds(
+    environment, overrides, expected
+):
+    job, _ = resolve_fortnight(environment, **overrides)
+    spec = create_spec("run", job, describe_fortnight(), ("bucket",))
+    assert [stage.warm_up_count for stage in spec.stages] == [0, expected, 0]
+
+
 def test_a_small_job_keeps_one_fleet():
     overrides = {"training.shard_count": 2, "model.parameter_count": 10**6}
     assert [fleet.stage for fleet in plan_fortnight(scale=2e-4, **overrides).fleets] == ["training"]

@@ -11,7 +11,6 @@ from scatterfit.core.billing import compute_cost
 from scatterfit.protocol.failures import create_invocation_failure
 from scatterfit.protocol.usage import read_usage_records
 from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
-from scatterfit.worker import next_fleet
 from scatterfit.worker.liveness.supervisor import CORE_WORKER_COUNT
 from simulation import clients
 from simulation.checker.formats import decode_record
@@ -91,30 +90,19 @@ def test_workers_exit_after_their_last_task_and_the_next_fleet_starts_after_the_
     assert min(worker.start_time for worker in list_workers(world, 1)) > commit_time
 
 
-def test_warm_ups_remove_the_cold_start_between_the_fleets(monkeypatch):
-    def measure_gap():
-        world = simulate_and_check(SCENARIO)
+def test_warm_ups_remove_the_cold_start_between_the_fleets():
+    def measure_gap(**changes):
+        world = simulate_and_check(SCENARIO, **changes)
         return get_write_time(world, "/contribution-") - get_write_time(world, "manifests/0000")
 
-    scenario = replace(SCENARIO, exchange_fleet=None)
-    world = simulate_and_check(scenario)
-    shared_seconds = get_write_time(world, "/contribution-") - get_write_time(
-        world, "manifests/0000"
-    )
-    warm_seconds = measure_gap()
-    monkeypatch.setattr(next_fleet, "WARM_UP_DELAY_SECONDS", 1000)
-    assert warm_seconds < shared_seconds + 0.7 < measure_gap() - 0.7
+    shared_seconds = measure_gap(exchange_fleet=None)
+    assert measure_gap() < shared_seconds + 0.7 < measure_gap(warm_ups_per_worker=0) - 0.7
 
 
 def test_the_next_fleet_has_a_root_that_learns_of_a_death_at_once():
     world = simulate_and_check(SCENARIO, Fault("kill", "0002/0/contribution-0002"))
     dead = next(worker for worker in list_workers(world, 1) if worker.report is None)
     assert get_write_time(world, "liveness/1/2/claim-1") < dead.end_time + 0.5
-
-
-def test_fleets_of_one_function_need_no_warm_ups():
-    world = simulate_and_check(SCENARIO, exchange_fleet=(12, 3008))
-    assert not list_workers(world, 1, is_warm_up=True)
 
 
 @pytest.mark.parametrize("timing", ["before", "after"])

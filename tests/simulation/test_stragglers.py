@@ -1,14 +1,16 @@
 """A worker on a host of half the speed delays neither every round nor a whole join."""
 
+import asyncio
+import statistics
 from collections import Counter
+from itertools import pairwise
 
 import pytest
-from msgspec.structs import replace
 
-from scatterfit.worker.rounds.stragglers import HostHistory
+from scatterfit.worker.liveness.hosts import HostHistory
 from scatterfit.worker.worker import run_worker
 from simulation.faults import WRITES, Fault
-from simulation.models import AppendingReplica
+from simulation.inputs import InputFiles, SimulatedRowSource
 from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload
 from tests.simulation.test_scripted_faults import simulate_and_check
@@ -59,35 +61,90 @@ def test_a_straggler_stays_for_the_last_rounds(slow_host):
     assert count_invocations(simulate_and_check(TRAINING, round_count=6)).total() == 8
 
 
+@pytest.mark.parametrize("max_one_level_shard_count", [1, 32])
+def test_a_straggler_hands_over_in_any_fleet(slow_host, max_one_level_shard_count):
+    changes = {"worker_count": 4, "max_one_level_shard_count": max_one_level_shard_count}
+    assert count_invocations(simulate_and_check(TRAINING, **changes)) == Counter([*range(4), 1])
+
+
+@pytest.mark.parametrize("has_working_sets", [False, True])
+def test_the_switch_to_a_spare_delays_no_round(slow_host, has_working_sets):
+    workload = Workload(train_seconds=2, parse_seconds=0.8)
+    changes = {"workload": workload, "checkpoint_interval": 24, "memory_mb": 3538}
+    world = simulate_and_check(TRAINING, has_working_sets=has_working_sets, **changes)
+    seconds = [b.time - a.time for a, b in pairwise(world.commit_snapshots)]
+    assert max(seconds[2:]) < 1.1 * statistics.median(seconds[2:5])
+    assert statistics.median(seconds[-8:]) < 0.7 * statistics.median(seconds[2:5])
+
+
+@pytest.mark.parametrize("victim", ["straggler", "spare"])
+@pytest.mark.parametrize("delay_seconds", [2, 6, 10, 14])
+def test_either_may_die_while_a_spare_gets_ready(slow_host, monkeypatch, victim, delay_seconds):
+    start = SimulatedRuntime.start
+    killed = []
+
+    def start_and_schedule_kill(runtime, coroutine):
+        if runtime.invocation and runtime.invocation.is_spare and not killed:
+            workers = runtime.world.functions.list_running_workers()
+            straggler = next(w for w in workers if w.name == runtime.invocation.predecessor_id)
+            killed.append(runtime if victim == "spare" else straggler)
+            runtime.loop.schedule(delay_seconds, killed[0].kill)
+        return start(runtime, coroutine)
+
+    monkeypatch.setattr(SimulatedRuntime, "start", start_and_schedule_kill)
+    world = simulate_and_check(TRAINING, has_working_sets=True)
+    assert killed
+    assert max(b.time - a.time for a, b in pairwise(world.commit_snapshots)) < 20
+
+
+def test_a_larger_task_is_no_slow_host(monkeypatch):
+    list_chunks = InputFiles.list_chunks
+
+    def list_more_chunks(files, round_index, shard_index):
+        return list_chunks(files, round_index, shard_index) * (2 if shard_index == 1 else 1)
+
+    monkeypatch.setattr(InputFiles, "list_chunks", list_more_chunks)
+    assert count_invocations(simulate_and_check(TRAINING)).total() == 8
+
+
+def test_slow_logs_are_no_slow_host(monkeypatch):
+    read_chunk = SimulatedRowSource._read_chunk
+
+    async def read_late(source, chunk, answers):
+        await asyncio.sleep(4 * (chunk.label[1] == 1))
+        return await read_chunk(source, chunk, answers)
+
+    monkeypatch.setattr(SimulatedRowSource, "_read_chunk", read_late)
+    world = simulate_and_check(TRAINING)
+    assert not any(w.invocation and w.invocation.is_spare for w in world.functions.started)
+
+
+def test_no_worker_leaves_if_the_whole_fleet_slows_down(monkeypatch):
+    consume_cpu = SimulatedRuntime.consume_cpu
+
+    async def consume_more_later(runtime, seconds):
+        await consume_cpu(runtime, seconds * (2 if runtime.loop.now > 20 else 1))
+
+    monkeypatch.setattr(SimulatedRuntime, "consume_cpu", consume_more_later)
+    assert count_invocations(simulate_and_check(TRAINING)).total() == 8
+
+
 def test_handovers_get_rarer_if_the_shard_is_the_cause(monkeypatch):
-    train_shard = AppendingReplica.train_shard
+    consume_cpu = SimulatedRuntime.consume_cpu
 
-    def train_longer(replica, batches, shard_index, history):
-        replica._runtime.charge_cpu(1.5 * (shard_index == 1))
-        return train_shard(replica, batches, shard_index, history)
+    async def consume_more(runtime, seconds):
+        await consume_cpu(runtime, seconds * (1.75 if runtime.invocation.worker_index == 1 else 1))
 
-    monkeypatch.setattr(AppendingReplica, "train_shard", train_longer)
+    monkeypatch.setattr(SimulatedRuntime, "consume_cpu", consume_more)
     counts = count_invocations(simulate_and_check(TRAINING, round_count=48))
     assert 8 < counts.total() == 7 + counts[1] <= 11
 
 
-def test_the_process_of_a_straggler_forwards_each_successor_of_that_run_once(slow_host):
-    world = simulate_and_check(TRAINING, round_count=12)
-    first, *_, successor = (w.invocation for w in world.functions.started if w.invocation)
-    history = HostHistory()
-    assert not history.reject_successor(successor)
-    history.record_straggler(first)
-    assert not history.reject_successor(first)
-    assert not history.reject_successor(replace(successor, run_id="other"))
-    assert [history.reject_successor(successor) for _ in range(2)] == [True, False]
-
-
-def test_a_forwarded_successor_still_replaces_the_straggler(slow_host, monkeypatch):
+def test_a_spare_that_gets_the_environment_of_a_straggler_is_forwarded_once(slow_host, monkeypatch):
     history = HostHistory()
 
-    def run_on_one_host(runtime, invocation, start_seconds):
-        history.record_straggler(invocation)
-        return run_worker(runtime, invocation, start_seconds, history.reject_successor(invocation))
+    def run_on_one_host(runtime, invocation, start_seconds, host):
+        return run_worker(runtime, invocation, start_seconds, history)
 
     monkeypatch.setattr("scatterfit.worker.worker.run_worker", run_on_one_host)
     world = simulate_and_check(TRAINING, round_count=16)

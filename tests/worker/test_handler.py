@@ -41,7 +41,7 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
         threads.append(threading.Thread(target=lambda: create_replica(model), daemon=True))
         threads[0].start()
         await version.has_reader.wait()
-        return Mock(is_straggler=False)
+        return Mock()
 
     def create_replica(model):
         with suppress(CancelledError):
@@ -76,7 +76,7 @@ def test_a_warm_process_waits_for_an_abandoned_merge_and_frees_its_replica(monke
         merge = asyncio.create_task(runtime.run_blocking(merge_slice))
         await asyncio.to_thread(has_started.wait)
         merge.cancel()
-        return Mock(is_straggler=False)
+        return Mock()
 
     monkeypatch.setattr(handler, "S3Store", Mock())
     monkeypatch.setattr(handler, "run_worker", exit_during_merge)

@@ -143,6 +143,8 @@ class PlannedJob(ResolvedJob, frozen=True, kw_only=True):
     workers: ResolvedWorkers
     join_workers: ResolvedWorkers | msgspec.UnsetType = msgspec.UNSET
     """The fleet of the label join, unless `workers` runs it. A spec has this in its stages."""
+    warm_up_count: int | msgspec.UnsetType = msgspec.UNSET
+    """The environments that it prepares for `workers`. A spec has this in its stages too."""
 
 
 def assign_workers(job: ResolvedJob, count: int, memory_mb: int) -> PlannedJob:

@@ -34,6 +34,8 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the platform has reported its death to the client, which counts no deaths."""
     is_predecessor_starved: bool = False
     """Such a successor continues however little CPU time it gets, since a third would too."""
+    is_spare: bool = False
+    """Whether the predecessor is only slow, so that this one can get ready without a hurry."""
     is_predecessor_waiting: bool = False
     """Whether the index's holder, a taker or a dead worker, leaves its tasks to this one."""
     store_timeout_seconds: float | None = None

@@ -18,7 +18,7 @@ from scatterfit.core.billing import MEMORY_MB_PER_VCPU, compute_cost
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, MACHINE_MEMORY_MARGIN, Environment
-from scatterfit.planner.fleets import list_join_fleets
+from scatterfit.planner.fleets import count_warm_ups, list_join_fleets
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import Prediction, predict_last_fleet, predict_run
 
@@ -87,6 +87,7 @@ def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environm
 
     Shards share a worker only if that saves more than `NEGLIGIBLE_USD`.
     """
+    has_equal_hosts = environment.core_count and environment.config.host_speeds == "even"
     environment = dataclasses.replace(environment, core_count=None)
     shard_count = job.training.shard_count
     counts = {math.ceil(shard_count / share) for share in (*SHARD_COUNTS, shard_count)}
@@ -99,7 +100,15 @@ def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environm
     candidates = filter_by_limits(candidates, environment)
     max_price = min(map(_get_price, candidates)) + NEGLIGIBLE_USD
     candidates = [candidate for candidate in candidates if candidate.price <= max_price]
-    return min(candidates, key=lambda c: (-c.job.workers.count, c.price)).job
+    planned, prediction = min(candidates, key=lambda c: (-c.job.workers.count, c.price))
+    if not prediction.earlier_fleets:
+        return planned
+    previous = prediction.earlier_fleets[-1]
+    seconds = prediction.wall_seconds - previous.seconds
+    count = count_warm_ups(previous, planned.workers, 0.0 if has_equal_hosts else seconds)
+    # The warm-ups run beside the previous fleet.
+    max_count = min(job.workers.count or environment.max_worker_count, environment.max_worker_count)
+    return replace(planned, warm_up_count=max(0, min(count, max_count - previous.workers.count)))
 
 
 def list_larger_memory_sizes(

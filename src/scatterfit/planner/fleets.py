@@ -20,6 +20,7 @@ from scatterfit.planner.join import JOIN_MEMORY_MARGIN, STEP_NAME, plan_join_sta
 from scatterfit.planner.steps import FleetModel, sum_seconds
 from scatterfit.preparation.join.spec import LabelJoin
 from scatterfit.protocol.control import Fleet
+from scatterfit.worker.liveness.hosts import PROBE_SECONDS
 
 WORKER_COUNTS = (2, 4, 8, 12, 16, 24, 32, 48, 64, 100, 150, 200, 300)
 TASK_COUNTS = range(1, 7)
@@ -30,6 +31,10 @@ MIN_TIME_GAIN = 0.03
 """A dearer option must save this fraction of the stage's time."""
 MAX_LIFETIME_FRACTION = 0.4
 """For one task, so that a successor can repeat it."""
+CANDIDATES_PER_WORKER = 2
+MIN_CHOOSING_COUNT = 4
+MIN_CHOOSING_SECONDS = 150.0
+"""The probes of a shorter stage would add over a tenth to its function time."""
 
 
 class FleetPrediction(NamedTuple):
@@ -87,6 +92,17 @@ def predict_join_fleet(
         task_seconds=join.task_seconds,
         cpu_seconds=join.cpu_seconds,
     )
+
+
+def count_warm_ups(
+    previous: FleetPrediction, workers: ResolvedWorkers, uneven_seconds: float
+) -> int:
+    """Return the warm-ups for `workers`, which run for `uneven_seconds` on uneven hosts."""
+    if previous.workers.memory_mb == workers.memory_mb:  # Its environments are of that function.
+        return 0 if workers.count <= previous.workers.count else workers.count
+    is_worthwhile = workers.count >= MIN_CHOOSING_COUNT and uneven_seconds >= MIN_CHOOSING_SECONDS
+    has_time = previous.step_seconds[previous.stage] > 2 * PROBE_SECONDS
+    return workers.count * (CANDIDATES_PER_WORKER if is_worthwhile and has_time else 1)
 
 
 def list_join_fleets(

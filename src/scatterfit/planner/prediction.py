@@ -10,6 +10,8 @@ from itertools import groupby, starmap
 from statistics import fmean
 from typing import NamedTuple
 
+from msgspec import UNSET
+
 from scatterfit.config.job import PlannedJob
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.billing import Cost, Prices, RequestCounts, Usage, compute_cost, sum_usage
@@ -59,6 +61,7 @@ from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.planner.working_sets import list_pull_steps
 from scatterfit.protocol.control import Fleet
 from scatterfit.worker.budget import plan_memory_budget
+from scatterfit.worker.liveness.hosts import PROBE_SECONDS
 
 MEMORY_MARGIN = 1.15
 """For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
@@ -491,16 +494,23 @@ class _RunModel:
             fleet.estimate_transfer_time(payloads.version_bytes / fleet.shard_count),
         )
 
+    def _estimate_warm_ups(self) -> tuple[int, float]:
+        """Return their number and their duration. The search assumes one for each worker."""
+        count = self._job.warm_up_count
+        if count is UNSET:
+            count = self._limits.worker_count
+        seconds = self._launch.seconds + WARM_UP_KERNEL_SECONDS
+        seconds += PROBE_SECONDS * (count > self._limits.worker_count)
+        return 0 if self._is_first_fleet else count, seconds
+
     def _sum_usage(self, handover_count: int, overlap_seconds: float) -> Usage:
         limits = self._limits
         bucket_count = self._fleet.environment.config.bucket_count
         worker_seconds = self._sum_seconds() + handover_count * overlap_seconds
         round_count = self._job.training.round_count
         get_count = self._fleet.count_polls(worker_seconds)
-        invocation_count = 1 + handover_count
-        if not self._is_first_fleet:  # Each worker has a warm-up.
-            invocation_count += 1
-            worker_seconds += self._launch.seconds + WARM_UP_KERNEL_SECONDS
+        warm_up_count, warm_up_seconds = self._estimate_warm_ups()
+        function_seconds = limits.worker_count * worker_seconds + warm_up_count * warm_up_seconds
         requests = RequestCounts(
             put=round(sum(count * step.put_count for count, step in self._steps)),
             get=round(get_count + sum(count * step.get_count for count, step in self._steps)),
@@ -512,6 +522,6 @@ class _RunModel:
             requests,
             stored_bytes=stored_bytes,
             short_lived_bytes=stored_bytes - round(self._sum_version_bytes()),
-            invocation_count=limits.worker_count * invocation_count,
-            gb_seconds=worker_seconds * limits.worker_count * limits.memory_mb / 1024,
+            invocation_count=limits.worker_count * (1 + handover_count) + warm_up_count,
+            gb_seconds=function_seconds * limits.memory_mb / 1024,
         )

@@ -27,6 +27,8 @@ class Fleet(msgspec.Struct, frozen=True):
     worker_count: int
     memory_mb: int
     lifetime_seconds: int
+    warm_up_count: int = 0
+    """How many environments the previous fleet prepares. A surplus lets the fleet choose hosts."""
 
     def estimate_failed_start_cost(self) -> float:
         """Return the cost in USD of one invocation that can record no usage."""
@@ -159,14 +161,16 @@ def create_first_control(run: Run, author: str, time: float) -> Control:
 
 def _list_planned_fleets(run: Run) -> list[Fleet]:
     workers = run.spec.job.workers
-    specs = {stage.fleet_index: stage.spec for stage in run.topology.stages}
+    topology = run.topology
+    specs = (topology.list_fleet_stages(index)[0].spec for index in range(topology.fleet_count))
     return [
         Fleet(
             spec.worker_count or workers.count,
             spec.memory_mb or workers.memory_mb,
             workers.lifetime_seconds,
+            spec.warm_up_count,
         )
-        for spec in specs.values()
+        for spec in specs
     ]
 
 

@@ -147,6 +147,9 @@ class KeyLayout:
     def get_churn(self, launch_epoch: int) -> Location:
         return self._get_striped(f"leases/{launch_epoch}/churn.json")
 
+    def get_speed_prefix(self, group: str) -> Location:
+        return self._get_record(f"speeds/{group}/")
+
     def get_task_attempt(
         self, start_epoch: int, generation: int, task: Task, attempt_index: int
     ) -> Location:

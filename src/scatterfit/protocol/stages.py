@@ -69,6 +69,8 @@ class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     memory_mb: int | None = None
     """None means the value in the job's `[workers]`, as it does for `worker_count`. Consecutive
     stages share a fleet if they have the same two values."""
+    warm_up_count: int = 0
+    """In the first stage of a later fleet. See `Fleet.warm_up_count`."""
 
 
 def list_training_stages(

@@ -16,6 +16,8 @@ from scatterfit.protocol.stages import Stage
 from scatterfit.protocol.topology import Task
 from scatterfit.worker.budget import MemoryBudget
 from scatterfit.worker.liveness.claims import ClaimManager
+from scatterfit.worker.liveness.spares import SwitchPlanner
+from scatterfit.worker.liveness.speed import SpeedMonitor
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.utilization import UtilizationMeter
 from scatterfit.worker.prefetch import Prefetcher, RowKey
@@ -61,6 +63,7 @@ class WorkerContext:
     prefetcher: Prefetcher
     replica: ReplicaLoader
     durations: Durations
+    speed: SpeedMonitor
     row_lock: asyncio.Lock
     """Held by the task that consumes rows."""
     slice_states: dict[int, CachedSlice] = field(default_factory=dict)
@@ -78,6 +81,7 @@ class WorkerContext:
     set_aside_cache: SetAsideCache = field(default_factory=SetAsideCache)
 
     def __post_init__(self) -> None:
+        self.switch_planner = SwitchPlanner(self.invocation.is_spare)
         self.slice_slots = asyncio.Semaphore(self.budget.merge_count)
         """Held by each task that loads, merges or reads a slice."""
 

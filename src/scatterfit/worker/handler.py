@@ -34,7 +34,7 @@ from scatterfit.worker.allocator import (
     TrimmingExecutor,
     release_previous_invocation,
 )
-from scatterfit.worker.rounds.stragglers import HostHistory
+from scatterfit.worker.liveness.hosts import HostHistory, time_fixed_work
 from scatterfit.worker.row_source import StoreRowSource
 from scatterfit.worker.runtime import Item, RowSource
 from scatterfit.worker.worker import WorkerResult, run_worker
@@ -72,11 +72,7 @@ async def serve_event(event: Event, context: Any, start_seconds: float = 0.0) ->
         # Any warm-up's environment may get the root of its fleet.
         runtime.start_imports(bool(invocation.descendant_count) or invocation.is_warm_up)
         try:
-            is_slow_host = _host_history.reject_successor(event.invocation)
-            result = await run_worker(runtime, event.invocation, start_seconds, is_slow_host)
-            if result.is_straggler:
-                _host_history.record_straggler(event.invocation)
-            return result
+            return await run_worker(runtime, invocation, start_seconds, _host_history)
         finally:
             runtime.stop_threads()
 
@@ -142,6 +138,9 @@ class LambdaRuntime(LambdaLauncher):
 
     async def open_rows(self, run: Run) -> RowSource:
         return StoreRowSource(run, self._bridge, self._input_executor, self._has_kernels)
+
+    async def time_host(self, duration_seconds: float) -> float:
+        return await self.run_blocking(lambda: time_fixed_work(duration_seconds))
 
     async def run_blocking(self, function: Callable[[], Result]) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._compute_executor, function)

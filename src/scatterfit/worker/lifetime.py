@@ -14,6 +14,8 @@ from scatterfit.fleet.meter import UsageMeter
 from scatterfit.protocol.failures import create_lifetime_failure, write_failure
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import WorkerExit
+from scatterfit.worker.liveness.hosts import HostHistory
+from scatterfit.worker.liveness.spares import MAX_SPARE_ROUND_COUNT
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import ROUND, STARTUP
 
@@ -24,9 +26,12 @@ async def exit_before_lifetime(runtime: Runtime) -> NoReturn:
     raise WorkerExit("the lifetime ended")
 
 
-async def hand_over_in_time(worker: WorkerContext, meter: UsageMeter) -> None:
+async def hand_over_in_time(worker: WorkerContext, meter: UsageMeter, host: HostHistory) -> None:
     """Start the successor, or stall the run if successive lifetimes finish no task."""
-    await _wait_for_handover_time(worker)
+    load_seconds = _estimate_load_seconds(worker)
+    await _wait_for_handover_time(worker, load_seconds)
+    if is_slow := worker.speed.is_slow.is_set():
+        host.record_slow_worker(worker.invocation)
     await meter.record_before_handover()
     invocation = worker.invocation
     claim_manager = worker.claim_manager
@@ -46,7 +51,12 @@ async def hand_over_in_time(worker: WorkerContext, meter: UsageMeter) -> None:
             f"worker {claim_manager.own_index} finished no task within workers.lifetime_seconds = "
             f"{invocation.fleet.lifetime_seconds} in {attempt_count} attempts"
         )
-    await gather([claim_manager.hand_over(has_progressed), _store_lifetime_failure(worker)])
+    round_seconds = worker.durations.get_typical(ROUND, default=1.0)
+    spare_seconds = load_seconds + MAX_SPARE_ROUND_COUNT * round_seconds
+    # Near the end of this lifetime, the successor has no time to get ready as a spare.
+    is_spare = is_slow and worker.runtime.get_remaining_seconds() > 2 * spare_seconds
+    handover = claim_manager.hand_over(has_progressed, spare_seconds if is_spare else 0.0)
+    await gather([handover, _store_lifetime_failure(worker)])
 
 
 async def _store_lifetime_failure(worker: WorkerContext) -> None:
@@ -57,12 +67,15 @@ async def _store_lifetime_failure(worker: WorkerContext) -> None:
         await write_failure(worker.run.client, worker.run.keys, failure)
 
 
-async def _wait_for_handover_time(worker: WorkerContext) -> None:
+def _estimate_load_seconds(worker: WorkerContext) -> float:
+    if not worker.run.topology.is_model_fleet(worker.invocation.fleet_index):
+        return 0.0
     spec = worker.run.spec
     interval = max(stage.checkpoint_interval for stage in spec.list_stages())
-    load_seconds = 0.0
-    if worker.run.topology.is_model_fleet(worker.invocation.fleet_index):
-        load_seconds = estimate_load_seconds(spec.job, worker.invocation.fleet, interval)
+    return estimate_load_seconds(spec.job, worker.invocation.fleet, interval)
+
+
+async def _wait_for_handover_time(worker: WorkerContext, load_seconds: float) -> None:
     while True:
         lead_seconds = compute_handover_lead(
             startup_seconds=worker.durations.get_typical(STARTUP, default=0.0),
@@ -75,5 +88,5 @@ async def _wait_for_handover_time(worker: WorkerContext) -> None:
             return
         with suppress(TimeoutError):
             async with asyncio.timeout(max(0.1, spare_seconds / 2)):
-                await worker.progress.is_straggler.wait()
+                await worker.speed.is_slow.wait()
             return

@@ -3,7 +3,7 @@
 A change of fleets is an ordinary launch, so only one fleet is current at any time, and the watchdog
 or a `resume` makes the same launch if this one fails. It follows the commit, so no worker is billed
 for waiting. Its cold starts precede the commit: *warm-ups* load the kernels and exit, and the
-platform reuses their environments.
+platform reuses their environments. Further ones let it choose hosts: see liveness/hosts.py.
 """
 
 import asyncio
@@ -38,7 +38,8 @@ DELETION_TIMEOUT_SECONDS = 5.0
 
 async def keep_next_fleet_warm(worker: WorkerContext) -> None:
     """Let the worker of index 0 invoke warm-ups for as long as its fleet runs."""
-    if worker.invocation.worker_index != 0 or not worker.supervisor.control.later_fleets:
+    later_fleets = worker.supervisor.control.later_fleets
+    if worker.invocation.worker_index != 0 or not (later_fleets and later_fleets[0].warm_up_count):
         return
     is_successor = worker.invocation.elapsed_seconds > 0
     await asyncio.sleep(WARM_UP_INTERVAL_SECONDS / 2 if is_successor else WARM_UP_DELAY_SECONDS)
@@ -51,12 +52,14 @@ async def _invoke_warm_ups(worker: WorkerContext) -> None:
     """A warm-up only saves time, so nothing reacts to its failure."""
     control = worker.supervisor.control
     fleet = control.later_fleets[0]
-    count = get_launched_count(worker.run, fleet, await read_remaining_budget(worker.run, control))
-    if fleet.memory_mb == control.fleet.memory_mb and count <= control.launched_count:
-        return  # Both fleets run the same function, so this one leaves enough environments.
+    # A probe takes about three times as long as an invocation that can store nothing.
+    budget_usd = await read_remaining_budget(worker.run, control) / 3
+    count = get_launched_count(
+        worker.run, replace(fleet, worker_count=fleet.warm_up_count), budget_usd
+    )
     template = Invocation(
         run_id=worker.invocation.run_id,
-        fleet=replace(fleet, worker_count=count),
+        fleet=replace(fleet, warm_up_count=count),
         fleet_index=control.fleet_index + 1,
         launch_epoch=control.launch_epoch,
         worker_index=0,

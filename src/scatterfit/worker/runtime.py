@@ -52,6 +52,9 @@ class Runtime(WorkerLauncher, Protocol):
     async def open_rows(self, run: Run) -> RowSource:
         """Return the rows of `run`. Its reads may wait for `load_model`, which must be started."""
 
+    async def time_host(self, duration_seconds: float) -> float:
+        """Compute for `duration_seconds`, and return the time that a fixed piece of work takes."""
+
     async def run_blocking(self, function: Callable[[], Result]) -> Result:
         """Run CPU work without blocking the event loop."""
 

@@ -20,6 +20,7 @@ from scatterfit.protocol.outcome import conclude_run
 from scatterfit.protocol.records import wait_until_visible
 from scatterfit.protocol.replay import apply_replay
 from scatterfit.protocol.run import Run, commit_initial_version, read_run
+from scatterfit.protocol.speeds import SpeedLog
 from scatterfit.protocol.stages import Stage
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.budget import PREPARATION_BUDGET, MemoryBudget, plan_memory_budget
@@ -27,7 +28,9 @@ from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RunComplete, WorkerExit
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
+from scatterfit.worker.liveness.hosts import HostHistory
 from scatterfit.worker.liveness.leases import LeaseKeeper
+from scatterfit.worker.liveness.speed import SpeedMonitor
 from scatterfit.worker.liveness.starvation import (
     free_quota_when_blocked,
     hand_over_when_partitioned,
@@ -57,6 +60,7 @@ class Startup:
     timeline: Timeline
     progress: Progress
     children: Children
+    host: HostHistory
     run: Run | None = None
     """Set once the spec is read, so that a later error can be recorded in the control log."""
     prefetcher: Prefetcher | None = None
@@ -113,6 +117,7 @@ class Startup:
         # An outage of the store says nothing about how long other workers take to start.
         start_time = max(self.timeline.start_time, self.client.last_outage_time)
         durations.add_sample(STARTUP, get_monotonic_time() - start_time)
+        speed_log = SpeedLog(self.client, run.keys, f"launch-{self.invocation.launch_epoch}")
         return WorkerContext(
             runtime=self.runtime,
             invocation=self.invocation,
@@ -123,6 +128,7 @@ class Startup:
             storage_ledger=self.storage_ledger,
             utilization=self._utilization,
             durations=durations,
+            speed=SpeedMonitor(speed_log, worker_index, durations),
             supervisor=supervisor,
             claim_manager=claim_manager,
             budget=budget,
@@ -136,6 +142,7 @@ class Startup:
     async def _warm_environment(self, run: Run, stage: Stage) -> NoReturn:
         """Leave an environment with loaded kernels, which the platform keeps without a charge."""
         await gather([self._load_model(run, stage), asyncio.sleep(MIN_WARM_UP_SECONDS)])
+        await self.host.probe_host(self.runtime, self.client, self.invocation)
         raise WorkerExit("loaded the kernels for the next fleet")
 
     async def _invoke_descendants(self) -> None:

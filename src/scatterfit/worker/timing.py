@@ -105,9 +105,6 @@ class Progress:
         """For how long `row_attempt` has consumed rows, without its interruptions."""
         self._row_time = 0.0
         self.typical_row_phase_seconds = 0.0
-        self.delay_seconds = 0.0
-        """For how long the fleet has recently waited for this worker: see rounds/stragglers.py."""
-        self.is_straggler = asyncio.Event()
         self.has_waited_for_others = False
         self.was_last_output_first = False
         """Whether the last output that this worker wrote preceded that of any other attempt."""

@@ -8,6 +8,7 @@ from scatterfit.core.concurrency import TaskScope
 from scatterfit.errors import (
     CorruptObjectError,
     DamagedVersionError,
+    FunctionError,
     InputUnavailableError,
     InvalidInputError,
     InvalidJobError,
@@ -28,6 +29,7 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.worker.accounting import InvocationAccount
 from scatterfit.worker.exceptions import BudgetSpent, RunComplete, StagesComplete, WorkerExit
 from scatterfit.worker.lifetime import exit_before_lifetime, hand_over_in_time
+from scatterfit.worker.liveness.hosts import HostHistory
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.next_fleet import keep_next_fleet_warm
 from scatterfit.worker.rounds.loop import serve_rounds
@@ -55,22 +57,27 @@ class WorkerResult(NamedTuple):
     report: InvocationReport
     is_run_complete: bool
     """Whether the invocation ended with `RunComplete`."""
-    is_straggler: bool = False
 
 
 async def run_worker(
-    runtime: Runtime, invocation: Invocation, start_seconds: float = 0.0, is_slow_host: bool = False
+    runtime: Runtime,
+    invocation: Invocation,
+    start_seconds: float = 0.0,
+    host: HostHistory | None = None,
 ) -> WorkerResult:
     """Serve `invocation` until it has nothing left to do, and store its report.
 
-    `start_seconds` is the billed time before this call, that of a cold start. With `is_slow_host`,
-    it only sends `invocation` again.
+    `start_seconds` is the billed time before this call, that of a cold start. `host` is what
+    earlier invocations in this execution environment have learned.
     """
-    return await _Worker(runtime, invocation, start_seconds).run_and_report(is_slow_host)
+    return await _Worker(runtime, invocation, start_seconds, host or HostHistory()).run_and_report()
 
 
 class _Worker:
-    def __init__(self, runtime: Runtime, invocation: Invocation, start_seconds: float) -> None:
+    def __init__(
+        self, runtime: Runtime, invocation: Invocation, start_seconds: float, host: HostHistory
+    ) -> None:
+        self._host = host
         self._runtime = runtime
         self._invocation = invocation
         self._client = StoreClient(runtime.store, runtime.random)
@@ -82,13 +89,22 @@ class _Worker:
             runtime, invocation, self._client, self._timeline, children, start_seconds
         )
         self._startup = Startup(
-            runtime, invocation, self._client, self._scope, self._timeline, self._progress, children
+            runtime,
+            invocation,
+            self._client,
+            self._scope,
+            self._timeline,
+            self._progress,
+            children,
+            host,
         )
 
-    async def run_and_report(self, is_slow_host: bool) -> WorkerResult:
+    async def run_and_report(self) -> WorkerResult:
         start_time = self._runtime.get_wall_time()
         try:
-            await (self._forward_invocation() if is_slow_host else self._serve_until_exit())
+            if await self._host.reject_invocation(self._runtime, self._client, self._invocation):
+                await self._forward_invocation()
+            await self._serve_until_exit()
         except Exception as exception:
             # The exception itself would keep the frames of the round, and their buffers, alive.
             cause = type(exception)
@@ -115,11 +131,14 @@ class _Worker:
             spans=self._timeline.spans,
         )
         await self._account.store_exit_records(report, cause)
-        return WorkerResult(report, cause is RunComplete, self._progress.is_straggler.is_set())
+        return WorkerResult(report, cause is RunComplete)
 
-    async def _forward_invocation(self) -> NoReturn:
-        """Occupy this warm process until the platform has chosen another one."""
-        await self._runtime.invoke(self._invocation)
+    async def _forward_invocation(self) -> None:
+        """Occupy this environment until the platform has chosen another one, unless it refuses."""
+        try:
+            await self._runtime.invoke(self._invocation)
+        except FunctionError:
+            return
         await asyncio.sleep(FORWARDING_SECONDS)
         raise WorkerExit("forwarded from a slow host")
 
@@ -141,7 +160,7 @@ class _Worker:
 
     async def _start_and_serve(self) -> NoReturn:
         worker = await self._startup.create_context()
-        self._scope.start(hand_over_in_time(worker, self._account.meter))
+        self._scope.start(hand_over_in_time(worker, self._account.meter, self._host))
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
         self._scope.start(worker.claim_manager.take_over_failed_children(max_attempt_count))
         self._scope.start(keep_next_fleet_warm(worker))

@@ -60,8 +60,12 @@ class RunChanges(ConfigSection, frozen=True, kw_only=True):
     def _change_fleet(self, fleet: Fleet, shard_count: int) -> Fleet:
         fields = self._change_fields(fleet)
         worker_count = fields.pop("worker_count")
+        warm_up_count = fields.pop("warm_up_count")
         convert_table({"count": worker_count, **fields}, WorkersConfig, "resume")
-        return Fleet(min(worker_count, shard_count), **fields)
+        worker_count = min(worker_count, shard_count)
+        if worker_count != fleet.worker_count:  # The warm-ups would exceed the new bound.
+            warm_up_count = 0
+        return Fleet(worker_count, **fields, warm_up_count=warm_up_count)
 
     def _change_fields(self, table: Fleet | LimitsConfig) -> dict[str, Any]:
         changes = {name: value for name, value in asdict(self).items() if value is not None}

@@ -52,14 +52,14 @@ def create_spec(
         if workers := job.join_workers:
             count = min(workers.count, stage.shard_count or 1)
             stage = replace(stage, worker_count=count, memory_mb=workers.memory_mb)
-        stages = (stage, *stages[1:])
+        stages = (stage, replace(stages[1], warm_up_count=job.warm_up_count or 0), *stages[2:])
     return RunSpec(
         run_id=run_id,
         submit_time=time.time(),
         kernel_version=KERNEL_VERSION,
         layout_version=LAYOUT_VERSION,
         buckets=buckets,
-        job=replace(job, join_workers=msgspec.UNSET),
+        job=replace(job, join_workers=msgspec.UNSET, warm_up_count=msgspec.UNSET),
         shard_count=job.training.shard_count,
         round_count=job.training.round_count,
         max_one_level_shard_count=get_max_one_level_shard_count(job.model.type),

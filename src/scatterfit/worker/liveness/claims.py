@@ -157,15 +157,19 @@ class ClaimManager:
         if claim is not None and claim.kind != "reclaim" and report is None:
             self.alarm.count_deaths()
 
-    async def hand_over(self, has_progressed: bool) -> None:
-        """Start the successor of this invocation."""
+    async def hand_over(self, has_progressed: bool, spare_seconds: float = 0.0) -> None:
+        """Start the successor of this invocation. A spare has `spare_seconds` to get ready."""
         self._is_handing_over = True
         if self.own_index in self.held:
             invocation = replace(
-                self._create_invocation(), has_predecessor_progressed=has_progressed
+                self._create_invocation(),
+                has_predecessor_progressed=has_progressed,
+                is_spare=spare_seconds > 0,
             )
             claim = self.held[self.own_index]
-            await self._invoke_until_superseded(self._runtime.invoke, invocation, claim)
+            await self._invoke_until_superseded(
+                self._runtime.invoke, invocation, claim, spare_seconds
+            )
 
     async def start_successor(self, **changes: object) -> None:
         """Replace this invocation, which is about to exit, by one with these `changes`."""
@@ -396,7 +400,11 @@ class ClaimManager:
         )
 
     async def _invoke_until_superseded(
-        self, invoke: Callable[[Invocation], Awaitable[None]], invocation: Invocation, claim: Claim
+        self,
+        invoke: Callable[[Invocation], Awaitable[None]],
+        invocation: Invocation,
+        claim: Claim,
+        extra_seconds: float = 0.0,
     ) -> None:
         """Repeat `invocation` until a newer claim than `claim` shows that it has started."""
         index = claim.worker_index
@@ -408,9 +416,11 @@ class ClaimManager:
                     await invoke(replace(invocation, elapsed_seconds=elapsed_seconds))
             except FunctionError:
                 delay = REINVOCATION_DELAYS_SECONDS[0]
-            await asyncio.sleep(delay)
-            waited_seconds += delay
-            invocation = replace(invocation, is_predecessor_waiting=False)
+                extra_seconds = 0.0
+            await asyncio.sleep(delay + extra_seconds)
+            waited_seconds += delay + extra_seconds
+            extra_seconds = 0.0
+            invocation = replace(invocation, is_predecessor_waiting=False, is_spare=False)
             if self.held.get(index) != claim or index in self._superseded_indices:
                 return
 

@@ -38,7 +38,6 @@ class SectionReader:
         self._waiter = waiter
         self._scope = scope
         self._start_time = get_monotonic_time()
-        self._timely_steps: set[Step] = set()
         self._early_reads: dict[tuple[Task, int], asyncio.Future[Section | None]] = {}
 
     @property
@@ -52,10 +51,6 @@ class SectionReader:
             and len(self._worker.get_shards(claim_manager.own_index)) == 1 < grid.shard_count
             and not claim_manager.list_taken_over_indices()
         )
-
-    def may_be_last(self, step: Step) -> bool:
-        """Return whether the fleet may have waited noticeably for this worker's `step`."""
-        return step not in self._waiter.awaited_steps and step not in self._timely_steps
 
     def add_section(self, section: Section) -> None:
         """Spare the next download of a section that this worker has stored."""
@@ -83,10 +78,7 @@ class SectionReader:
             return await self._waiter.read_all(activity, sources, read)
         is_present = partial(self._is_present, section_index=section_index)
         step = sources[0].step
-        is_timely = sum(map(is_present, sources)) <= 1
         results = await self._waiter.read_large_inputs(activity, sources, read, is_present)
-        if is_timely:  # The other outputs did not precede the upload of its own.
-            self._timely_steps.add(step)
         self._worker.durations.add_sample(f"miss of {step}", step in self._waiter.awaited_steps)
         return results
 

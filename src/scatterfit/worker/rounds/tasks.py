@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 from scatterfit.core.advances import observe_advances
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import TaskScope
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.model import Replica
 from scatterfit.core.rows import RowBatch
@@ -31,6 +31,7 @@ from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.working_set_graphs import PULL_PATH
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundCorrupted
+from scatterfit.worker.liveness.speed import Work
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.section_reader import SectionReader
 from scatterfit.worker.rounds.waiting import Waiter
@@ -62,6 +63,7 @@ class TaskOperations:
         self._worker = worker
         self._outputs = outputs
         self._waiter = waiter
+        self.work = Work()
         self.sections = SectionReader(worker, outputs, waiter, scope)
         self._prefetched_inputs: dict[Task, tuple[list[Header], list[Buffer]]] = {}
 
@@ -90,7 +92,11 @@ class TaskOperations:
                     yield item
             async for batch in read_batches(key):
                 worker.progress.record_rows(task)
+                start_time = get_monotonic_time()
                 yield batch
+                if previewed_key is None:
+                    seconds = self.work.seconds + get_monotonic_time() - start_time
+                    self.work = Work(seconds, self.work.size + batch.size)
 
         def compute_result(
             function: RowFunction[Item, Result], items: Iterable[RowBatch | Item]

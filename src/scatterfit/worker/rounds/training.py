@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
+from typing import NoReturn
 
 from msgspec.structs import replace
 
@@ -29,13 +30,14 @@ from scatterfit.protocol.outputs import (
 )
 from scatterfit.protocol.sections import Payloads
 from scatterfit.protocol.topology import Step, Task
-from scatterfit.worker.exceptions import WorkerExit
+from scatterfit.worker.exceptions import RoundInterrupted, WorkerExit
+from scatterfit.worker.liveness.spares import MAX_SPARE_ROUND_COUNT
+from scatterfit.worker.liveness.speed import MIN_PEER_COUNT
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.merging import merge_slice
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskRunner
 from scatterfit.worker.rounds.set_aside import create_splitter, save_set_aside
-from scatterfit.worker.rounds.stragglers import record_delay
 from scatterfit.worker.rounds.tasks import get_max_size, translate_corruption
 from scatterfit.worker.slices import start_restoration
 from scatterfit.worker.timing import MERGE_PHASE, ROUND
@@ -44,6 +46,8 @@ COMMIT_TIMEOUT_SECONDS = (1.5, 3.0)
 """The bounds of a random timeout, so that few workers write a manifest that is late."""
 CONFIRMATION_DELAY_SECONDS = 0.5
 """Unless an output waits for the manifest, its first poll leaves this time for the write."""
+LATE_ROUND_FACTOR = 2.5
+"""A spare waits for this many typical rounds, which covers a checkpoint."""
 
 
 class TrainingRound(Round):
@@ -52,12 +56,44 @@ class TrainingRound(Round):
     async def run_steps(self) -> None:
         """Run one round of scatter-reduce. Each task waits until its inputs are in the store."""
         await self._restore_own_slices()
+        if await self._follow_as_spare():
+            return
         await self._claim_own_index(needs_replica=True)
         await self._scheduler.serve_shards(self._serve_shard)
         # Update phase: the deltas determine the manifest. The next round applies them and trains,
         # but stores nothing until that manifest is committed.
         await self._wait_for_commit(self._read_deltas_and_commit())
         self._record_durations()
+
+    async def _follow_as_spare(self) -> bool:
+        """Return whether a spare has left this round's tasks to its slow predecessor.
+
+        It claims the index in the last such round, and then reads the update like any worker.
+        """
+        worker = self._worker
+        if worker.claim_manager.has_joined:
+            return False
+        round_seconds = worker.durations.get_typical(ROUND, default=1.0)
+        switch_index = worker.switch_planner.plan_switch(self._stage, self._index, round_seconds)
+        if switch_index is None:
+            return False
+        shards = worker.get_shards(worker.claim_manager.own_index)
+        indices = (switch_index, switch_index + 1)
+        worker.prefetcher.set_plan([RowKey(index, shard) for index in indices for shard in shards])
+        await self._load_parent_version()
+        timeout = self._scope.start(self._cancel_late_switch(round_seconds))
+        if self._index + 1 < switch_index:
+            await timeout  # The commit interrupts the round first.
+        await self._check_for_changes()
+        await worker.claim_manager.join(is_ready=True)
+        await self._wait_for_commit(self._read_deltas_and_commit())
+        return True
+
+    async def _cancel_late_switch(self, round_seconds: float) -> NoReturn:
+        """Stop waiting for a predecessor that may be dead."""
+        await asyncio.sleep(LATE_ROUND_FACTOR * (round_seconds + 1))
+        self._worker.switch_planner.cancel_switch()
+        raise RoundInterrupted
 
     async def _serve_shard(self, run_task: TaskRunner) -> None:
         # Compute phase: train the parent version on the shard's rows.
@@ -213,6 +249,11 @@ class TrainingRound(Round):
         end_time = get_monotonic_time()
         durations.add_sample(MERGE_PHASE, end_time - self._scheduler.row_phase_end_time)
         durations.add_sample(ROUND, end_time - self._start_time)
-        if not self._scheduler.is_repeat:
-            has_waited = not self._operations.sections.may_be_last(Step.CONTRIBUTION)
-            self._worker.scope.start(record_delay(self._worker, self.outputs, has_waited))
+        worker = self._worker
+        has_peers = worker.supervisor.control.launched_count > MIN_PEER_COUNT
+        # A worker that catches up, or serves further indices, shares its CPU with that work.
+        is_usual = not (self._scheduler.is_repeat or worker.claim_manager.list_taken_over_indices())
+        if has_peers and is_usual:
+            remaining_count = self._stage.rounds[-1] - self._index - MAX_SPARE_ROUND_COUNT
+            work = self._operations.work
+            worker.scope.start(worker.speed.record_round(self._index, work, remaining_count))
