@@ -91,10 +91,13 @@ def time_reading(arguments):
     if inputs.join:
         source = run_join(inputs.join, train.config, train.files, source, None, None)
         train = revise_dataset(train, create_join_revision(train, source.counts))
-    train = msgspec.structs.replace(train, is_resident=False, has_row_counts=arguments.chain)
+    input_row_count = train.summary.row_count
+    # The strides of the samples and the blocks of the label counts are those of the full size.
     summary = msgspec.structs.replace(train.summary, row_count=WORKLOAD.row_count)
+    changes = {"is_resident": False, "has_row_counts": arguments.chain, "summary": summary}
+    train = msgspec.structs.replace(train, **changes)
     plan = plan_set_aside(train.config, job.training, summary, 0.01, bool(inputs.holdout))
-    plan = msgspec.structs.replace(plan, shard_count=16)  # As the samples of the full-size job.
+    plan = msgspec.structs.replace(plan, shard_count=16)
 
     def read_tasks():
         reader = TrainingReader(train, job.training, plan, source)
@@ -109,8 +112,8 @@ def time_reading(arguments):
 
     read_tasks()  # Loads the kernels.
     results = [read_tasks() for _ in range(arguments.repeats)]
-    times = sorted(1e9 * seconds / train.summary.row_count for seconds, _, _ in results)
-    print(f"{train.order.describe()}; about {train.summary.row_count:,} rows")
+    times = sorted(1e9 * seconds / input_row_count for seconds, _, _ in results)
+    print(f"{train.order.describe()}; about {input_row_count:,} rows")
     print(f"{results[0][1]:,} kept rows, set-aside digest {results[0][2]}")
     print("CPU nanoseconds per row:", ", ".join(f"{value:.1f}" for value in times))
     if arguments.profile:

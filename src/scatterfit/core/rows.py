@@ -5,8 +5,9 @@ has every operation that must handle all columns.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Literal, NamedTuple
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import msgspec
 
@@ -212,6 +213,19 @@ class ValueSample(NamedTuple):
         return self.records[:, 0].view("int64")
 
 
+class HashColumn(NamedTuple):
+    """One scalar field of consecutive stored rows, as a dictionary."""
+
+    indices: "NDArray[Any]"
+    """For each row, the index of its entry, as uint16 or uint32."""
+    entries: "NDArray[Any]"
+    """The uint32 hashes. With `hash_integers`, int64 values instead, of which entry 0 is null."""
+    codes: "NDArray[np.uint16] | None" = None
+    """The spelling code of each entry, if the field is watched and has any."""
+    hash_integers: "Callable[[NDArray[np.int64]], NDArray[np.uint32]] | None" = None
+    null_hash: int = 0
+
+
 @dataclass(frozen=True)
 class RowBatch:
     """Consecutive parsed rows."""
@@ -263,11 +277,11 @@ class RowBatch:
     """Shape (row_count, 2), if requested: the hash of `data.row_id`, or 0 if that is missing."""
     time_ranks: "NDArray[np.int64] | None" = None
     """Shape (row_count,), if requested: integers in the order of `times` before their rounding."""
-    hash_columns: "NDArray[np.uint32] | None" = None
-    """Only within a reader that has set `RowRequest.accepts_hash_columns`: the transposed hashes
-    of these and other rows, in C order. `hashes` then has no columns: see `assemble_hashes`."""
+    hash_columns: tuple[HashColumn, ...] | None = None
+    """Only within a reader that has set `RowRequest.accepts_hash_columns`: the scalar fields of
+    these and other rows. `hashes` then has no columns: see `assemble_hashes`."""
     column_indices: "NDArray[np.uint32] | None" = None
-    """Shape (row_count,): each row's index in `hash_columns`."""
+    """Shape (row_count,): each row's index in the `indices` of `hash_columns`."""
     segment_names: dict[SegmentSpelling, str | None] | None = None
     """The text of frequent `segment_hashes`, if it was requested."""
     value_samples: tuple[ValueSample, ...] = ()

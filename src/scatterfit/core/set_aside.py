@@ -7,6 +7,7 @@ import msgspec
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.level_history import LevelHistory
+from scatterfit.core.negative_sampling import has_negative_sampling
 from scatterfit.core.rows import HeadSummary, InputSummary
 from scatterfit.core.schedule import count_rounds, get_pilot_fraction
 
@@ -14,6 +15,7 @@ SAMPLE_ROW_COUNT = 400_000
 MIN_HEAD_SAMPLE_FRACTION = 0.25
 FINGERPRINT_COUNT = 500_000
 MIN_PART_FINGERPRINT_COUNT = 1024
+OVERLAP_STRIDE = 16
 MAX_TASK_SIZE = 32 << 20
 """The bytes of held-out rows that one task is expected to store at most."""
 MAX_ROUND_SIZE_RATIO = 2.5
@@ -50,6 +52,9 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     """Like `heads`, these are those of the `InputSummary`."""
     level_histories: tuple[LevelHistory, ...] = ()
     """Those of a warm start's base, by label. The first task sets their probes aside."""
+    overlap_stride: int = 1
+    """One of this many training rows is compared with a separate holdout, and all positive ones.
+    `fingerprint_fraction` is that many times larger, so equally many rows can match."""
 
     def get_head_stride(self, label_index: int) -> int:
         """Return a `sample_stride` with which a head of few rows still gets a large sample."""
@@ -80,12 +85,15 @@ def plan_set_aside(
     sampled_fraction = min(1, (1 if data.weight is None else 2) / stride)
     evaluated_fraction = min(data.holdout_fraction or 0.0, MAX_TASK_SIZE / input_size)
     may_overlap = has_separate_holdout and not (data.row_id and data.holdout_range)
+    # A fingerprint needs all hashes of a row, which negative sampling otherwise saves.
+    is_large = row_count >= OVERLAP_STRIDE * FINGERPRINT_COUNT
+    overlap_stride = OVERLAP_STRIDE if is_large and has_negative_sampling(training, summary) else 1
     return SetAsidePlan(
         round_count=round_count,
         sample_stride=stride,
         unit_weight=summary.unit_weight,
         evaluated_fraction=evaluated_fraction,
-        fingerprint_fraction=min(1.0, FINGERPRINT_COUNT / row_count) * may_overlap,
+        fingerprint_fraction=min(1.0, overlap_stride * FINGERPRINT_COUNT / row_count) * may_overlap,
         task_size=math.ceil(input_size * (evaluated_fraction + sampled_fraction)),
         shard_count=training.shard_count,
         mean_weight=summary.mean_weight or 1.0,
@@ -96,4 +104,5 @@ def plan_set_aside(
         is_warm_start=summary.is_warm_start,
         has_gate=summary.has_gate,
         level_histories=level_histories,
+        overlap_stride=overlap_stride,
     )

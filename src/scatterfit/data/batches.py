@@ -75,7 +75,7 @@ def select_fields(batch: RowBatch, field_indices: Sequence[int]) -> NDArray[np.u
     """Return the hashes of some scalar fields, by row and field in C order."""
     if batch.hash_columns is None or not field_indices:
         return batch.hashes.take(np.array(field_indices, np.intp), axis=1)
-    columns = batch.hash_columns.take(field_indices, axis=0)
+    columns = tuple(batch.hash_columns[index] for index in field_indices)
     return assemble_hashes(replace(batch, hash_columns=columns)).hashes
 
 

@@ -44,6 +44,8 @@ OPEN_AHEAD_SIZE = 24 << 20
 CURSOR_CACHE_SIZE = 256 << 20
 MAX_CURSOR_SIZE = 32 << 20
 """About what a cursor holds of a large unit."""
+MIN_KEPT_FRACTION = 0.25
+"""Bounds the rows of a batch or a window, also where the click rate is far above its mean."""
 CACHED_HEAD_COUNT = 64
 MIN_WHOLE_FILE_FRACTION = 0.95
 MAX_SMALL_FILE_SIZE = 64 << 10
@@ -247,12 +249,12 @@ class RowReader:
         shard_count: int,
         source: FileSource,
         request: RowRequest | None = None,
-        is_sampled: bool = False,
+        kept_fraction: float | None = None,
         read_ahead_size: int = 0,
     ) -> None:
         """With a `request` for other features, the rows and their order stay the same.
 
-        With `is_sampled`, batches have the `positions` from which negative sampling draws.
+        With the `kept_fraction` of negative sampling, batches have the `positions` that it draws.
         `read_ahead_size` is that of `RowRequest`, for all streams of a task together.
         """
         request = request or dataset.request
@@ -261,17 +263,19 @@ class RowReader:
         """Other features may find other rows malformed."""
         if dataset.order.sorts_by_time:
             request = request._replace(columns=request.columns._replace(has_times=True))
-        self._is_sampled = is_sampled
+        self._is_sampled = kept_fraction is not None
         # The intercept's fit needs the rows of both labels in the order in which they are mixed.
         is_sampled_last = dataset.is_resident or dataset.skips_training
         self._is_sampled_last = is_sampled_last or dataset.order.has_label_groups
-        if is_sampled and not dataset.is_resident:
+        if self._is_sampled and not dataset.is_resident:
             request = request._replace(
                 columns=request.columns._replace(has_positions=True),
                 is_sampled=True,
-                accepts_hash_columns=not self._is_sampled_last,
             )
-        self._plan = ReadPlan(dataset, shard_count)
+        if kept_fraction is not None and not self._is_sampled_last:
+            kept_fraction = max(kept_fraction, MIN_KEPT_FRACTION)
+            request = request._replace(accepts_hash_columns=True, kept_fraction=kept_fraction)
+        self._plan = ReadPlan(dataset, shard_count, request.kept_fraction)
         self._open_ahead_size = max(OPEN_AHEAD_SIZE, read_ahead_size)
         if read_ahead_size > OPEN_AHEAD_SIZE:
             min_count = STREAM_COUNT if dataset.order.shuffles_blocks else 1

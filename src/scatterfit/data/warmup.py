@@ -31,13 +31,13 @@ def compile_other_kernels() -> None:
     from scatterfit.data.features.fractions import observe_fractions
     from scatterfit.data.features.invalid_values import describe_invalid_text
     from scatterfit.data.features.profiles import create_string_column
-    from scatterfit.data.features.spelling_codes import list_keys
     from scatterfit.data.features.spellings import SpellingObserver
     from scatterfit.data.formats.delimited.boundaries import RowSearch
     from scatterfit.data.formats.jsonl.json_lines import JsonDecoder
     from scatterfit.data.formats.parquet import parquet_kernels
-    from scatterfit.data.formats.parquet.page_runs import look_up_pages
+    from scatterfit.data.formats.parquet.page_runs import decode_pages
     from scatterfit.data.formats.tables import TableConverter
+    from scatterfit.data.holdout.overlap import OverlapSample
     from scatterfit.data.holdout.split import SplitHasher
     from scatterfit.data.negatives.rates import multiply_by_field
     from scatterfit.data.negatives.sampler import NegativeSampler
@@ -53,6 +53,7 @@ def compile_other_kernels() -> None:
     NegativeSampler(training, InputSummary(2, 1, 1, 0.5)).sample_batch(rows)
     multiply_by_field(np.ones(rows.row_count, np.float32), RateField(0, (), ()), rows.hashes[:, 0])
     compile_period_kernels()
+    OverlapSample(1, 2).add_rows(rows, _COLUMNS.features, stride=2)
     count_untimed_rows(rows, _COLUMNS.features)
     json_parser = TextParser(replace(create_criteo_schema(2), fields=(0, 0)), _COLUMNS)
     decoder = JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser, lists_keys=True)
@@ -71,24 +72,14 @@ def compile_other_kernels() -> None:
     parquet_kernels.parse_header(page, np.zeros((2, parquet_kernels.FIELD_COUNT), np.int64))
     indices = np.zeros(0, np.uint32)
     state = np.zeros(4, np.int64)
-    codes = parquet_kernels.NO_CODES
-    parquet_kernels.look_up_rows(page, page, True, indices, state, indices, codes, codes)
-    look_up_pages(page, False, False, page, indices, indices, codes, codes)
+    parquet_kernels.decode_indices(page, page, True, 0, 1, state, indices)
+    decode_pages(page, False, False, page, 0, 1, indices)
     parquet_kernels.split_strings(page, 0)
     parquet_kernels.measure_snappy_elements(page, 0)
-    columns = np.zeros((2, 2), np.uint32)
-    for row_indices in np.array([[0, 1], [1, 0]], np.uint32):
-        hash_columns.assemble_rows(columns, row_indices)
-    hash_columns.sum_columns(columns, indices, columns[0])
-    hash_columns.count_matches(columns, indices, columns)
+    hash_columns.compile_column_kernels()
     observe_fractions("", *create_string_column(b"2.10"))
     observer = SpellingObserver(replace(features, watched_notations={"": 0}), "", ())
     observer.observe_strings("", *create_string_column(b"007"))
-    for hashes in (
-        columns.T,
-        np.zeros((2, 3), np.uint32).T[:2],
-    ):  # Parquet's layouts, with and without padding.
-        list_keys(np.zeros((2, 2), np.uint16), hashes, np.zeros(0, np.int64))
     describe_invalid_text(b"[1, 2]", "")
     column_kernels.check_time_units(np.zeros(1), 1)
     column_kernels.hash_bins(

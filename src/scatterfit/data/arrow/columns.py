@@ -86,7 +86,7 @@ def hash_categories(hash_key: int, array: pa.Array, mask: int = 0) -> HashedValu
     if not pa.types.is_integer(array.type):
         is_typed = pa.types.is_decimal(kind) or _is_time_type(kind)
         return _hash_text(hash_key, array, mask & VERSION_MASK if is_typed else mask)
-    hashes = _hash_integers(hash_key, view_numbers(array).astype(np.int64), kind != pa.uint64())
+    hashes = hash_integers(hash_key, view_numbers(array).astype(np.int64), kind != pa.uint64())
     if array.null_count:
         hashes[get_null_mask(array)] = hash_text(hash_key, b"")
     return hashes, None
@@ -212,7 +212,7 @@ def _hash_floats(hash_key: int, array: pa.Array, mask: int) -> NDArray[np.uint32
         )
     is_missing = np.isnan(values)
     integers = np.where(is_missing, 0, values).astype(np.int64)
-    hashes = _hash_integers(hash_key, integers, is_signed=True)
+    hashes = hash_integers(hash_key, integers, is_signed=True)
     is_fraction = (integers != values) & ~is_missing
     if is_fraction.any():
         hashes[is_fraction] = _hash_text(hash_key, array.filter(is_fraction), mask)[0]
@@ -220,7 +220,7 @@ def _hash_floats(hash_key: int, array: pa.Array, mask: int) -> NDArray[np.uint32
     return hashes
 
 
-def _hash_integers(
+def hash_integers(
     hash_key: int, integers: NDArray[np.int64], is_signed: bool
 ) -> NDArray[np.uint32]:
     return column_kernels.hash_integers(hash_key, integers, is_signed, np.zeros(32, np.uint8))

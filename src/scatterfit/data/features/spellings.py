@@ -1,6 +1,6 @@
 """Finds spellings such as `007` and `7`, or `NA` and an empty value, that one file has merged."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -8,7 +8,7 @@ from numpy import uint64
 from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec
-from scatterfit.core.rows import ValueSample
+from scatterfit.core.rows import HashColumn, ValueSample
 from scatterfit.data.features import notations
 from scatterfit.data.features.column_kernels import hash_strings
 from scatterfit.data.features.spelling_codes import (
@@ -20,6 +20,7 @@ from scatterfit.data.features.spelling_codes import (
     Keys,
     list_keys,
 )
+from scatterfit.data.hash_columns import mark_entries
 
 MAX_SAMPLED_INTEGER_COUNT = 32
 
@@ -57,6 +58,22 @@ class SpellingObserver:
         if not len(self._field_templates):
             return []
         return [ObservedSpellings(self._file_name, list_keys(codes, hashes, self._field_templates))]
+
+    def observe_columns(
+        self, columns: Mapping[int, HashColumn], rows: NDArray[np.uint32]
+    ) -> Iterator[ObservedSpellings]:
+        """Like `observe_codes`, for `rows` of the `columns`, which are by field index."""
+        for field_index, (indices, hashes, codes, *_) in columns.items():
+            # Most columns have no integer and no null, and only entry 0 has a code.
+            if codes is None or not (codes[1:].any() or indices.min() == 0):
+                continue
+            is_used = np.zeros(len(codes), np.bool_)
+            mark_entries(indices, rows, is_used)
+            templates = self._field_templates[field_index : field_index + 1]
+            keys = list_keys(
+                codes[is_used].reshape(1, -1), hashes[is_used].reshape(-1, 1), templates
+            )
+            yield ObservedSpellings(self._file_name, keys)
 
     def observe_strings(
         self, name: str, offsets: NDArray[np.int64], data: NDArray[np.uint8]

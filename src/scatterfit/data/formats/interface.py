@@ -106,6 +106,8 @@ class RowRequest(NamedTuple):
     """The stored bytes that a cursor downloads ahead of its rows, if that is more than usual."""
     accepts_hash_columns: bool = False
     """Whether a columnar format may yield `RowBatch.hash_columns` instead of `hashes`."""
+    kept_fraction: float = 1
+    """The expected share of those rows that will be assembled. Batches can then have more rows."""
 
 
 class Cursor(Protocol):

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig, Format
 from scatterfit.config.sql.program import list_input_names, list_steps
-from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.core.rows import Columns, HashColumn, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import ColumnTypeError, replace_views
 from scatterfit.data.arrow.entry_hashes import EntryCache
@@ -43,7 +43,7 @@ from scatterfit.data.arrow.row_hashing import (
 from scatterfit.data.arrow.row_times import convert_times, drop_excluded_rows, rank_times
 from scatterfit.data.arrow.segment_names import spell_segments
 from scatterfit.data.arrow.value_samples import sample_values
-from scatterfit.data.batches import concatenate_batches, count_dropped_rows, select_rows
+from scatterfit.data.batches import RowSelection, count_dropped_rows, concatenate_batches, select_rows
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.features.spelling_codes import Codes
 from scatterfit.data.features.spellings import SpellingObserver
@@ -76,18 +76,16 @@ class PlainColumns(NamedTuple):
     """Like `RowBatch.hashes`. `TableConverter` overwrites the other fields."""
     codes: Codes
     """By field and row, or empty if no spellings are watched."""
-    hash_columns: Hashes | None = None
-    """If set, `hashes` is a view of its first columns, and the batches get this instead."""
 
     def select_rows(self, indices: Indices) -> "PlainColumns":
         """`indices` are ascending and distinct."""
         if len(indices) == len(self.hashes):
             return self
-        codes = self.codes.take(indices, axis=1)
-        if self.hash_columns is None:
-            return PlainColumns(self.hashes.take(indices, axis=0), codes)
-        columns = self.hash_columns.take(indices, axis=1)
-        return PlainColumns(columns.T, codes, columns)
+        return PlainColumns(self.hashes.take(indices, axis=0), self.codes.take(indices, axis=1))
+
+
+Plain = PlainColumns | Mapping[int, HashColumn] | None
+"""The fields that bypass Arrow. A mapping is by field index, and gives `RowBatch.hash_columns`."""
 
 
 class TableConverter:
@@ -150,7 +148,7 @@ class TableConverter:
             first_row += batch.num_rows
 
     def convert_batch(
-        self, batch: pa.RecordBatch, max_skipped_count: int, plain: PlainColumns | None = None
+        self, batch: pa.RecordBatch, max_skipped_count: int, plain: Plain = None
     ) -> RowBatch:
         """Return the rows of `batch`. Raises `MalformedRowError` with the index of one of them.
 
@@ -159,7 +157,7 @@ class TableConverter:
         return concatenate_batches(list(self.iterate_rows(batch, max_skipped_count, plain)))
 
     def iterate_rows(
-        self, batch: pa.RecordBatch, max_skipped_count: int, plain: PlainColumns | None = None
+        self, batch: pa.RecordBatch, max_skipped_count: int, plain: Plain = None
     ) -> Iterator[RowBatch]:
         """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
         features = self._context.features
@@ -180,10 +178,7 @@ class TableConverter:
             for rows in split_rows(arrays, row_count, self._context.features):
                 indices = source_rows[rows]
                 part = {name: array[rows] for name, array in arrays.items()}
-                known = None if plain is None else plain.select_rows(indices)
-                if known is not None:
-                    observed += self._spellings.observe_codes(known.codes, known.hashes)
-                converted, invalid = self._hash_rows(part, indices, known)
+                converted, invalid = self._hash_rows(part, indices, plain, observed)
                 failures += (failure._replace(rows=indices[failure.rows]) for failure in invalid)
                 end = int(source_rows[rows.stop])
                 skipped_count = _count_malformed_rows(failures, offset, end, max_skipped_count)
@@ -318,20 +313,24 @@ class TableConverter:
         return arrays, source_rows
 
     def _hash_rows(
-        self, arrays: Arrays, indices: Indices, known: PlainColumns | None
+        self, arrays: Arrays, indices: Indices, plain: Plain, observed: list[object]
     ) -> tuple[RowBatch, list[RowFailure]]:
-        """Return the valid rows, and the malformed ones."""
+        """Return the valid rows, and the malformed ones. `observed` gets the plain spellings."""
         row_count = len(indices)
         arrays = self._widen_categories(arrays)
         hasher = RowHasher(arrays, row_count, self._context)
-        batch = hasher.hash_rows(None if known is None else known.hashes)
-        if known is not None and known.hash_columns is not None:
-            batch = replace(
-                batch,
-                hashes=np.empty((row_count, 0), np.uint32),
-                hash_columns=known.hash_columns,
-                column_indices=np.arange(row_count, dtype=np.uint32),
-            )
+        if plain is None:
+            batch = hasher.hash_rows()
+        elif isinstance(plain, PlainColumns):
+            hashes, codes = plain.select_rows(indices)
+            observed += self._spellings.observe_codes(codes, hashes)
+            batch = hasher.hash_rows(hashes)
+        else:
+            field_count = len(self._context.features.scalar_fields)
+            batch = hasher.hash_rows(np.empty((field_count, row_count), np.uint32).T)
+            rows = indices.astype(np.uint32)
+            observed += self._spellings.observe_columns(plain, rows)
+            batch = _add_hash_columns(batch, plain, rows)
         if self._context.columns.has_positions:
             batch = replace(batch, positions=indices)
         if self._context.columns.has_row_keys:
@@ -346,11 +345,10 @@ class TableConverter:
                 arrays, self.selector.sources, self._context, self._format, indices
             )
             batch = replace(batch, value_samples=tuple(samples))
-        is_valid = np.ones(row_count, np.bool_)
-        for failure in hasher.failures:
-            is_valid[failure.rows] = False
-        valid_rows = select_rows(batch, slice(None) if is_valid.all() else is_valid, 0)
-        return count_dropped_rows(valid_rows, batch), hasher.failures
+        valid_rows: RowSelection = slice(None)
+        if invalid_rows := [failure.rows for failure in hasher.failures if len(failure.rows)]:
+            valid_rows = np.setdiff1d(np.arange(row_count), np.concatenate(invalid_rows))
+        return count_dropped_rows(select_rows(batch, valid_rows), batch), hasher.failures
 
     def _add_row_keys(self, batch: RowBatch, arrays: Arrays, name: str) -> RowBatch:
         from scatterfit.data.arrow.row_keys import hash_keys, observe_key_names
@@ -381,6 +379,23 @@ class TableConverter:
         except ColumnTypeError as error:
             column = self.selector.describe_column(name)
             raise InvalidInputError(f"{self._name}: {column} {error}") from None
+
+
+def _add_hash_columns(
+    batch: RowBatch, plain: Mapping[int, HashColumn], rows: NDArray[np.uint32]
+) -> RowBatch:
+    """`batch` has the hashes of the other fields for `rows` of `plain`, in Fortran order."""
+    columns = dict(plain)
+    if other_indices := [index for index in range(batch.hashes.shape[1]) if index not in plain]:
+        ranks = np.zeros(len(next(iter(plain.values())).indices), np.uint32)
+        ranks[rows] = np.arange(len(rows), dtype=np.uint32)
+        columns |= {index: HashColumn(ranks, batch.hashes[:, index]) for index in other_indices}
+    return replace(
+        batch,
+        hashes=np.empty((len(rows), 0), np.uint32),
+        hash_columns=tuple(columns[index] for index in sorted(columns)),
+        column_indices=rows,
+    )
 
 
 def _take_rows(batch: pa.RecordBatch, indices: Indices) -> pa.RecordBatch:

@@ -14,8 +14,11 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
+from scatterfit.data.batches import RowSelection, select_rows
 from scatterfit.data.fingerprints import Fingerprints, identify_rows, select_lowest
 from scatterfit.errors import InvalidInputError
+from scatterfit.kernels.arithmetic import hash_key
+from scatterfit.kernels.decorators import kernel
 
 ROW_GROUP = np.dtype([("fingerprint", "<u8"), ("row_count", "<i8"), ("max_label", "<f4")])
 """The rows that have the same features."""
@@ -26,6 +29,8 @@ MIN_EXPECTED_CONFLICT_COUNT = 10
 MAX_CONFLICT_RATIO = 0.1
 MIN_POSITIVE_MATCH_RATIO = 0.5
 """Copied clicks match a training click as often as any row matches. Independent ones hardly do."""
+
+_DRAW_SALT = np.uint64(0x6A09E667F3BCC909)
 
 RowGroups = NDArray[np.void]
 
@@ -93,13 +98,26 @@ class OverlapSample:
         """At most `fraction` of the distinct rows are sampled. With 0, the sample stays empty."""
         self.rows = _GroupSample(fraction, max_count)
         self.positives = _GroupSample(float(fraction > 0), max_count // 2)
+        self._row_count = 0
 
-    def add_rows(self, batch: RowBatch, features: FeatureSpec) -> None:
-        if self.rows.fraction:
-            fingerprints = identify_rows(batch, features)
-            self.rows.add_rows(fingerprints, batch.labels)
-            is_positive = batch.labels > 0
-            self.positives.add_rows(fingerprints[is_positive], batch.labels[is_positive])
+    def add_rows(self, batch: RowBatch, features: FeatureSpec, stride: int = 1) -> None:
+        """`stride` is the `SetAsidePlan.overlap_stride` of training rows."""
+        if not self.rows.fraction:
+            return
+        drawn_rows: RowSelection = slice(None)
+        if stride > 1:
+            positions = batch.positions
+            if positions is None:
+                positions = self._row_count + np.arange(batch.row_count)
+            is_drawn = _draw_positions(positions, stride)
+            self._row_count += batch.row_count
+            rows = np.flatnonzero(is_drawn | (batch.labels > 0))
+            batch = select_rows(batch, rows)
+            drawn_rows = is_drawn[rows]
+        fingerprints = identify_rows(batch, features)
+        self.rows.add_rows(fingerprints[drawn_rows], batch.labels[drawn_rows])
+        is_positive = batch.labels > 0
+        self.positives.add_rows(fingerprints[is_positive], batch.labels[is_positive])
 
     def add_encoded(self, other: EncodedSample) -> None:
         """Add the sample of other rows of the same input."""
@@ -108,6 +126,16 @@ class OverlapSample:
 
     def encode_sample(self) -> EncodedSample:
         return EncodedSample(self.rows.encode_groups(), self.positives.encode_groups())
+
+
+@kernel
+def _draw_positions(positions: NDArray[np.int64], stride: int) -> NDArray[np.bool_]:
+    """Select each position with a probability of 1 / `stride`, independently of its neighbors."""
+    limit = ~np.uint64(0) // np.uint64(stride)
+    is_drawn = np.empty(len(positions), np.bool_)
+    for row in range(len(positions)):
+        is_drawn[row] = hash_key(np.uint64(positions[row]), _DRAW_SALT) <= limit
+    return is_drawn
 
 
 class _Matches(NamedTuple):
@@ -120,9 +148,15 @@ class _Matches(NamedTuple):
     """The share of the holdout rows that match, beyond that of independent rows."""
 
 
-def check_overlap(train: OverlapSample, holdout: OverlapSample, size_ratio: float) -> None:
-    """Raise `InvalidInputError` if the holdout, with `size_ratio` times the rows, has copies."""
-    matches = _match_groups(train.rows, holdout.rows, size_ratio)
+def check_overlap(
+    train: OverlapSample, holdout: OverlapSample, size_ratio: float, stride: int = 1
+) -> None:
+    """Raise `InvalidInputError` if the holdout, with `size_ratio` times the rows, has copies.
+
+    `train` has one of `stride` rows, and so matches only that share of the copies.
+    """
+    matches = _match_groups(train.rows, holdout.rows, stride * size_ratio)
+    matches = matches._replace(excess_share=stride * matches.excess_share)
     labels = matches.holdout_labels
     conflict_count = np.count_nonzero(labels != matches.train_labels)
     expected_count = np.count_nonzero(labels != np.roll(matches.train_labels, 1))
@@ -131,9 +165,10 @@ def check_overlap(train: OverlapSample, holdout: OverlapSample, size_ratio: floa
         positives = _match_groups(train.positives, holdout.positives, size_ratio)
         has_same_labels &= positives.excess_share >= MIN_POSITIVE_MATCH_RATIO * matches.excess_share
     if matches.excess_share > MAX_COPIED_SHARE and has_same_labels:
+        compared_count = max(matches.compared_count // stride, len(labels))
         raise InvalidInputError(
             f"data.holdout repeats rows of data.train: {len(labels) - conflict_count} of "
-            f"{matches.compared_count} distinct rows that were compared have the label and the id "
+            f"{compared_count} distinct rows that were compared have the label and the id "
             "or features of a training row, so the metrics would overstate the model; remove those "
             "rows from one of the inputs, or use data.holdout_fraction. If they are independent "
             "rows, set data.row_id to a column of both inputs"

@@ -127,7 +127,7 @@ class RowSplitter:
             for sampler in self._samplers:
                 sampler.add_rows(batch)
             self._profiler.add_rows(batch)
-            self._overlap_sample.add_rows(batch, self._features)
+            self._overlap_sample.add_rows(batch, self._features, self._plan.overlap_stride)
         return batch
 
     def encode_rows(self) -> bytes:

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.input_files import FileSource
-from scatterfit.core.negative_sampling import has_negative_sampling
+from scatterfit.core.negative_sampling import estimate_trained_fraction, has_negative_sampling
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.data.dataset import Dataset
@@ -32,8 +32,11 @@ class TrainingReader:
         self._training = training
         self._plan = plan
         self._is_sampled = has_negative_sampling(training, dataset.summary)
+        fraction = None
+        if self._is_sampled:
+            fraction = estimate_trained_fraction(training, dataset.summary)
         self._reader = RowReader(
-            dataset, training.shard_count, source, None, self._is_sampled, read_ahead_size
+            dataset, training.shard_count, source, None, fraction, read_ahead_size
         )
 
     def read_round(

@@ -74,14 +74,15 @@ class Stream:
 class ReadPlan:
     """Divides an input that is not resident. Positions run from 0 to 1 over its scaled bytes."""
 
-    def __init__(self, dataset: Dataset, shard_count: int) -> None:
+    def __init__(self, dataset: Dataset, shard_count: int, kept_fraction: float = 1) -> None:
+        """`kept_fraction` of the rows remain when they are mixed."""
         self._order = dataset.order
         self._durations = {file_range: duration for file_range, _, duration in self._order.ranges}
         self._file_scales = dataset.file_scales
         self._size = dataset.size
         self._shard_count = shard_count
         self._unit_size = dataset.layout.unit_size
-        row_count = self._size / dataset.layout.row_size
+        row_count = kept_fraction * self._size / dataset.layout.row_size
         self._window_count = Fraction(row_count * dataset.parsed_row_size / WINDOW_SIZE)
         self._periods = [list(map(self._create_group, g)) for g in _group_ranges(dataset)]
         spread_ranges = [r for r, subgroup, _ in self._order.ranges if subgroup == SPREAD_SUBGROUP]

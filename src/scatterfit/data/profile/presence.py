@@ -11,7 +11,7 @@ from scatterfit.config.features import FeatureSpec, Field
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profiles import Hashes, hash_flag, list_missing_hashes
-from scatterfit.data.hash_columns import count_matches
+from scatterfit.data.hash_columns import count_missing
 from scatterfit.data.labels.flags import select_head
 from scatterfit.data.labels.maturity import get_leading_index
 from scatterfit.data.profile.interface import ProfiledTask, ProfileMember
@@ -82,9 +82,7 @@ class PresenceCounter:
         self._first_hashes = np.array([hashes[0] if hashes else 0 for hashes in lists], np.uint32)
         pairs = [(index, value) for index, hashes in enumerate(lists) for value in hashes[1:]]
         self._pairs = np.array(pairs, np.uint32).reshape(-1, 2)
-        self._all_pairs = np.array([*enumerate(self._first_hashes), *pairs], np.uint32).reshape(
-            -1, 2
-        )
+        self._missing_hashes = lists
         self._counts = np.zeros(len(features.fields), np.int64)
         self._member_counts = np.zeros(len(features.cross_only_names), np.int64)
 
@@ -93,8 +91,8 @@ class PresenceCounter:
         scalar_count = len(self._first_hashes)
         self._counts[:scalar_count] += batch.row_count
         if batch.hash_columns is not None and batch.column_indices is not None:
-            arguments = (batch.hash_columns, batch.column_indices, self._all_pairs)
-            self._counts[:scalar_count] -= count_matches(*arguments)
+            arguments = (batch.hash_columns, batch.column_indices, self._missing_hashes)
+            self._counts[:scalar_count] -= np.array(count_missing(*arguments), np.int64)
         else:
             hashes = np.require(batch.hashes, requirements=("C", "W"))
             _subtract_missing(hashes, self._first_hashes, self._pairs, self._counts)

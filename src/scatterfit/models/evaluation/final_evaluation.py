@@ -174,7 +174,8 @@ class Evaluator:
         for shard in shards:
             train_sample.add_encoded(shard.train_overlap_sample)
             holdout_sample.add_encoded(shard.holdout_overlap_sample)
-        check_overlap(train_sample, holdout_sample, size_ratio)
+        stride = self.plan.overlap_stride if self.plan else 1
+        check_overlap(train_sample, holdout_sample, size_ratio, stride)
 
 
 def decode_shards(payloads: Sequence[Buffer]) -> list[ShardEvaluation]:

@@ -137,6 +137,7 @@ class ParquetCursor:
             batch_size=round(batch_factor * converter.batch_row_count),
             plain_fields=fields,
             field_count=request.columns.field_count,
+            kept_fraction=request.kept_fraction,
         )
         self._config = config
         self._reads_heads = request.reads_heads

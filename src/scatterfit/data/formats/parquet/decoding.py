@@ -9,11 +9,12 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from scatterfit.core.rows import HashColumn
 from scatterfit.data.arrow.columns import STRING_TYPES
+from scatterfit.data.formats import tables
 from scatterfit.data.formats.parquet.chunk_streams import ChunkStreams
 from scatterfit.data.formats.parquet.footer import (
     Footer,
@@ -37,7 +38,6 @@ from scatterfit.data.formats.parquet.pages import (
     get_byte_range,
     get_entry_type,
 )
-from scatterfit.data.formats.tables import PlainColumns
 from scatterfit.data.schema import MAX_LIST_LENGTH, MAX_ROW_SIZE
 from scatterfit.data.sources.reading import FileReader, map_ahead
 from scatterfit.errors import InvalidInputError
@@ -62,6 +62,8 @@ _USUAL_COLUMN_SIZE = 96 << 20
 _MAX_STREAMED_BUFFER_SIZE = 256 << 10
 USUAL_PAGE_ROW_COUNT = 20_000
 """Arrow and parquet-java end a page after this many rows. A batch that ends there splits none."""
+_OTHER_ARRAY_COUNT = 3
+"""For the labels, positions and other values that each row has besides its stored columns."""
 _STEP_GROWTH_FACTOR = 16
 _MAX_FIXED_BIT_WIDTH = 256
 _PLAIN_TYPES = {"NONE", "STRING", "INT", "DATE", "TIME", "TIMESTAMP"}
@@ -83,8 +85,8 @@ class DecodedRows(NamedTuple):
 
     batch: pa.RecordBatch
     hashed_names: tuple[str, ...]
-    plain: PlainColumns | None
-    """Only the fields of `hashed_names` are filled."""
+    plain: dict[int, HashColumn] | None
+    """The fields of `hashed_names`, by their index."""
 
 
 def split_span(span: Span, footer: Footer, leaves: Sequence[Leaf]) -> list[Span]:
@@ -109,13 +111,13 @@ class SpanDecoder:
         batch_size: int,
         plain_fields: Mapping[str, PlainField],
         field_count: int,
+        kept_fraction: float = 1,
     ) -> None:
-        """`plain_fields` are by the name of their stored column."""
+        """`plain_fields` are by the name of their stored column. See `RowRequest.kept_fraction`."""
         groups = list(map(footer.metadata.row_group, span.group_indices))
         row_counts = [group.num_rows for group in groups]
         self._row_count = sum(row_counts)
-        self._batch_size = min(batch_size, self._row_count)
-        self._field_count = field_count
+        self._min_batch_size = min(batch_size, self._row_count)
         self._is_buffered = span.buffer_size > 0
         self._openers: dict[str, Callable[[], PageDecoder]] = {}
         is_paged = len(groups) == 1 and self._row_count >= MIN_PAGED_ROW_COUNT
@@ -140,6 +142,11 @@ class SpanDecoder:
             if is_plain and _has_few_strings(leaf, chunks[0]):
                 few_valued.append(leaf)
         check_page_sizes(span.reader, columns)
+        # Only the kept rows of a plain field are expanded, and each batch costs about 2 ms.
+        plain_count = len(plain_fields.keys() & self._openers.keys())
+        array_count = max(field_count, len(leaves)) - plain_count + _OTHER_ARRAY_COUNT
+        large_size = min(round(batch_size / kept_fraction), tables.BATCH_VALUE_COUNT // array_count)
+        self._batch_size = min(max(batch_size, large_size), self._row_count)
         self._batches = _read_batches(
             span, footer, other_chunks, few_valued, row_counts, self._batch_size
         )
@@ -170,6 +177,7 @@ class SpanDecoder:
             plain = self._hash_rows(row_count) if self._plain_fields else None
         except InvalidEntryError:
             self._open_decoders({})
+            self._batch_size = self._min_batch_size
             return self.decode_rows(first, last)
         self._row_index = first + row_count
         batch = self._batch.slice(first - self._batch_start, row_count)
@@ -199,15 +207,11 @@ class SpanDecoder:
         self._plain_fields = {name: fields[name] for name in self._decoders if name in fields}
         self._row_index = 0
 
-    def _hash_rows(self, row_count: int) -> PlainColumns:
-        # With a power of two as their stride, the columns would compete for cache sets.
-        columns = np.empty((self._field_count, row_count | 16), np.uint32)
-        is_watched = any(field.is_watched for field in self._plain_fields.values())
-        codes = np.empty(columns.shape, np.uint16)
-        for name, field in self._plain_fields.items():
-            index = field.field_index
-            self._decoders[name].hash_rows(field, columns[index, :row_count], codes[index])
-        return PlainColumns(columns.T[:row_count], codes if is_watched else codes[:0], columns)
+    def _hash_rows(self, row_count: int) -> dict[int, HashColumn]:
+        return {
+            field.field_index: self._decoders[name].hash_rows(field, row_count)
+            for name, field in self._plain_fields.items()
+        }
 
 
 def sum_large_pages(reader: FileReader, footer: Footer, leaves: Sequence[Leaf]) -> int:

@@ -8,7 +8,11 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from scatterfit.data.formats.parquet.parquet_kernels import NO_CODES, look_up_rows, split_strings
+from scatterfit.data.formats.parquet.parquet_kernels import (
+    ANY_ENTRY_COUNT,
+    decode_indices,
+    split_strings,
+)
 from scatterfit.data.formats.parquet.streams import ByteStream, encode_varint, view_page_bytes
 from scatterfit.kernels.arrays import Bytes
 
@@ -18,7 +22,6 @@ MAX_VALUE_SIZE = 64 << 20
 
 _MAX_INDEX_SIZE = 9
 """A run of one dictionary index, with the longest header."""
-_PRESENCE_TABLE = np.arange(1 + MAX_PART_ROW_COUNT, dtype=np.uint32).clip(max=1)
 
 
 @dataclass(slots=True)
@@ -32,7 +35,7 @@ class Entries:
 
 @dataclass(slots=True)
 class Page:
-    """The rows of a data page that have not been decoded. `state` is that of `look_up_rows`."""
+    """The rows of a data page that have not been decoded. `state` is that of `decode_indices`."""
 
     row_count: int
     levels: Bytes
@@ -57,15 +60,11 @@ class PageSplitter:
     def split_plain_values(self, value_size: int | None) -> Iterator[Page]:
         """Yield the parts of a page of numbers, or of strings if `value_size` is None."""
         while self._row_count:
-            is_present = np.empty(min(self._row_count, MAX_PART_ROW_COUNT), np.uint32)
+            indices = np.empty(min(self._row_count, MAX_PART_ROW_COUNT), np.uint32)
             state = np.append(self._level_state, (0, 0))
             levels = self._levels
-            self._check(
-                look_up_rows(
-                    levels, levels, True, _PRESENCE_TABLE, state, is_present, NO_CODES, NO_CODES
-                )
-            )
-            value_counts = is_present.cumsum(dtype=np.int64)
+            self._check(decode_indices(levels, levels, True, ANY_ENTRY_COUNT, 1, state, indices))
+            value_counts = (indices > 0).cumsum(dtype=np.int64)
             entries = self._read_entries(int(value_counts[-1]), value_size)
             row_count = int(np.searchsorted(value_counts, entries.count, "right"))
             self._check(row_count > 0)
@@ -111,9 +110,7 @@ class PageSplitter:
         state = page.state.copy()
         rows = np.empty(page.row_count, np.uint32)
         self._check(
-            look_up_rows(
-                page.levels, page.values, is_plain, rows[:0], state, rows, NO_CODES, NO_CODES
-            )
+            decode_indices(page.levels, page.values, is_plain, ANY_ENTRY_COUNT, 1, state, rows)
         )
         self._level_state = state[:2]
         self._row_count -= page.row_count

@@ -6,7 +6,6 @@ rows. This covers only the usual pages. It stops at any other, or at an invalid 
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
 from scatterfit.data.formats.parquet.parquet_kernels import (
     ABSENT,
@@ -17,7 +16,7 @@ from scatterfit.data.formats.parquet.parquet_kernels import (
     PLAIN_DICTIONARY,
     RLE,
     RLE_DICTIONARY,
-    look_up_rows,
+    decode_indices,
     parse_header,
 )
 from scatterfit.kernels.arrays import Bytes, Indices
@@ -29,17 +28,16 @@ MAX_PAGE_SIZE = 1 << 18
 
 
 @kernel
-def look_up_pages(
+def decode_pages(
     data: Bytes,
     is_snappy: bool,
     is_optional: bool,
     buffer: Bytes,
-    table: Indices,
+    entry_count: int,
+    first_index: int,
     output: Indices,
-    code_table: NDArray[np.uint16],
-    codes: NDArray[np.uint16],
 ) -> tuple[int, int]:
-    """Like `look_up_rows` for the whole pages at the start of `data` that fit in `output`.
+    """Like `decode_indices` for the whole pages at the start of `data` that fit in `output`.
 
     Return their rows and their stored bytes. The pages are uncompressed unless `is_snappy`.
     `buffer` is overwritten, although its type is read-only like that of `data`.
@@ -85,9 +83,7 @@ def look_up_pages(
         state[:] = 0
         levels = levels if is_optional else ALL_PRESENT
         rows = output[row_count : row_count + count]
-        if not look_up_rows(
-            levels, values, False, table, state, rows, code_table, codes[row_count:]
-        ):
+        if not decode_indices(levels, values, False, entry_count, first_index, state, rows):
             break
         row_count += count
         offset = start + stored_size

@@ -5,10 +5,11 @@ entry is decoded and hashed once. Null is entry 0.
 """
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import chain, islice
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -18,25 +19,27 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import Field
 from scatterfit.core.buffers import Buffer
+from scatterfit.core.rows import HashColumn
 from scatterfit.data.arrow import columns
 from scatterfit.data.arrow.columns import BINARY_TYPES, STRING_TYPES
 from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.canonical_kernels import INVALID_TEXT
 from scatterfit.data.features.column_kernels import hash_strings
-from scatterfit.data.features.notations import VERSION_1
+from scatterfit.data.features.notations import LONG_INTEGER, VERSION_1
+from scatterfit.data.features.profiles import hash_text
 from scatterfit.data.features.spelling_codes import Codes
 from scatterfit.data.features.spellings import extract_codes
 from scatterfit.data.formats.parquet import parquet_kernels
 from scatterfit.data.formats.parquet.large_pages import Entries, Page, PageSplitter
-from scatterfit.data.formats.parquet.page_runs import MAX_PAGE_SIZE, look_up_pages
+from scatterfit.data.formats.parquet.page_runs import MAX_PAGE_SIZE, decode_pages
 from scatterfit.data.formats.parquet.parquet_kernels import (
     ABSENT,
     ALL_PRESENT,
+    ANY_ENTRY_COUNT,
     DATA_PAGE,
     DATA_PAGE_V2,
     DICTIONARY_PAGE,
     FIELD_COUNT,
-    NO_CODES,
     PLAIN,
     PLAIN_DICTIONARY,
     RLE,
@@ -57,6 +60,12 @@ MAX_QUEUED_SIZE = 2 << 20
 MAX_UNCHECKED_CHUNK_SIZE = 64 << 20
 MAX_UNSPLIT_PAGE_SIZE = 2 << 20
 """A larger data page is downloaded, decompressed and decoded in parts."""
+
+MIN_SPARSE_SIZE = 3.5
+"""With this many bytes per row, a chunk has over a quarter as many entries as rows. Hashing only
+the rows that remain after sampling is then faster than hashing the entries."""
+
+Part = TypeVar("Part")
 
 _MAX_HEADER_SIZE = 16 << 20
 _CHILD_IDS = {DATA_PAGE: 5, DICTIONARY_PAGE: 7, DATA_PAGE_V2: 8}
@@ -98,6 +107,16 @@ class PlainField(NamedTuple):
     mask: int
     is_watched: bool
     """Whether it is in `FeatureSpec.watched_notations`."""
+
+
+def has_plain_integers(field: PlainField, entry_type: pa.DataType) -> bool:
+    """Return whether every value is valid, and has the hash of its decimal form."""
+    is_category = field.field.kind == "categorical" and not field.mask & LONG_INTEGER
+    return is_category and bool(pa.types.is_integer(entry_type))
+
+
+def _concatenate(parts: list[NDArray[Any]]) -> NDArray[Any]:
+    return parts[0] if len(parts) == 1 else np.concatenate(parts)
 
 
 class InvalidEntryError(Exception):
@@ -149,30 +168,33 @@ class PageDecoder:
         """The rest of a large page."""
         self._dictionary = Entries(self._buffer, 0)
         self._has_usual_pages = False
-        """Whether `look_up_pages` may continue: after a dictionary, and outside a large page."""
+        """Whether `decode_pages` may continue: after a dictionary, and before any other page."""
 
     def skip_rows(self, row_count: int) -> None:
         """Of the pages that are skipped as a whole, only the headers are decoded."""
         while row_count:
             if self._pages:
                 output = np.empty(min(row_count, 1 << 16), np.uint32)
-                row_count -= self._look_up_rows(output[:0], output)
+                row_count -= self._decode_page(ANY_ENTRY_COUNT, 1, output)
             else:
                 row_count -= self._read_page(row_count)
 
-    def hash_rows(self, field: PlainField, hashes: Indices, codes: Codes) -> None:
-        """Fill `hashes`, and for a watched field `codes`, or raise `InvalidEntryError`."""
-        start = 0
-        while start < len(hashes):
-            if self._pages:
-                table, code_table = self._get_hashes(self._pages[0].entries, field, codes[start:])
-                start += self._look_up_rows(table, hashes[start:], code_table, codes[start:])
-                continue
-            if self._has_usual_pages:
-                table, code_table = self._get_hashes(self._dictionary, field, codes[start:])
-                start += self._look_up_pages(table, hashes[start:], code_table, codes[start:])
-            if start < len(hashes):
-                self._read_page(0)
+    def hash_rows(self, field: PlainField, row_count: int) -> HashColumn:
+        """Return the next rows, or raise `InvalidEntryError`."""
+        is_sparse = self._chunk.total_uncompressed_size >= MIN_SPARSE_SIZE * self._chunk.num_values
+        if is_sparse and has_plain_integers(field, self._type):
+            indices, integers = self._decode_indices(row_count, self._convert_integers)
+            hash_key = field.field.hash_key
+            hash_values = partial(
+                columns.hash_integers, hash_key, is_signed=self._type != pa.uint64()
+            )
+            null_hash = hash_text(hash_key, b"")
+            return HashColumn(indices, _concatenate(integers), None, hash_values, null_hash)
+        indices, parts = self._decode_indices(row_count, partial(self._hash_entries, field))
+        hashes = _concatenate([hashes for hashes, _ in parts])
+        code_parts = [codes for _, codes in parts if codes is not None]
+        indices = indices.astype(np.uint16) if len(hashes) <= 1 << 16 else indices
+        return HashColumn(indices, hashes, _concatenate(code_parts) if code_parts else None)
 
     def has_loaded_rows(self, row_count: int) -> bool:
         """Return whether the next `row_count` rows need no further page."""
@@ -180,6 +202,9 @@ class PageDecoder:
 
     def load_rows(self, max_row_count: int) -> int:
         """Decompress pages, and return the number of rows that `decode_rows` can then decode."""
+        is_buffered = self._buffer_size >= self._chunk.total_compressed_size
+        if is_buffered and self._chunk.total_uncompressed_size <= MAX_QUEUED_SIZE:
+            return max_row_count
         row_count = sum(page.row_count for page in self._pages)
         size = sum(len(page.values) for page in islice(self._pages, 1, None))
         while row_count < max_row_count and size < MAX_QUEUED_SIZE:
@@ -192,32 +217,46 @@ class PageDecoder:
 
     def decode_rows(self, row_count: int) -> pa.DictionaryArray:
         """Return the next rows. The entries need not be distinct."""
-        indices = np.empty(row_count, np.uint32)
-        parts: list[pa.Array] = []
-        start = end_index = 0
-        while start < row_count:
-            entries = self._pages[0].entries
-            if entries.converted is None:
-                entries.converted = self._decode_entries(entries)
-            if not parts or parts[-1] is not entries.converted:
-                parts.append(entries.converted)
-                table = np.arange(end_index, end_index + len(parts[-1]), dtype=np.uint32)
-                end_index += len(table)
-            start += self._look_up_rows(table, indices[start:])
+        indices, parts = self._decode_indices(row_count, self._decode_entries)
         values = pa.concat_arrays(parts) if len(parts) > 1 else parts[0]
         kind = pa.dictionary(pa.uint32(), self._type)
         buffers = [None, pa.py_buffer(indices)]
         return pa.DictionaryArray.from_buffers(kind, row_count, buffers, values, 0)
 
-    def _look_up_rows(
-        self, table: Indices, output: Indices, code_table: Codes = NO_CODES, codes: Codes = NO_CODES
-    ) -> int:
+    def _decode_indices(
+        self, row_count: int, convert_entries: Callable[[Entries], Part]
+    ) -> tuple[Indices, list[Part]]:
+        """Return the next rows as indices into the concatenation of the converted parts.
+
+        A part is the dictionary or a plain page, after an entry for null.
+        """
+        indices = np.empty(row_count, np.uint32)
+        parts: list[Part] = []
+        start = first_index = end_index = 0
+        while start < row_count:
+            if not self._pages and not self._has_usual_pages:
+                self._read_page(0)
+                continue
+            entries = self._pages[0].entries if self._pages else self._dictionary
+            if entries.converted is None:
+                entries.converted = convert_entries(entries)
+            if not parts or parts[-1] is not entries.converted:
+                parts.append(entries.converted)
+                first_index = end_index + 1
+                end_index = first_index + entries.count
+            if self._pages:
+                start += self._decode_page(entries.count, first_index, indices[start:])
+            elif (start := start + self._decode_pages(first_index, indices[start:])) < row_count:
+                self._read_page(0)
+        return indices, parts
+
+    def _decode_page(self, entry_count: int, first_index: int, output: Indices) -> int:
         """Fill the start of `output` from the first page, and return the number of rows."""
         page = self._pages[0]
         output = output[: page.row_count]
         is_plain = page.entries is not self._dictionary
-        is_valid = parquet_kernels.look_up_rows(
-            page.levels, page.values, is_plain, table, page.state, output, code_table, codes
+        is_valid = parquet_kernels.decode_indices(
+            page.levels, page.values, is_plain, entry_count, first_index, page.state, output
         )
         self._check(is_valid, "invalid definition levels, invalid indices or too few values")
         page.row_count -= len(output)
@@ -225,40 +264,36 @@ class PageDecoder:
             self._pages.popleft()
         return len(output)
 
-    def _look_up_pages(
-        self, table: Indices, output: Indices, code_table: Codes, codes: Codes
-    ) -> int:
-        """Like `_look_up_rows`, for the unread pages that `look_up_pages` accepts."""
+    def _decode_pages(self, first_index: int, output: Indices) -> int:
+        """Like `_decode_page`, for the unread pages that `decode_pages` accepts."""
         buffer = view_page_bytes(np.empty(MAX_PAGE_SIZE, np.uint8).data)
-        output = output[: self._unread_row_count]
-        is_snappy = self._codec == "SNAPPY"
-        row_count, size = look_up_pages(
-            self._buffer, is_snappy, self._is_optional, buffer, table, output, code_table, codes
+        row_count, size = decode_pages(
+            self._buffer,
+            self._codec == "SNAPPY",
+            self._is_optional,
+            buffer,
+            self._dictionary.count,
+            first_index,
+            output[: self._unread_row_count],
         )
         self._unread_row_count -= row_count
         self._buffer = self._buffer[size:]
         self._unread = self._unread[size:]
         return row_count
 
-    def _get_hashes(
-        self, entries: Entries, field: PlainField, codes: Codes
-    ) -> tuple[Indices, Codes]:
-        """Return the tables of `look_up_rows`. If that will not fill `codes`, they become 0."""
-        if entries.converted is None:
-            entries.converted = self._hash_entries(entries, field)
-        table, code_table = entries.converted
-        if field.is_watched and code_table is NO_CODES:
-            codes[:] = 0
-        return table, code_table
+    def _convert_integers(self, entries: Entries) -> NDArray[np.int64]:
+        return columns.view_numbers(self._decode_entries(entries)).astype(np.int64, copy=False)
 
-    def _hash_entries(self, entries: Entries, plain_field: PlainField) -> tuple[Indices, Codes]:
+    def _hash_entries(
+        self, plain_field: PlainField, entries: Entries
+    ) -> tuple[Indices, Codes | None]:
         _, field, version, mask, is_watched = plain_field
         if field.kind == "categorical" and not mask & VERSION_1 and not self._value_size:
-            strings = parquet_kernels.split_strings(entries.values, entries.count)
+            strings = self._split_strings(entries)
             is_binary = self._type in BINARY_TYPES
             results = hash_strings(field.hash_key, mask, *strings, is_binary)
             if results.max() < INVALID_TEXT:
-                return results.astype(np.uint32), extract_codes(results) if is_watched else NO_CODES
+                return results.astype(np.uint32), extract_codes(results) if is_watched else None
             raise InvalidEntryError
         array = self._decode_entries(entries)
         with suppress(columns.ColumnTypeError, pa.ArrowNotImplementedError):
@@ -268,7 +303,7 @@ class PageDecoder:
             else:
                 hashes, is_valid = columns.hash_categories(field.hash_key, array, mask)
             if is_valid is None or is_valid.all():
-                return hashes, NO_CODES
+                return hashes, None
         raise InvalidEntryError
 
     def _decode_entries(self, entries: Entries) -> pa.Array:
@@ -277,11 +312,17 @@ class PageDecoder:
             numbers[1:] = entries.values[: entries.count * size].view(f"<u{size}")
             buffers: tuple[NDArray[Any], ...] = (numbers,)
         else:
-            buffers = parquet_kernels.split_strings(entries.values, entries.count)
+            buffers = self._split_strings(entries)
         length = len(buffers[0]) + 1 - len(buffers)
         validity = b"\xfe" + b"\xff" * (length // 8)
         arrow_buffers = list(map(pa.py_buffer, [validity, *buffers]))
         return pa.Array.from_buffers(self._type, length, arrow_buffers, 1)
+
+    def _split_strings(self, entries: Entries) -> tuple[NDArray[np.int64], Bytes]:
+        """Also lowers `entries.count`, which for strings is only a bound, to their number."""
+        offsets, data = parquet_kernels.split_strings(entries.values, entries.count)
+        entries.count = len(offsets) - 2
+        return offsets, data
 
     def _read_page(self, max_skipped_count: int) -> int:
         """Load the next page, or skip and count its rows if it has at most `max_skipped_count`."""
@@ -357,6 +398,7 @@ class PageDecoder:
             self._has_usual_pages = self._codec in ("UNCOMPRESSED", "SNAPPY")
             return
         levels = levels if self._is_optional else ALL_PRESENT
+        self._has_usual_pages &= encoding != PLAIN
         entries = entries if encoding == PLAIN else self._dictionary
         self._pages.append(Page(count, levels, values, entries, np.zeros(4, np.int64)))
 

@@ -1,12 +1,9 @@
 """Kernels that decode Parquet pages. They accept any bytes."""
 
-from typing import Any
-
 import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
-from scatterfit.kernels.arithmetic import prefetch_row
 from scatterfit.kernels.arrays import Bytes, Indices
 from scatterfit.kernels.bit_packing import MAX_BIT_WIDTH, unpack_values
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
@@ -15,7 +12,8 @@ from scatterfit.kernels.intrinsics import load_byte, load_uint32, load_word, sto
 FIELD_COUNT = 9
 """Thrift fields with a larger id are skipped."""
 ABSENT = 1 << 62
-NO_CODES = np.empty(0, np.uint16)
+ANY_ENTRY_COUNT = 1 << 32
+"""Accepts every index, for rows that are skipped."""
 DATA_PAGE, DICTIONARY_PAGE, DATA_PAGE_V2 = 0, 2, 3
 PLAIN, PLAIN_DICTIONARY, RLE, RLE_DICTIONARY = 0, 2, 3, 8
 ALL_PRESENT = np.frombuffer(b"\xfe\xff\xff\xff\x0f\x01", np.uint8)
@@ -151,36 +149,25 @@ def _skip_present_rows(levels: Bytes, state: NDArray[np.int64], count: int) -> b
     return True
 
 
-@inline_kernel_without_refcounts
-def _gather_entries(table: NDArray[Any], entries: Indices, output: NDArray[Any]) -> None:
-    for row in range(len(output)):
-        output[row] = table[entries[row]]
-
-
 @kernel
-def look_up_rows(
+def decode_indices(
     levels: Bytes,
     values: Bytes,
     is_plain: bool,
-    table: Indices,
+    entry_count: int,
+    first_index: int,
     state: NDArray[np.int64],
     output: Indices,
-    code_table: NDArray[np.uint16],
-    codes: NDArray[np.uint16],
 ) -> bool:
     """Decode the next rows of a data page, and return whether they are valid.
 
-    A null gets `table[0]`, and entry i gets `table[1 + i]`. The entries of a plain page are its own
-    values. An empty `table` skips the rows. `state` is four zeros at the start of a page.
-    Unless `code_table` is empty, it is as long as `table`, and fills `codes` in the same way.
+    A null gets 0, and entry i of `entry_count` gets `first_index + i`. The entries of a plain page
+    are its own values. `state` is four zeros at the start of a page.
     """
     is_present = np.empty(_BLOCK_ROW_COUNT + 16, np.uint32)
     entries = np.empty(_BLOCK_ROW_COUNT + 16, np.uint32)
     bit_width = int(np.int64(values[0])) if len(values) else 0
-    # The other columns have evicted the dictionary, and sequential misses overlap best.
-    for index in range(0, 0 if is_plain else min(len(table), 8 * len(output)), 16):
-        prefetch_row(table, index)
-        prefetch_row(code_table, index if len(code_table) else 0)
+    offset = np.uint32(first_index)
     for start in range(0, len(output), _BLOCK_ROW_COUNT):
         block = output[start : start + _BLOCK_ROW_COUNT]
         count = np.uint32(len(block))
@@ -203,22 +190,16 @@ def look_up_rows(
         maximum = np.uint32(0)
         for index in range(count):
             maximum = max(maximum, entries[index])
-        if not len(table):
-            continue
-        if count and maximum >= len(table) - 1:
+        if count and maximum >= entry_count:
             return False
         if count == len(block):
-            _gather_entries(table[1:], entries, block)
-            if len(code_table):
-                _gather_entries(code_table[1:], entries, codes[start : start + len(block)])
+            for row in range(len(block)):
+                block[row] = entries[row] + offset
             continue
         position = uint64(0)
         for row in range(len(block)):
-            entry = (uint64(entries[position]) + uint64(1)) * is_present[row]
+            block[row] = (entries[position] + offset) * is_present[row]
             position += uint64(is_present[row])
-            block[row] = table[entry]
-            if len(code_table):
-                codes[uint64(start + row)] = code_table[entry]
     return True
 
 
