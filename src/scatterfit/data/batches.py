@@ -1,7 +1,7 @@
 """Every operation that handles all columns of a `RowBatch`. A new column is added to each."""
 
 from collections import ChainMap
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -77,6 +77,24 @@ def select_fields(batch: RowBatch, field_indices: Sequence[int]) -> NDArray[np.u
         return batch.hashes.take(np.array(field_indices, np.intp), axis=1)
     columns = tuple(batch.hash_columns[index] for index in field_indices)
     return assemble_hashes(replace(batch, hash_columns=columns)).hashes
+
+
+def map_field(
+    batch: RowBatch,
+    field_index: int,
+    function: Callable[[NDArray[np.uint32]], NDArray[np.float32]],
+) -> NDArray[np.float32]:
+    """Return an elementwise `function` of one field's hashes. It gets a dictionary only once."""
+    column = batch.hash_columns[field_index] if batch.hash_columns else None
+    if column is None or column.hash_integers:
+        return function(select_fields(batch, [field_index])[:, 0])
+    from scatterfit.data.hash_columns import look_up_hashes  # Loads Numba.
+
+    assert batch.column_indices is not None
+    bits = np.empty(batch.row_count, np.uint32)
+    entries = function(column.entries).view(np.uint32)
+    look_up_hashes(column._replace(entries=entries), batch.column_indices, bits)
+    return bits.view(np.float32)
 
 
 def compute_field_hashes(batch: RowBatch) -> NDArray[np.uint32]:

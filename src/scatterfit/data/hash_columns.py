@@ -52,7 +52,7 @@ def count_missing(
     for column, values in zip(columns, missing_hashes, strict=True):
         # Of integers, only the null entry is missing.
         is_missing = (
-            np.ones(1, np.bool_) if column.hash_integers else np.isin(column.entries, values)
+            np.ones(1, np.bool_) if column.hash_integers else _match_any(column.entries, values)
         )
         entries = np.flatnonzero(is_missing)
         if len(entries) > MAX_COMPARED_ENTRY_COUNT:
@@ -69,6 +69,14 @@ def count_missing(
     return counts
 
 
+def _match_any(hashes: Indices, values: Sequence[int]) -> NDArray[np.bool_]:
+    """Like `np.isin`, whose own overhead is larger for so few `values`."""
+    is_match = np.zeros(len(hashes), np.bool_)
+    for value in values:
+        is_match |= hashes == value
+    return is_match
+
+
 def _iterate_blocks(
     columns: Sequence[HashColumn], rows: Indices
 ) -> Iterator[tuple[slice, Indices]]:
@@ -80,11 +88,12 @@ def _iterate_blocks(
         part = slice(start, start + row_count)
         part_rows = rows[part]
         for column, hashes in zip(columns, block[:, : len(part_rows)], strict=True):
-            _look_up_hashes(column, part_rows, hashes)
+            look_up_hashes(column, part_rows, hashes)
         yield part, block
 
 
-def _look_up_hashes(column: HashColumn, rows: Indices, hashes: Indices) -> None:
+def look_up_hashes(column: HashColumn, rows: Indices, hashes: Indices) -> None:
+    """Fill `hashes` with those of `rows`."""
     if column.hash_integers is None:
         _gather_entries(column.indices, column.entries, rows, hashes)
         return

@@ -1,12 +1,14 @@
 """The samples by which a separate holdout is compared with the training rows."""
 
+from contextlib import nullcontext
+
 import msgspec
 import numpy as np
 import pytest
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.batches import select_rows
+from scatterfit.data.batches import concatenate_batches, select_rows
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.holdout.overlap import ROW_GROUP, OverlapSample, check_overlap
 from scatterfit.errors import InvalidInputError
@@ -40,3 +42,18 @@ def test_samples_of_different_fractions_are_compared_at_the_lower_one():
     check_overlap(sample_rows(train), sample_rows(generate_batch(4000, 1)), 0.2)
     with pytest.raises(InvalidInputError, match=r"(\d+) of \1 distinct rows"):
         check_overlap(sample_rows(train), sample_rows(select_rows(train, slice(4000))), 0.2)
+
+
+@pytest.mark.parametrize(("copied_count", "is_refused"), [(0, False), (400, False), (6000, True)])
+def test_one_of_16_training_rows_shows_the_same_share_of_copies(copied_count, is_refused):
+    train = generate_batch(200_000, 0)
+    copies = select_rows(train, slice(copied_count))
+    holdout = concatenate_batches([copies, generate_batch(40_000 - copied_count, 1)])
+    sample = OverlapSample(1, 10**6)
+    for rows in (slice(70_000), slice(70_000, None)):
+        sample.add_rows(select_rows(train, rows), FEATURES, stride=16)
+    assert sample.rows.merge_groups()["row_count"].sum() == pytest.approx(12_500, rel=0.05)
+    holdout_sample = OverlapSample(1, 10**6)
+    holdout_sample.add_rows(holdout, FEATURES)
+    with pytest.raises(InvalidInputError, match="repeats rows") if is_refused else nullcontext():
+        check_overlap(sample, holdout_sample, 0.2, stride=16)

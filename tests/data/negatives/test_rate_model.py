@@ -12,7 +12,6 @@ from scatterfit.data.negatives.rate_fitting import fit_rate_model
 from scatterfit.data.negatives.rates import (
     SLOT_COUNT,
     compute_negative_rates,
-    list_rate_fields,
     multiply_by_field,
 )
 
@@ -38,8 +37,7 @@ def compute_rates(model, rows, mean_rate, heads=()):
     summary = InputSummary(len(FIELDS), 0, 10**9, 0.012, heads=heads, rate_model=model)
     training = TrainingConfig(negative_sampling_rate=mean_rate)
     training = resolve_training(training, shard_count=1, round_count=1)
-    hashes = rows.hashes[:, list(list_rate_fields(training, summary))]
-    return compute_negative_rates(training, summary, hashes)
+    return np.column_stack(np.broadcast_arrays(*compute_negative_rates(training, summary, rows)))
 
 
 @pytest.fixture(scope="module")

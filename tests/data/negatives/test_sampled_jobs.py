@@ -1,20 +1,24 @@
 """Whole jobs with negative sampling: their counts, their profile and their refusals."""
 
 import asyncio
+from fractions import Fraction
 from itertools import product
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 from msgspec.structs import replace
 
 import scatterfit
+from scatterfit.core.rate_model import RateField, RateModel
 from scatterfit.core.set_aside import plan_set_aside
 from scatterfit.data.batches import assemble_hashes
 from scatterfit.data.formats.parquet import cursor as parquet_cursor
 from scatterfit.data.holdout.set_aside import RowSplitter, decode_set_aside
 from scatterfit.data.negatives.training_reader import TrainingReader
 from scatterfit.data.profile.members import merge_profiles
+from scatterfit.data.reader import RowReader
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.service.submission.defaults import resolve_computation
@@ -29,7 +33,7 @@ FEATURE_TABLES = {
     "filter and derived": {
         "filter": "site <> 3",
         "derived": {"parity": "ad % 2"},
-        "categorical": ["ad", "city", "parity"],
+        "categorical": ["ad", "city", "user", "parity"],
     },
     "lists and crosses": {
         "categorical": ["ad", "site", "city", "tags"],
@@ -57,11 +61,13 @@ def write_labelled_rows(keys):
     rows["price"] = np.where(
         random.random(len(rows)) < 0.1, np.nan, random.integers(50, size=len(rows))
     )
+    users = pd.array(random.integers(-(2**40), 2**40, len(rows)), "Int64")
+    rows["user"] = pd.Series(users).mask(random.random(len(rows)) < 0.3)
     rows["tags"] = [list(range(count)) for count in random.integers(4, size=len(rows))]
     rows["weight"] = random.choice([-1, 0, 1, 3], len(rows), p=[0.01, 0.09, 0.6, 0.3])
     rows.to_parquet("rows.parquet", row_group_size=5000)
     data = {"train": "rows.parquet", "label": "clicked", "time": "ts", "holdout_fraction": 0.1}
-    return data | {"numeric": ["price"], "categorical": ["ad", "site", "city"]} | keys
+    return data | {"numeric": ["price"], "categorical": ["ad", "site", "city", "user"]} | keys
 
 
 def create_job(data, rate=RATE, model_type="deepfm"):
@@ -84,10 +90,15 @@ def force_early_assembly(monkeypatch):
 
 
 def read_tasks(job):
-    """Return the hashes that each task trains on, and what it sets aside, as in a chain."""
+    """Return the rows that each task trains on, and what it sets aside, as in a chain."""
     job, inputs = asyncio.run(freeze_inputs(scatterfit.load_job(job), None))
     training = resolve_computation(job, inputs.train).training
     train = replace(inputs.train, has_row_counts=True, is_resident=False)
+    if training.negative_sampling_rate < 1:  # This input is too small to get a fitted model.
+        rows = next(RowReader(train, 1, LocalStorage()).read_rows((Fraction(0), Fraction(1))))
+        fields = [RateField(index, (int(rows.hashes[0, index]),), (3.0,)) for index in (1, 3)]
+        model = RateModel(tuple(fields), (1.0, 1.0, 3.0))
+        train = replace(train, summary=replace(train.summary, rate_model=model))
     plan = plan_set_aside(train.config, training, train.summary, train.parsed_row_size, True)
     reader = TrainingReader(train, training, plan, LocalStorage())
     tasks = []

@@ -43,7 +43,12 @@ from scatterfit.data.arrow.row_hashing import (
 from scatterfit.data.arrow.row_times import convert_times, drop_excluded_rows, rank_times
 from scatterfit.data.arrow.segment_names import spell_segments
 from scatterfit.data.arrow.value_samples import sample_values
-from scatterfit.data.batches import RowSelection, count_dropped_rows, concatenate_batches, select_rows
+from scatterfit.data.batches import (
+    RowSelection,
+    concatenate_batches,
+    count_dropped_rows,
+    select_rows,
+)
 from scatterfit.data.features.columns import ExpressionError, get_features
 from scatterfit.data.features.spelling_codes import Codes
 from scatterfit.data.features.spellings import SpellingObserver

@@ -1,6 +1,6 @@
 """The probability with which each head keeps a row if it is negative."""
 
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.negative_sampling import list_negative_rates
 from scatterfit.core.rate_model import MIN_RELATIVE_RATE, RateField, solve_odds_scale
-from scatterfit.core.rows import InputSummary
+from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.data.batches import map_field
 from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.kernels.decorators import kernel
 
@@ -24,30 +25,29 @@ class _Table(NamedTuple):
     multipliers: Floats
 
 
-def list_rate_fields(training: ResolvedTraining, summary: InputSummary) -> tuple[int, ...]:
-    """Return the indices of the scalar fields that the rates depend on, in every row."""
-    if summary.rate_model is None or training.negative_sampling_rate == 1:
-        return ()
-    return tuple(field.index for field in summary.rate_model.fields)
-
-
 def compute_negative_rates(
-    training: ResolvedTraining, summary: InputSummary, hashes: NDArray[np.uint32]
-) -> NDArray[np.float32]:
-    """Return rates in (0, 1] by row and label. A result with one row applies to all rows.
+    training: ResolvedTraining, summary: InputSummary, batch: RowBatch
+) -> list[Floats]:
+    """Return each head's rates in (0, 1], by row or as one value for all rows.
 
-    `hashes` has one column for each of `list_rate_fields`. Only the first head has a model.
+    Only the first head has a model. A rate must not depend on the label.
     """
     mean_rates = list_negative_rates(training, summary)
-    uniform_rates = np.array([mean_rates], np.float32)
-    if not (hashes.size and summary.rate_model):
-        return uniform_rates
-    odds = np.full(len(hashes), solve_odds_scale(summary.rate_model, mean_rates[0]), np.float32)
-    for column, field in enumerate(summary.rate_model.fields):
-        multiply_by_field(odds, field, hashes[:, column])
-    rates = uniform_rates.repeat(len(hashes), axis=0)
-    rates[:, 0] = np.maximum(odds / (1 + odds), np.float32(MIN_RELATIVE_RATE * mean_rates[0]))
+    rates = [np.array([rate], np.float32) for rate in mean_rates]
+    model = summary.rate_model
+    if not (model and model.fields and batch.row_count) or training.negative_sampling_rate == 1:
+        return rates
+    odds = np.full(batch.row_count, solve_odds_scale(model, mean_rates[0]), np.float32)
+    for field in model.fields:
+        odds *= map_field(batch, field.index, partial(_look_up_multipliers, field))
+    rates[0] = np.maximum(odds / (1 + odds), np.float32(MIN_RELATIVE_RATE * mean_rates[0]))
     return rates
+
+
+def _look_up_multipliers(field: RateField, hashes: NDArray[np.uint32]) -> Floats:
+    multipliers = np.ones(len(hashes), np.float32)
+    multiply_by_field(multipliers, field, hashes)
+    return multipliers
 
 
 def multiply_by_field(products: Floats, field: RateField, hashes: NDArray[np.uint32]) -> None:

@@ -98,17 +98,17 @@ def test_rows_and_errors_equal_those_of_the_general_decoder(version, compression
     for content in contents[1:]:
         content[rng.randrange(8, footer_offset)] = rng.getrandbits(8)
     row_counts = []
-    look_up_pages = pages.look_up_pages
+    decode_pages = pages.decode_pages
 
     def count_rows(*arguments):
-        row_count, size = look_up_pages(*arguments)
+        row_count, size = decode_pages(*arguments)
         row_counts.append(row_count)
         return row_count, size
 
-    monkeypatch.setattr(pages, "look_up_pages", count_rows)
+    monkeypatch.setattr(pages, "decode_pages", count_rows)
     results = [read_rows_or_error(original)]
-    assert row_counts == [3000] * 3
+    assert row_counts == [3000] * 4
     results += map(read_rows_or_error, map(bytes, contents[1:]))
-    monkeypatch.setattr(pages, "look_up_pages", lambda *_: (0, 0))
+    monkeypatch.setattr(pages, "decode_pages", lambda *_: (0, 0))
     assert results == list(map(read_rows_or_error, map(bytes, contents)))
     assert any(isinstance(result, str) for result in results)

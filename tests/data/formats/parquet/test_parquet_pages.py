@@ -187,12 +187,8 @@ def test_kernels_stay_inside_their_buffers():
         indices = np.full(count + 1, 77, np.uint32)
         levels = data if rng.integers(2) else np.frombuffer(b"\x7e\x01", np.uint8)
         state = np.zeros(4, np.int64)
-        table = np.arange(51, dtype=np.uint32)
         is_plain = rng.random() < 0.2
-        codes = indices.astype(np.uint16)
-        outputs = (indices[:-1], table.astype(np.uint16), codes[:-1])
-        if parquet_kernels.look_up_rows(levels, data, is_plain, table, state, *outputs):
-            np.testing.assert_array_equal(codes, indices)
+        if parquet_kernels.decode_indices(levels, data, is_plain, 50, 1, state, indices[:-1]):
             accepted_count += indices[:-1].any()
             assert indices[:-1].max(initial=0) <= 50
         offsets, text = parquet_kernels.split_strings(data, count // 8)
@@ -290,7 +286,7 @@ def test_hashes_of_plain_columns_equal_those_of_pyarrow(seed, monkeypatch):
     monkeypatch.setattr(
         parquet_pages.PageDecoder,
         "hash_rows",
-        lambda *arguments: hash_rows(*arguments) or hashed_counts.append(len(arguments[2])),
+        lambda *arguments: hashed_counts.append(arguments[2]) or hash_rows(*arguments),
     )
     offsets = sorted(rng.sample(range(storage.files[0].size), 6))
     rows = read_ranges(storage, request, offsets)

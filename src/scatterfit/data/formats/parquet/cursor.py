@@ -38,6 +38,7 @@ from scatterfit.data.formats.parquet.footer import (
 )
 from scatterfit.data.formats.parquet.pages import PlainField, get_byte_range
 from scatterfit.data.formats.parquet.time_statistics import select_row_groups
+from scatterfit.data.formats.positions import shift_positions
 from scatterfit.data.formats.tables import TableConverter
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import accepts_any_format
@@ -233,14 +234,14 @@ class ParquetCursor:
         assert batch.positions is not None
         if not batch.row_count:
             return batch
-        rows = batch.positions + first
-        first_rank, last_rank = (bisect_right(self._offsets, rows[end]) - 1 for end in (0, -1))
+        ends = batch.positions[[0, -1]] + first
+        first_rank, last_rank = (bisect_right(self._offsets, end) - 1 for end in ends.tolist())
         if first_rank == last_rank:
-            rows += self._stored_shifts[first_rank]
-        else:
-            ranks = slice(first_rank, last_rank + 1)
-            counts = np.diff(rows.searchsorted(self._offsets[ranks]), append=len(rows))
-            rows += self._stored_shifts[ranks].repeat(counts)
+            return shift_positions(batch, first + int(self._stored_shifts[first_rank]))
+        rows = batch.positions + first
+        ranks = slice(first_rank, last_rank + 1)
+        counts = np.diff(rows.searchsorted(self._offsets[ranks]), append=len(rows))
+        rows += self._stored_shifts[ranks].repeat(counts)
         return dataclasses.replace(batch, positions=rows)
 
     def _decode_rows(self, first: int, last: int) -> DecodedRows:
