@@ -37,7 +37,6 @@ def compile_other_kernels() -> None:
     from scatterfit.data.formats.parquet import parquet_kernels
     from scatterfit.data.formats.parquet.page_runs import decode_pages
     from scatterfit.data.formats.tables import TableConverter
-    from scatterfit.data.holdout.overlap import OverlapSample
     from scatterfit.data.holdout.split import SplitHasher
     from scatterfit.data.negatives.rates import multiply_by_field
     from scatterfit.data.negatives.sampler import NegativeSampler
@@ -53,7 +52,6 @@ def compile_other_kernels() -> None:
     NegativeSampler(training, InputSummary(2, 1, 1, 0.5)).sample_batch(rows)
     multiply_by_field(np.ones(rows.row_count, np.float32), RateField(0, (), ()), rows.hashes[:, 0])
     compile_period_kernels()
-    OverlapSample(1, 2).add_rows(rows, _COLUMNS.features, stride=2)
     count_untimed_rows(rows, _COLUMNS.features)
     json_parser = TextParser(replace(create_criteo_schema(2), fields=(0, 0)), _COLUMNS)
     decoder = JsonDecoder("", ["a.b"], {}, (), ["c"], json_parser, lists_keys=True)

@@ -16,9 +16,8 @@ from scatterfit.config.features import FeatureSpec
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import RowSelection, select_rows
 from scatterfit.data.fingerprints import Fingerprints, identify_rows, select_lowest
+from scatterfit.data.position_draws import OVERLAP_SEED, draw_integers
 from scatterfit.errors import InvalidInputError
-from scatterfit.kernels.arithmetic import hash_key
-from scatterfit.kernels.decorators import kernel
 
 ROW_GROUP = np.dtype([("fingerprint", "<u8"), ("row_count", "<i8"), ("max_label", "<f4")])
 """The rows that have the same features."""
@@ -29,8 +28,6 @@ MIN_EXPECTED_CONFLICT_COUNT = 10
 MAX_CONFLICT_RATIO = 0.1
 MIN_POSITIVE_MATCH_RATIO = 0.5
 """Copied clicks match a training click as often as any row matches. Independent ones hardly do."""
-
-_DRAW_SALT = np.uint64(0x6A09E667F3BCC909)
 
 RowGroups = NDArray[np.void]
 
@@ -109,7 +106,7 @@ class OverlapSample:
             positions = batch.positions
             if positions is None:
                 positions = self._row_count + np.arange(batch.row_count)
-            is_drawn = _draw_positions(positions, stride)
+            is_drawn = draw_integers(positions, OVERLAP_SEED, stride) == 0
             self._row_count += batch.row_count
             rows = np.flatnonzero(is_drawn | (batch.labels > 0))
             batch = select_rows(batch, rows)
@@ -126,16 +123,6 @@ class OverlapSample:
 
     def encode_sample(self) -> EncodedSample:
         return EncodedSample(self.rows.encode_groups(), self.positives.encode_groups())
-
-
-@kernel
-def _draw_positions(positions: NDArray[np.int64], stride: int) -> NDArray[np.bool_]:
-    """Select each position with a probability of 1 / `stride`, independently of its neighbors."""
-    limit = ~np.uint64(0) // np.uint64(stride)
-    is_drawn = np.empty(len(positions), np.bool_)
-    for row in range(len(positions)):
-        is_drawn[row] = hash_key(np.uint64(positions[row]), _DRAW_SALT) <= limit
-    return is_drawn
 
 
 class _Matches(NamedTuple):

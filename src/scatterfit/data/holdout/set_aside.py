@@ -32,8 +32,6 @@ from scatterfit.data.profile.members import TaskProfiler
 
 _EncodedBatch = dict[str, tuple[str, tuple[int, ...], memoryview]]
 """The data type, the shape and the bytes of each array."""
-_ROUND_ROW_STRIDE = 2**40 + 15
-"""A prime, so that each round starts at another offset within the strata of a sample."""
 
 
 class EncodedSetAside(NamedTuple):
@@ -94,9 +92,7 @@ class RowSplitter:
         self._round_index = round_index or len(history) + 1
         self._samplers = []
         for label_index in range(len(data.label_names)):
-            # With one shard, `history` makes the sample independent of the number of rounds.
             row_index = sum(totals.select_head(label_index).row_count for totals in history)
-            row_index += (round_index or 0) * _ROUND_ROW_STRIDE
             self._samplers.append(HeadSampler(plan, label_index, shard_index, row_index))
         self._encoded: EncodedSetAside | None = None
         self._holdout: list[RowBatch] = []

@@ -1,7 +1,7 @@
 """The sample of one head's training rows that a task sets aside for the intercept's fit."""
 
 import dataclasses
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
@@ -12,6 +12,7 @@ from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.core.statistics import LOSS_SCALE, MAX_RELATIVE_WEIGHT
 from scatterfit.data.batches import assemble_hashes, concatenate_batches, select_rows
 from scatterfit.data.labels.flags import select_head
+from scatterfit.data.position_draws import TRAINING_SAMPLE_SEED, draw_integers
 
 
 class HeadSample(NamedTuple):
@@ -23,7 +24,12 @@ class HeadSample(NamedTuple):
 
 
 class HeadSampler:
-    """Samples one attempt at one task, whose rows are numbered from `first_row_index`."""
+    """Samples one attempt at one task, which follows `first_row_index` rows of the head.
+
+    The reader of a job with negative sampling runs ahead of the rounds, and cannot know that
+    number. Its rows have positions instead. With one shard, both make the sample independent of the
+    number of rounds.
+    """
 
     def __init__(
         self, plan: SetAsidePlan, label_index: int, shard_index: int, first_row_index: int
@@ -72,14 +78,18 @@ class HeadSampler:
         times as likely to be sampled, and then has a k-th of its weight.
         """
         stride = self._stride
-        start = self._row_index
-        self._row_index += batch.row_count
-        rows = self._choose_rows(start, self._row_index) - start
-        if batch.weights is None:
-            rows = rows[(rows >= 0) & (rows < batch.row_count)]
+        distances: NDArray[Any]
+        if batch.positions is not None:
+            distances = draw_integers(batch.positions, TRAINING_SAMPLE_SEED, stride)
+            rows = np.flatnonzero(distances == 0)
         else:
-            indices = np.arange(batch.row_count)
+            start = self._row_index
+            self._row_index += batch.row_count
+            rows = self._choose_rows(start, self._row_index) - start
+            indices = np.arange(0 if batch.weights is None else batch.row_count)
             distances = (indices - rows[(start % stride + indices) // stride]) % stride
+            rows = rows[(rows >= 0) & (rows < batch.row_count)]
+        if batch.weights is not None:
             ratios = batch.weights.astype(np.float64) / self._plan.mean_weight
             factors = np.floor(ratios).clip(1, stride).astype(np.float32)
             rows = np.flatnonzero(distances < factors)

@@ -19,15 +19,11 @@ from scatterfit.core.statistics import HEAD_SCALE, LOSS_SCALE, HeadSums, Statist
 from scatterfit.data.batches import assemble_hashes, count_dropped_rows, select_rows
 from scatterfit.data.labels.flags import Flags, get_head_flags
 from scatterfit.data.negatives.rates import compute_negative_rates
+from scatterfit.data.position_draws import draw_integers
 from scatterfit.data.row_weights import compute_relative_weights, count_rows, scale_weights
-from scatterfit.kernels.arithmetic import hash_key
 from scatterfit.kernels.arrays import Indices
-from scatterfit.kernels.decorators import kernel
 
 Integers = NDArray[np.int64]
-
-_DRAW_SALT = np.uint64(0xC2B2AE3D27D4EB4F)
-"""Without it, seed 0 would repeat the draws of whatever else has hashed the rows' indices."""
 
 
 class NegativeSampler:
@@ -38,7 +34,7 @@ class NegativeSampler:
     ) -> None:
         self._training = training
         self._summary = summary
-        self._salt = np.uint64(training.seed << 32 | epoch_index)
+        self._seed = np.uint64(training.seed << 32 | epoch_index)
         label_count = len(summary.heads) or 1
         self._row_count = 0
         self._head_row_counts = [0] * label_count
@@ -62,12 +58,14 @@ class NegativeSampler:
         if positions is None:
             positions = self._row_count + np.arange(batch.row_count)
         self._row_count += batch.row_count
-        draws = _compute_draws(positions, self._salt)
+        draws = draw_integers(positions, self._seed, 2**32)
         rates = compute_negative_rates(self._training, self._summary, batch)
         heads = [get_head_flags(batch, index) for index in range(len(rates))]
         is_kept = np.zeros(batch.row_count, np.bool_)
         for flags, head_rates in zip(heads, rates, strict=True):
-            flags |= np.uint8(UNSAMPLED) * ((flags == 0) & (draws >= head_rates))
+            if head_rates.min() < 1:
+                is_unsampled = (flags == 0) & (draws >= head_rates * np.float32(2**32))
+                flags |= np.uint8(UNSAMPLED) * is_unsampled
             is_kept |= flags <= POSITIVE
         kept_rows = np.flatnonzero(is_kept)
         self._count_unsampled_rows(batch, heads, kept_rows)
@@ -127,13 +125,3 @@ class NegativeSampler:
             else:
                 weight = int(scale_weights(weights[is_unsampled]).sum())
             self._unsampled_weights[label_index] += weight
-
-
-@kernel
-def _compute_draws(positions: Integers, salt: np.uint64) -> NDArray[np.float64]:
-    """Return a uniform number in [0, 1) for each position."""
-    key = hash_key(salt, _DRAW_SALT)
-    draws = np.empty(len(positions), np.float64)
-    for row in range(len(positions)):
-        draws[row] = np.uint32(hash_key(np.uint64(positions[row]), key) >> np.uint64(32)) * 2.0**-32
-    return draws
