@@ -50,7 +50,7 @@ ROUNDING_OFFSET = np.float32(1.5 * 2**23)
 
 _HALVES = ir.VectorType(ir.IntType(16), 2 * LANE_COUNT)
 _WIDE_WORDS = ir.VectorType(ir.IntType(32), 2 * LANE_COUNT)
-_TILING = Tiling(LANE_COUNT, (16,), (6, 4, 1))
+_TILING = Tiling(LANE_COUNT, (16,), (4, 1), depths=(2,))
 _MASKED_TILING = Tiling(LANE_COUNT, (MASKED_TILE_WIDTH, 56, 40, 24, 16, 8), (1,))
 
 

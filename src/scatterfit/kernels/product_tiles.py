@@ -22,6 +22,8 @@ class Tiling(NamedTuple):
     lane_count: int
     widths: tuple[int, ...]
     heights: tuple[int, ...]
+    depths: tuple[int, ...] = (1,)
+    """The terms in one iteration, which share its address arithmetic."""
 
 
 class Matrix(NamedTuple):
@@ -91,12 +93,14 @@ def emit_product(
         for rows in _emit_loops(builder, shape[0], tiling.heights, 1):
             zeros = arithmetic.total_type(None)
             totals = [[cgutils.alloca_once_value(builder, zeros) for _ in columns] for _ in rows]
-            for term in _emit_terms(builder, right.row_count, masks, rows[0]):
-                first = right.get_pointer(builder, term, columns[0], zeros.type)
+            for term, left_part, right_part in _emit_terms(
+                builder, left, right, tiling, masks, rows[0]
+            ):
+                first = right_part.get_pointer(builder, term, columns[0], zeros.type)
                 pointers = [builder.gep(first, [term.type(index)]) for index in range(len(columns))]
                 operands = [builder.load(pointer, align=4) for pointer in pointers]
                 for row, row_totals in zip(rows, totals, strict=True):
-                    factor = emit_broadcast(builder, left, row, term, tiling.lane_count)
+                    factor = emit_broadcast(builder, left_part, row, term, tiling.lane_count)
                     factor = builder.bitcast(factor, zeros.type)
                     for operand, total in zip(operands, row_totals, strict=True):
                         value = arithmetic.add_product(factor, operand, builder.load(total))
@@ -116,14 +120,22 @@ def _emit_loops(builder: Any, count: Any, sizes: tuple[int, ...], step: int) -> 
         start = stop
 
 
-def _emit_terms(builder: Any, depth: Any, masks: Matrix | None, row: Any) -> Iterator[Any]:
-    """Emit a loop over all terms, or over the bits of `masks[row]`. Inside it, yield the term."""
+def _emit_terms(
+    builder: Any, left: Matrix, right: Matrix, tiling: Tiling, masks: Matrix | None, row: Any
+) -> Iterator[tuple[Any, Matrix, Matrix]]:
+    """Emit a loop over all terms, or over the bits of `masks[row]`.
+
+    Inside it, yield the index of a term, and the parts of both matrices that it refers to.
+    """
+    depth = right.row_count
     if masks is None:
-        with cgutils.for_range(builder, depth) as loop:
-            yield loop.index
+        for terms in _emit_loops(builder, depth, tiling.depths, 1):
+            yield from ((term, left, right) for term in terms)
         return
-    word_size = depth.type(MASK_WORD_BIT_COUNT)
-    with cgutils.for_range_slice(builder, depth.type(0), depth, word_size) as (start, _):
+    zero, word_size = depth.type(0), depth.type(MASK_WORD_BIT_COUNT)
+    with cgutils.for_range_slice(builder, zero, depth, word_size) as (start, _):
+        left = left._replace(data=left.get_pointer(builder, zero, start, ir.FloatType()))
+        right = right._replace(data=right.get_pointer(builder, start, zero, ir.FloatType()))
         column = builder.lshr(start, start.type(3))
         word = builder.load(masks.get_pointer(builder, row, column, depth.type), align=1)
         remaining = cgutils.alloca_once_value(builder, word)
@@ -131,4 +143,4 @@ def _emit_terms(builder: Any, depth: Any, masks: Matrix | None, row: Any) -> Ite
         with cgutils.for_range(builder, builder.ctpop(word)):
             bits = builder.load(remaining)
             builder.store(builder.and_(bits, builder.sub(bits, bits.type(1))), remaining)
-            yield builder.add(start, builder.cttz(bits, cgutils.true_bit))
+            yield builder.cttz(bits, cgutils.true_bit), left, right

@@ -270,11 +270,18 @@ def _update_weights(state: DenseState, index: int, inputs: Floats, step: RmsProp
                 multiply_packed_masked(factors, packed_tile, gradients, masks, scales)
             else:
                 multiply_masked(state.unit_errors[first_unit:], tile, gradients, masks)
-            for offset in range(UNIT_BLOCK_SIZE):
-                for column in range(0, tile.shape[1], LANE_COUNT):
-                    gradient = load_vector(gradients, offset, column)
-                    unit = first_unit + offset
-                    _apply_rmsprop(weights, moments, unit, first_column + column, gradient, step)
+            _apply_gradients(weights[first_unit:], moments[first_unit:], first_column, gradients, step)
+
+
+@inline_kernel_without_refcounts
+def _apply_gradients(
+    weights: Floats, moments: Floats, first_column: int, gradients: Floats, step: RmsPropStep
+) -> None:
+    for unit in range(len(gradients)):
+        for column in range(0, gradients.shape[1], 2 * LANE_COUNT):
+            for offset in (column, column + LANE_COUNT):
+                gradient = load_vector(gradients, unit, offset)
+                _apply_rmsprop(weights, moments, unit, first_column + offset, gradient, step)
 
 
 @inline_kernel_without_refcounts

@@ -39,7 +39,8 @@ def _compute_slope(
 ) -> tuple[Vector, Vector]:
     """Return the slope of a field, and the field's values."""
     values = load_vector(minibatch.activations, index, FM_WIDTH * field)
-    slope = blend_vectors(fill_vector(ONE, ONE), sums - values)
+    # The slope of type `fm` is 1 for the linear weight, and the other fields' sum for a factor.
+    slope = multiply_add(fill_vector(ZERO, -ONE), values, sums)
     return slope + load_vector(derivatives, index, FM_WIDTH * field), values
 
 
@@ -56,7 +57,7 @@ def fill_slopes(
 
     `index` is that of `row` within `minibatch`. Pads `slopes` with zeros to whole groups of pairs.
     """
-    sums = load_vector(minibatch.field_sums, index, 0)
+    sums = blend_vectors(fill_vector(ONE, ONE), load_vector(minibatch.field_sums, index, 0))
     products = fill_vector(ZERO, ZERO)
     for field in range(row.field_count):
         slope, values = _compute_slope(minibatch, derivatives, index, field, sums)

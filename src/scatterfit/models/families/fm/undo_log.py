@@ -42,6 +42,8 @@ MAX_REUSED_SIZE = 48 * 2**20
 
 class UndoLog(NamedTuple):
     is_inline: bool
+    is_complete: bool
+    """Whether `save_all_rows` has recorded every hash bucket, so that training need not."""
     halves: NDArray[np.uint16]
     """The table. Each value is its lower half, then its upper half."""
     entry_numbers: Indices
@@ -68,6 +70,7 @@ class LocalChanges(NamedTuple):
 def create_undo_log(table: Floats, shape: RowShape, is_inline: bool = False) -> UndoLog:
     return UndoLog(
         is_inline=is_inline,
+        is_complete=False,
         halves=table.view(np.uint16),
         entry_numbers=table.view(np.uint32),
         values=allocate_rows(0 if is_inline else len(table), shape.value_count),
@@ -84,6 +87,15 @@ def reset_undo_log(table: Floats, shape: RowShape, log: UndoLog) -> UndoLog:
     log.touched_bits[:] = 0
     log.counts[:] = 0
     return log
+
+
+def save_all_rows(table: Floats, shape: RowShape, log: UndoLog) -> UndoLog:
+    """Record all rows of `table` in the empty inline `log`, and return the log to train with.
+
+    If training touches most rows, one sequential pass costs less than a test at each use.
+    """
+    _save_all_rows(table, shape.group_count > 1, log)
+    return log._replace(is_complete=True)
 
 
 def flush_undo_log(log: UndoLog, is_listed: bool = True) -> None:
@@ -139,6 +151,8 @@ def save_values(
     table: Floats, width: int, log: UndoLog, hash_buckets: Indices, unsaved: Indices
 ) -> None:
     """Record `hash_buckets` in `log`. `unsaved` is scratch space of the same size."""
+    if log.is_complete:
+        return
     has_factors = width > LINEAR_WIDTH
     count = np.uint64(0)
     # A branch on the first touch of a hash bucket would be mispredicted.
@@ -172,14 +186,25 @@ def _is_saved(has_factors: bool, log: UndoLog, hash_bucket: np.uint32) -> bool:
 
 
 @inline_kernel_without_refcounts
+def _save_inline(table: Floats, has_factors: bool, log: UndoLog, hash_bucket: np.uint32) -> None:
+    if has_factors:
+        parameters = load_vector(table, hash_bucket, 0)
+        store_inverted_bfloat16(log.halves, hash_bucket, FM_SAVED_START, parameters)
+    else:
+        log.halves[hash_bucket, LINEAR_SAVED_START] = ~log.halves[hash_bucket, 1]
+
+
+@kernel
+def _save_all_rows(table: Floats, has_factors: bool, log: UndoLog) -> None:
+    for hash_bucket in range(len(table)):
+        _save_inline(table, has_factors, log, np.uint32(hash_bucket))
+
+
+@inline_kernel_without_refcounts
 def _save_row(table: Floats, width: int, log: UndoLog, hash_bucket: np.uint32) -> None:
     has_factors = width > LINEAR_WIDTH
     if log.is_inline:
-        if has_factors:
-            parameters = load_vector(table, hash_bucket, 0)
-            store_inverted_bfloat16(log.halves, hash_bucket, FM_SAVED_START, parameters)
-        else:
-            log.halves[hash_bucket, LINEAR_SAVED_START] = ~log.halves[hash_bucket, 1]
+        _save_inline(table, has_factors, log, hash_bucket)
     else:
         entry = np.uint64(log.counts[0])
         for column in range(width + 2 if has_factors else LINEAR_VALUE_COUNT):

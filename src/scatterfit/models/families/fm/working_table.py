@@ -27,6 +27,7 @@ from scatterfit.models.families.fm.undo_log import (
     flush_undo_log,
     list_touched_hash_buckets,
     reset_undo_log,
+    save_all_rows,
     undo_changes,
 )
 
@@ -111,6 +112,9 @@ class WorkingTable:
         table = self._table.rows
         shape = self._spec.shape
         log = self._log
+        if log.is_inline and isinstance(self._table, CompactTable):
+            _, rows = self._table.list_packed_rows(range(self._spec.partition.row_count))
+            log = save_all_rows(table[: len(rows)], shape, log)
         statistics = Statistics()
         if self._table.is_packed:
             batches = map(self._pack_batch, batches)
@@ -121,7 +125,7 @@ class WorkingTable:
                 part = train_batch(table, batch, statistics.row_count, log)
                 flush_undo_log(log, is_listed=not self._table.is_packed)
                 statistics = sum_statistics((statistics, part))
-            extract_block = partial(self._extract_block, compute_update)
+            extract_block = partial(self._extract_block, log, compute_update)
             sections = self._spec.exchange.stream_sections(extract_block, shard_index)
         except BaseException:
             flush_undo_log(log)
@@ -131,7 +135,7 @@ class WorkingTable:
                 undo_changes(table, shape, log, rows[find_saved(shape, log, rows)])
             raise
         finally:
-            self._log = reset_undo_log(table, shape, log)
+            self._log = reset_undo_log(table, shape, self._log)
         self._table.start_filling()
         return sections, statistics
 
@@ -149,16 +153,21 @@ class WorkingTable:
         return touched, touched
 
     def _extract_block(
-        self, compute_update: Callable[[LocalChanges], Floats], block: range
+        self, log: UndoLog, compute_update: Callable[[LocalChanges], Floats], block: range
     ) -> tuple[Indices, Floats] | None:
-        """Restore the hash buckets among `block`. Return the touched ones and their update."""
+        """Restore the hash buckets among `block`. Return the trained ones and their update."""
         shape = self._spec.shape
-        log = self._log
         touched, rows = self._list_rows(block)
-        if self._table.is_packed:
+        if self._table.is_packed and not log.is_complete:
             is_saved = find_saved(shape, log, rows)  # Rows that did not train leave some unused.
             touched = touched[is_saved]
             rows = rows[is_saved]
         if not len(touched):
             return None
-        return touched, compute_update(undo_changes(self._table.rows, shape, log, rows))
+        changes = undo_changes(self._table.rows, shape, log, rows)
+        # A complete log knows the trained hash buckets only by their curvature. A replica must
+        # select the same ones.
+        if log.is_inline and not (is_trained := changes.round_curvatures[:, 0] != 0).all():
+            touched = touched[is_trained]
+            changes = LocalChanges(*(values[is_trained] for values in changes))
+        return (touched, compute_update(changes)) if len(touched) else None
