@@ -15,7 +15,7 @@ from numba.extending import intrinsic
 
 from scatterfit.kernels.arithmetic import ONE, ZERO
 from scatterfit.kernels.arrays import Floats
-from scatterfit.kernels.decorators import kernel_without_refcounts
+from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel_without_refcounts
 from scatterfit.kernels.product_tiles import (
     MASKED_TILE_WIDTH,
     Arithmetic,
@@ -47,6 +47,8 @@ MIN_FACTOR_SUM = np.float32(1e-30)
 """Both keep the scale of a row of zeros finite."""
 ROUNDING_OFFSET = np.float32(1.5 * 2**23)
 """The lowest bits of its sum with a small value are the nearest integer, in two's complement."""
+PACKED_BLOCK_ROW_COUNT = 4
+"""Their square roots overlap, and they stay in the L1 cache between the passes."""
 
 _HALVES = ir.VectorType(ir.IntType(16), 2 * LANE_COUNT)
 _WIDE_WORDS = ir.VectorType(ir.IntType(32), 2 * LANE_COUNT)
@@ -56,8 +58,11 @@ _MASKED_TILING = Tiling(LANE_COUNT, (MASKED_TILE_WIDTH, 56, 40, 24, 16, 8), (1,)
 
 def _define_join_halves(_context: Any, low: Any, high: Any) -> Any:
     def generate_code(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        halves = [builder.bitcast(vector, _HALVES) for vector in arguments]
-        lanes = [start + lane for lane in range(0, 16, 2) for start in (0, 16)]
+        low, high = (builder.bitcast(vector, LLVM_WORDS) for vector in arguments)
+        halves = [
+            builder.bitcast(words, _HALVES) for words in (low, builder.shl(high, LLVM_WORDS(16)))
+        ]
+        lanes = [lane + 16 * (lane % 2) for lane in range(16)]
         return builder.bitcast(shuffle_lanes(builder, halves[0], halves[1], lanes), LLVM_VECTOR)
 
     return VECTOR_TYPE(low, high), generate_code
@@ -74,6 +79,13 @@ def pack_rows(values: Floats, packed: Floats, scales: Floats) -> None:
     Each packed row has a Euclidean norm below 2**15. So has each of its elements, and by the
     Cauchy-Schwarz inequality the product of two rows is below 2**30.
     """
+    for start in range(0, len(values), PACKED_BLOCK_ROW_COUNT):
+        block = values[start : start + PACKED_BLOCK_ROW_COUNT]
+        _pack_block(block, packed[start:], scales[:, start:])
+
+
+@inline_kernel_without_refcounts
+def _pack_block(values: Floats, packed: Floats, scales: Floats) -> None:
     for row in range(len(values)):
         low_sums = high_sums = fill_vector(ZERO, ZERO)
         for column in range(0, values.shape[1], 2 * LANE_COUNT):

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from scatterfit.kernels.arithmetic import ONE, ZERO
+from scatterfit.kernels.arithmetic import ONE, ZERO, prefetch_row
 from scatterfit.kernels.arrays import Bytes, Floats, allocate_aligned
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel_without_refcounts
 from scatterfit.kernels.matrix_product import multiply_masked, view_matrix
@@ -47,6 +47,10 @@ from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT
 MIN_SECOND_MOMENT = np.float32(1e-10)
 WEIGHT_DECAY = np.float32(0.002)
 """Decoupled, as in AdamW. It bounds the weights of a long run or of a chain of warm starts."""
+MAX_CACHED_PARAMETER_COUNT = 20_000
+"""A step uses about 28 bytes for each dense parameter, with its inputs and hash buckets."""
+INPUT_BLOCK_ROW_COUNT = 16
+"""Beyond that, the rows whose derivatives by the inputs are computed and then used together."""
 UNIT_BLOCK_SIZE = 4
 """The units whose gradients are computed and then applied together, within the L1 cache."""
 
@@ -61,7 +65,7 @@ class DenseState(NamedTuple):
     transposed_moments: Floats
     """`_locate_transposed` finds the matrix of a layer in either."""
     derivatives: Floats
-    """Per row, the derivative of the logit by each input, and by each unit's value."""
+    """Per row, the derivative of the logit by each unit's value, and see `fill_input_derivatives`."""
     sum_derivatives: Floats
     """The same by each unit's sum, before its ReLU. Masking in place would compile to masked
     stores, which are slow on AMD CPUs."""
@@ -106,6 +110,12 @@ def create_dense_state(network: Network, second_moments: Floats, batch_size: int
     _load_layers(state.network, state.second_moments, state.transposed_moments)
     _refresh_weights(state)
     return state
+
+
+@inline_kernel_without_refcounts
+def exceeds_cache(network: Network) -> bool:
+    """Return whether a step's arrays overflow the L2 cache, so that prefetching them pays."""
+    return len(network.parameters) > MAX_CACHED_PARAMETER_COUNT
 
 
 @inline_kernel_without_refcounts
@@ -173,7 +183,6 @@ def fill_derivatives(state: DenseState, activations: Floats) -> None:
     for index in range(count_layers(network) - 1, -1, -1):
         start, middle, end = get_unit_bounds(network, index)
         outputs = state.sum_derivatives[: len(activations), middle:end]
-        results = derivatives[:, start:middle]
         masks[: len(activations)] = 0
         if index == count_layers(network) - 1:
             masks[: len(activations), 0] = 1  # The logit is the first output, and has no ReLU.
@@ -181,13 +190,25 @@ def fill_derivatives(state: DenseState, activations: Floats) -> None:
             _mask_derivatives(
                 derivatives[:, middle:end], activations[:, middle:end], outputs, masks
             )
-        if index == 0 and packed.is_enabled:
-            factors, scales = packed.factors, packed.factor_scales
-            pack_factors(outputs, packed.weight_scales, factors, scales)
-            multiply_packed_masked(factors, packed.weights, results, masks, scales)
-        else:
+        if index:
             weights = view_matrix(state.transposed_weights, _locate_transposed(network, index))
-            multiply_masked(outputs, weights, results, masks)
+            multiply_masked(outputs, weights, derivatives[:, start:middle], masks)
+        elif packed.is_enabled:
+            pack_factors(outputs, packed.weight_scales, packed.factors, packed.factor_scales)
+
+
+@kernel_without_refcounts
+def fill_input_derivatives(state: DenseState, first_row: int, end_row: int) -> None:
+    """Continue `fill_derivatives` for some rows. The results start at `state.derivatives[0]`."""
+    network, masks, packed = state.network, state.row_masks[first_row:], state.packed
+    _, middle, end = get_unit_bounds(network, 0)
+    results = state.derivatives[: end_row - first_row, :middle]
+    if packed.is_enabled:
+        factors, scales = packed.factors[first_row:], packed.factor_scales[:, first_row:]
+        multiply_packed_masked(factors, packed.weights, results, masks, scales)
+    else:
+        weights = view_matrix(state.transposed_weights, _locate_transposed(network, 0))
+        multiply_masked(state.sum_derivatives[first_row:, middle:end], weights, results, masks)
 
 
 @inline_kernel_without_refcounts
@@ -258,19 +279,32 @@ def _update_weights(state: DenseState, index: int, inputs: Floats, step: RmsProp
     if is_packed:
         errors = state.unit_errors[: len(weights), : (len(inputs) + LANE_COUNT - 1) & -LANE_COUNT]
         pack_factors(errors, packed.input_scales, packed.factors, packed.factor_scales)
+    is_large = exceeds_cache(state.network)
     tile_width = 2 * MASKED_TILE_WIDTH if is_packed else MASKED_TILE_WIDTH
     for first_column in range(0, inputs.shape[1], tile_width):
         tile = inputs[:, first_column : first_column + tile_width]
         packed_tile = packed.inputs[: len(inputs), first_column // 2 :]
         gradients = state.gradients[:, : tile.shape[1]]
         for first_unit in range(0, len(weights), UNIT_BLOCK_SIZE):
+            if is_large:  # These short runs then arrive during the product.
+                _prefetch_tile(weights[first_unit:], first_column, tile.shape[1])
+                _prefetch_tile(moments[first_unit:], first_column, tile.shape[1])
             masks = state.unit_masks[first_unit:]
             if is_packed:
                 factors, scales = packed.factors[first_unit:], packed.factor_scales[:, first_unit:]
                 multiply_packed_masked(factors, packed_tile, gradients, masks, scales)
             else:
                 multiply_masked(state.unit_errors[first_unit:], tile, gradients, masks)
-            _apply_gradients(weights[first_unit:], moments[first_unit:], first_column, gradients, step)
+            _apply_gradients(
+                weights[first_unit:], moments[first_unit:], first_column, gradients, step
+            )
+
+
+@inline_kernel_without_refcounts
+def _prefetch_tile(matrix: Floats, first_column: int, width: int) -> None:
+    for column in range(first_column, first_column + width, CACHE_LINE_COLUMN_COUNT):
+        for unit in range(UNIT_BLOCK_SIZE):
+            prefetch_row(matrix[unit], column)
 
 
 @inline_kernel_without_refcounts

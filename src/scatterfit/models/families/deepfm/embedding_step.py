@@ -41,7 +41,7 @@ def _compute_slope(
     values = load_vector(minibatch.activations, index, FM_WIDTH * field)
     # The slope of type `fm` is 1 for the linear weight, and the other fields' sum for a factor.
     slope = multiply_add(fill_vector(ZERO, -ONE), values, sums)
-    return slope + load_vector(derivatives, index, FM_WIDTH * field), values
+    return slope + load_vector(derivatives, 0, FM_WIDTH * field), values
 
 
 @inline_kernel_without_refcounts
@@ -55,7 +55,8 @@ def fill_slopes(
 ) -> Vector:
     """Return the sum of the slopes times the parameters that the forward pass has read.
 
-    `index` is that of `row` within `minibatch`. Pads `slopes` with zeros to whole groups of pairs.
+    `index` is that of `row` within `minibatch`, and `derivatives` starts with that row. Pads
+    `slopes` with zeros to whole groups of pairs.
     """
     sums = blend_vectors(fill_vector(ONE, ONE), load_vector(minibatch.field_sums, index, 0))
     products = fill_vector(ZERO, ZERO)

@@ -51,7 +51,7 @@ def allocate_packed_layer(network: Network, row_count: int) -> PackedLayer:
         weight_scales=allocate_aligned(1, width),
         factors=allocate_aligned(term_count, term_count),
         factor_scales=allocate_aligned(1, term_count),
-        forward_weights=allocate_aligned(input_width // 2, width),
+        forward_weights=allocate_aligned(input_width // 2, width | CACHE_LINE_COLUMN_COUNT),
     )
 
 
@@ -59,7 +59,7 @@ def allocate_packed_layer(network: Network, row_count: int) -> PackedLayer:
 def pack_weights(layer: PackedLayer, weights: Floats) -> None:
     """`weights` has one row per unit."""
     pack_rows(weights, layer.weights, layer.weight_scales)
-    transpose_matrix(layer.weights, layer.forward_weights)
+    transpose_matrix(layer.weights, layer.forward_weights[:, : len(weights)])
 
 
 @inline_kernel_without_refcounts

@@ -17,14 +17,17 @@ from scatterfit.data.row_weights import (
     get_negative_rates,
     get_row_indices,
 )
-from scatterfit.kernels.arithmetic import compute_probability
+from scatterfit.kernels.arithmetic import compute_probability, prefetch_row
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel_without_refcounts
 from scatterfit.models.families.deepfm.any_rank import shrink_row, update_row
 from scatterfit.models.families.deepfm.dense_step import (
+    INPUT_BLOCK_ROW_COUNT,
     DenseState,
     RmsPropStep,
+    exceeds_cache,
     fill_derivatives,
+    fill_input_derivatives,
     run_forward_pass,
     update_layers,
 )
@@ -154,7 +157,8 @@ def _update_table(
     sample: _Sample,
     lists: Lists | None,
     first_row: int,
-    derivatives: Floats,
+    row_count: int,
+    dense: DenseState,
     workspace: _Workspace,
 ) -> None:
     rows, minibatch, scratch = sample.rows, workspace.minibatch, workspace.scratch
@@ -162,13 +166,23 @@ def _update_table(
     assert width is not None or table.shape[1] == FM_COLUMN_COUNT
     assert width is not None or scratch.slopes.shape[1] == FM_WIDTH
     first_offset = get_offset(rows, lists, first_row)
-    for index in range(len(derivatives)):
+    is_large = exceeds_cache(dense.network)
+    block_size = INPUT_BLOCK_ROW_COUNT if is_large else row_count
+    block_end = block_start = 0
+    for index in range(row_count):
+        if index == block_end:
+            block_start, block_end = index, min(index + block_size, row_count)
+            fill_input_derivatives(dense, block_start, block_end)
+        derivatives = dense.derivatives[index - block_start :]
         start = get_offset(rows, lists, first_row + index) - first_offset
         end = get_offset(rows, lists, first_row + index + 1) - first_offset
         row = Row(minibatch.hash_buckets[start:end], rows.field_count, first_row + index)
+        if is_large:  # The layers have displaced the next row's hash buckets.
+            for hash_bucket in minibatch.hash_buckets[end : 2 * end - start].flat:
+                prefetch_row(table, hash_bucket)
         terms = RowTerms(workspace.errors[0, index], workspace.curvatures[index], step_scale)
         if width is not None:
-            arrays = minibatch.activations[index], minibatch.field_sums[index], derivatives[index]
+            arrays = minibatch.activations[index], minibatch.field_sums[index], derivatives[0]
             update_row(table, settings, row, lists, arrays, terms, scratch)
         else:
             products = fill_slopes(minibatch, derivatives, index, row, lists, scratch.slopes)
@@ -219,8 +233,7 @@ def _train_rows(
             return False
         fill_derivatives(dense, activations)
         scale = np.float32(compute_step_scale(plan, row_indices[start] / plan.batch_size))
-        derivatives = dense.derivatives[:count]
-        _update_table(table, width, settings, scale, sample, lists, start, derivatives, workspace)
+        _update_table(table, width, settings, scale, sample, lists, start, count, dense, workspace)
         moment_weight = _compute_moment_weight(plan, row_indices[start], row_indices[end - 1])
         step = RmsPropStep(np.float32(scale * plan.dense_step_size), moment_weight)
         update_layers(dense, activations, workspace.errors, step)
