@@ -65,7 +65,8 @@ class DenseState(NamedTuple):
     transposed_moments: Floats
     """`_locate_transposed` finds the matrix of a layer in either."""
     derivatives: Floats
-    """Per row, the derivative of the logit by each unit's value, and see `fill_input_derivatives`."""
+    """Per row, the derivative of the logit by each unit's value. The columns of the inputs belong
+    to `fill_input_derivatives`."""
     sum_derivatives: Floats
     """The same by each unit's sum, before its ReLU. Masking in place would compile to masked
     stores, which are slow on AMD CPUs."""
