@@ -23,7 +23,7 @@ The 0.23 GB are the sizes that `benchmarks.working_sets.step_costs` measures: 48
 | 64 | 3 | 50 GB | $0.036 |
 
 The first limit, 6 s of repeated merges, gave the interval 64. Its storage is hardly cheaper, so the limit is now 3.5 s. That gives 43 with the
-emulator's CPU, and 32 with the planner's factor for Lambda.
+emulator's CPU, and 32 with the planner's factor for Lambda. Large slices now have a [longer limit](round-roofline.md#checkpoints).
 
 - **Retained inputs have keys under `versions/`.** Garbage collection, the final sweep and `prune` then needed almost no new rule.
 - **Version 1 is a checkpoint.** Otherwise the first versions would depend on a warm start's base, which retention may delete.

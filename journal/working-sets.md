@@ -53,7 +53,7 @@ smaller than a shard's exact rows, and it needs no pulls. The Calder job keeps i
 
 ## The fortnight job's training
 
-Simulated with `benchmarks.working_sets.fortnight`, for one head and equal rounds. A shard has 610,000 rows and
+Simulated with `benchmarks.working_sets.fortnight` of commit 4f0fb5a4, for one head and equal rounds. A shard has 610,000 rows and
 1.25M keys per round. Sizes are measured, and CPU times are 1.5 times the measured ones, except that 0.45 s of
 parsing are assumed. The gate is excluded, and so is the join, which adds 77 s and $0.29 at 1,769 MB.
 
