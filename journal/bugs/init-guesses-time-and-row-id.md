@@ -9,6 +9,6 @@ With two servers that each number their rows in a column `id`, it had `row_id = 
 
 **Fix:** A date is no candidate, and the key stays open, with a comment, unless exactly one column is. Only a name such as `impression_id` is trusted beyond the sample.
 
-**Still open:** The join accepts a date as the rows' `data.time` if a job declares it.
+A job that declares such a date is now refused by the join, if its window is under a day and misses most matches.
 
-**Test:** `tests/service/test_init.py`
+**Test:** `tests/service/test_init.py` and `tests/preparation/join/test_join_refusals.py`

@@ -32,6 +32,22 @@ def join_events(
     return join_streams([name], events=events, **keys)[2].counts.labels[name]
 
 
+def join_dated_rows(event_times, window_end):
+    rows = pa.table({"id": IDS, "time": TIMES - TIMES % (24 * HOUR), "site": IDS % 7})
+    events = pa.table({"id": IDS, "time": event_times}).filter(IDS % 2 == 0)
+    write_streams(StreamSettings(0, len(IDS)), {"rows": rows, "clicked": events})
+    table = create_data_table("", ["clicked"])["events"]["clicked"]
+    events = {"clicked": table | {"window_seconds": [-300, window_end]}}
+    return join_streams(["clicked"], events=events)[2].counts.labels["clicked"]
+
+
+def test_dates_of_rows_are_refused_only_if_the_window_misses_their_events():
+    with pytest.raises(InvalidInputError, match="'time' has only one hour of each day"):
+        join_dated_rows(TIMES + 10**6, 3600)
+    assert join_dated_rows(TIMES + 10**6, 90_000).unmatched_event_count == 0
+    assert join_dated_rows(TIMES - TIMES % (24 * HOUR), 3600).unmatched_event_count == 0
+
+
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [

@@ -72,6 +72,25 @@ def check_keys(
         )
 
 
+def check_time_resolution(
+    config: DataConfig, name: str, parts: Sequence[LabelSummary], rows: HourCounts
+) -> None:
+    """Refuse dates as the rows' times if the window then misses most of their events."""
+    table = config.events[name]
+    matched_count = sum(part.matched_row_count for part in parts)
+    window_count = sum(part.window_row_count for part in parts)
+    # Local dates begin in one hour of the UTC day. Real times of that hour have prompt events.
+    are_dates = len(np.unique(rows.hours % 24)) == 1
+    is_short = table.window_microseconds[1] < 24 * HOUR
+    if are_dates and is_short and 2 * window_count < matched_count >= MIN_JUDGED_ROW_COUNT:
+        raise InvalidInputError(
+            f"data.time {config.time!r} has only one hour of each day, as a date does, so only "
+            f"{window_count:,} of {matched_count:,} rows with an event have one within "
+            f"data.events.{name}.window_seconds; name the column with each row's exact time, or "
+            "use a window of at least a day"
+        )
+
+
 def check_delays(config: DataConfig, name: str, parts: Sequence[LabelSummary]) -> None:
     """Refuse events that match rows by key but not in time. Rows count, so a hot key does not."""
     matched_count = sum(part.matched_row_count for part in parts)

@@ -47,6 +47,7 @@ def count_results(
         own_count = checks.estimate_own_event_count(config, row_hours, hours, excluded_count)
         checks.check_keys(config, name, parts, row_hours, hours, own_count)
         checks.check_delays(config, name, parts)
+        checks.check_time_resolution(config, name, parts, row_hours)
         row_classes, event_classes = (_sum_key_classes(details[i]) for i in (0, index))
         check_key_classes(config, name, row_classes, event_classes, parts, own_count)
         filled_indices = {i for part in details[index] for i in part.file_indices}
