@@ -8,7 +8,7 @@ import scatterfit
 from scatterfit.models.interface import sampling_defaults
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.submission.time_helpers import inspect_job
-from tests.streams import create_data, generate_rows, split_streams
+from tests.streams import DAY, create_data, generate_rows, split_streams
 
 ROW_COUNT = 240_000
 SITE_RATES = np.r_[0.3, np.full(14, 0.03), np.full(15, 0.002)]
@@ -97,3 +97,21 @@ def test_sampled_model_is_calibrated_in_every_segment(tmp_path, layout, model_ty
     assert predictions[15:].mean() < 0.006
     job["training"]["negative_sampling_rate"] = rate
     assert scatterfit.train(job, platform=ToyPlatform()).model_digest == result.model_digest
+
+
+def test_sampled_warm_start_keeps_the_level_of_its_unsampled_base(tmp_path):
+    platform = ToyPlatform()
+    job = {
+        "data": write_input(tmp_path, "labelled"),
+        "model": {"type": "deepfm", "parameter_count": 8000},
+        "training": {"negative_sampling_rate": 1.0, "tune": False},
+    }
+    base = scatterfit.train(job, platform=platform)
+    rows = generate_logs(ROW_COUNT, seed=1)
+    job["data"]["train"] = write_days(
+        rows.assign(ts=rows.ts + 6 * DAY), tmp_path / "new", "parquet"
+    )
+    del job["training"]["negative_sampling_rate"]
+    result = scatterfit.train(job | {"warm_start_run": base.run_id}, platform=platform)
+    assert result.trained_row_count < 0.3 * result.row_count
+    assert result.intercept.training_calibration_before == pytest.approx(1, abs=0.1)
