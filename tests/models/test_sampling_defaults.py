@@ -59,10 +59,3 @@ def test_very_large_shards_of_deepfm_get_fewer_rounds_unless_the_job_sets_them()
     assert counts[0] > counts[1] >= 40
     assert resolve_training(LARGE, shard_count=16, round_count=200).round_count == 200
     assert resolve_training(LARGE, shard_count=16, epoch_count=2).round_count == 2 * counts[0]
-
-
-@pytest.mark.parametrize(("model_type", "added_count"), [("fm", 2), ("linear", 0)])
-def test_sampled_factors_get_further_rounds(model_type, added_count):
-    sampled = resolve_training(LARGE, model_type, shard_count=8)
-    unsampled = resolve_training(LARGE, model_type, shard_count=8, negative_sampling_rate=1.0)
-    assert sampled.round_count == unsampled.round_count + added_count

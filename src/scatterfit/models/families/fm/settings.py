@@ -9,10 +9,7 @@ from scatterfit.config.model_types import TypeSettings
 from scatterfit.core.rows import InputSummary
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.models.interface.defaults import choose_check_fraction, resolve_parameter_count
-from scatterfit.models.interface.sampling_defaults import (
-    MIN_DROPPED_ROW_COUNT,
-    choose_negative_rate,
-)
+from scatterfit.models.interface.sampling_defaults import choose_negative_rate
 from scatterfit.models.interface.schedule_defaults import (
     MAX_ROUND_COUNT,
     MIN_DEFAULT_ROUND_COUNT,
@@ -33,10 +30,9 @@ LARGE_INPUT_ROW_COUNT = 1_000_000_000
 LARGE_SHARD_ROW_COUNT = 4_000_000
 LARGE_ROUND_COUNT = 10
 """With a pilot round, such an input retains 99% in this many rounds: see journal/pilot-round.md."""
-MAX_VARIANCE_INCREASE = 0.055
-SAMPLING_ROUND_COUNT = 2
-"""The default negative sampling loses up to 0.7% of the improvement, and these further rounds let
-the factors make up for it. See journal/sampling-quality.md."""
+MAX_VARIANCE_INCREASE = 0.035
+"""Of the default negative sampling. Twice this loses up to 0.9% of the improvement, which no other
+change makes up for. See journal/sampling-quality.md."""
 SEQUENTIAL_ROUND_COUNT = 12
 COMMITTED_PARAMETERS_PER_ROW = 10
 MIN_COMMITTED_PARAMETER_COUNT = 4_000_000
@@ -90,8 +86,6 @@ def resolve_hashed_defaults(
     large_row_count = max(LARGE_INPUT_ROW_COUNT, LARGE_SHARD_ROW_COUNT * shard_count)
     if has_pilot and summary.row_count >= large_row_count:
         epoch_round_count = LARGE_ROUND_COUNT
-    if rate < 1 and shard_count > 1 and width > 1 and summary.row_count > MIN_DROPPED_ROW_COUNT:
-        epoch_round_count += SAMPLING_ROUND_COUNT
     # With fewer fields, each one explains more of the logit and needs larger steps.
     root = math.sqrt(summary.total_field_count)
     return replace(model, parameter_count=parameter_count), resolve_training(
