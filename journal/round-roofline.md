@@ -50,24 +50,24 @@ outputs, 6 read records, and 4 read responses that had outgrown their slots, as 
 
 ## Each change by itself
 
-Simulated with the sizes above, 0.95 s for training and encoding, and 0.3 s of decoding. Each row lacks one change, and is the mean of nine rounds and three
+Simulated by `benchmarks.working_sets.levers`, with the sizes above, 0.95 s for training and encoding, and 0.3 s of decoding. Each row lacks one change, and is the mean of nine rounds and three
 seeds. Differences below about 0.03 s are noise. No change alters a model's bits.
 
 | | Even hosts: seconds, GETs per section | Recorded hosts |
 | --- | --- | --- |
-| **All changes** | **2.41, 1.26** | **2.98, 1.68** |
-| Downloads of logs do not queue, two at a time | 2.76, 1.26 | 3.14, 1.65 |
-| The earlier kernels of the exchange | 2.61, 1.27 | 3.23, 1.76 |
-| Logs are read 24 MB ahead, not a whole task | 2.55, 1.26 | 3.11, 1.73 |
-| A response repeats its request | 2.47, 1.25 | 3.04, 1.69 |
-| Keys are listed after the training, not in a barrier | 2.46, 1.25 | 3.04, 1.68 |
-| A late worker does not download during its upload | 2.41, 1.22 | 3.02, 1.69 |
-| All inputs are polled at once, with no early reads | 2.33, 1.48 | 3.00, 2.24 |
-| A download that only shares the link is hedged | 2.41, 1.30 | 2.99, 1.75 |
-| With 0.65 s of decoding, as measured | 2.47, 1.25 | 3.05, 1.73 |
-| That, and decoding does not pause during a merge | 2.55, 1.26 | 3.15, 1.77 |
+| **All changes** | **2.43, 1.23** | **2.96, 1.66** |
+| Downloads of logs do not queue, two at a time | 2.72, 1.23 | 3.12, 1.62 |
+| The earlier kernels of the exchange | 2.63, 1.24 | 3.26, 1.71 |
+| Logs are read 24 MB ahead, not a whole task | 2.60, 1.23 | 3.11, 1.69 |
+| A response repeats its request | 2.49, 1.22 | 3.00, 1.65 |
+| Keys are listed after the training, not in a barrier | 2.47, 1.22 | 3.01, 1.65 |
+| A late worker does not download during its upload | 2.44, 1.21 | 3.00, 1.67 |
+| All inputs are polled at once, with no early reads | 2.35, 1.37 | 2.98, 2.22 |
+| A download that only shares the link is hedged | 2.43, 1.27 | 2.96, 1.72 |
+| With 0.65 s of decoding, as measured | 2.48, 1.23 | 3.04, 1.71 |
+| That, and decoding does not pause during a merge | 2.54, 1.22 | 3.16, 1.75 |
 
-Reading a few sections at a time is a trade-off. On even hosts it costs 0.08 s and saves as many dollars in requests, and on uneven ones it saves 5% of the bill.
+Reading a few sections at a time is a trade-off. On even hosts it costs 0.08 s and saves as many dollars in requests, and on uneven ones it saves 6% of the bill.
 
 ## Memory
 
@@ -120,13 +120,13 @@ Measured milliseconds per round, as minima on one core of a busy machine, where 
 | --- | --- | --- | --- | --- |
 | Merge of 1.6M entries into 1.15M rows | 261 | 128 | 17 | The rule in float64 24, moving rows 24, entropy decoding 17, sums 16, checks and NumPy's calls |
 | Responses, with 65% of the rows trained | 80 | 36 | 12 | Comparing the untrained rows with version 0 |
-| Working set | 34 | 24 | 3 | Three passes over the rows, and the index |
-| Restoring and encoding | 110 | 105 | 10 | Entropy coding 22, quantizing 21, restoring 17, fractions 16 |
-| The same for `fm`, 1.44M rows | 330 | 200 | 10 | Its 2,400 blocks, which stored versions fix |
-| Listing keys | 59 | 53 | 12 | 19M hashes for 1.9M keys. A barrier hides it |
+| Working set | 26 to 34 | 24 to 28 | 3 | Three passes over the rows, and the index |
+| Restoring and encoding | 110 | 105 | 5 | Entropy coding 22, quantizing 21, restoring 17, fractions 16 |
+| The same for `fm`, 1.44M rows | 330 | 200 | 5 | Its 2,400 blocks, which stored versions fix |
+| Listing keys | 59 | 53 | 11 | 19M hashes for 1.9M keys. A barrier hides it |
 | Checksums of 70 MB | 3 | 3 | 3 | |
 
-The merge gained from contiguous columns in the rule, from vectors of bfloat16, and from transposed tiles. Fresh pages for three copies of its delta took up to 60 ms
+The working set, the encoding of `deepfm` and the listing did not gain beyond the noise. The merge gained from contiguous columns in the rule, from vectors of bfloat16, and from transposed tiles. Fresh pages for three copies of its delta took up to 60 ms
 in some calls, so those are now reused. Ranking a plane's symbols took quadratic time, which was a third of `fm`'s encoding.
 
 ## What stands in the way

@@ -18,7 +18,7 @@ SETTINGS = {
     "input_gb": 160,
     "set_aside_kb": 0.0,
     "holdout_gb": 0.15,
-    "chunk_mb": 13.0,
+    "chunk_mb": 13.1,
     "read_ahead_mb": 104.0,
     "parsed_fraction": 0.7,
     "checkpoint_interval": 48,

@@ -1,6 +1,7 @@
 """Rounds in which a worker holds only the rows that its shards touch."""
 
 import math
+from collections import Counter
 from dataclasses import replace
 
 import msgspec
@@ -99,3 +100,15 @@ def test_a_slice_with_large_sections_pads_no_other_slot(monkeypatch):
     large, small = (list_writes(world, f"0003/0/next-rows-000{index}")[0] for index in (0, 1))
     assert len(small.body) < size / 10
     assert 4 * size < len(large.body) < 4.2 * size
+
+
+def test_a_replacement_completes_its_responses_with_the_stored_requests():
+    world = simulate_and_check(ONE_LEVEL, Fault("kill", "0003/0/contribution-0002", WRITES))
+    assert list_pulls(world) == [(1, 0), (4, 0)]
+    reads = [
+        request
+        for request in world.history.requests
+        if request.key.endswith("0002/0/contribution-0002") and request.method == "get"
+    ]
+    read_counts = Counter(read.agent for read in reads if read.status < 300)
+    assert max(read_counts.values()) >= ONE_LEVEL.shard_count
