@@ -22,7 +22,8 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import Interval, get_shard_interval
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface.defaults import resolve_model
-from scatterfit.reference import IntervalReader, run_rounds
+from scatterfit.reference import run_rounds
+from scatterfit.reference_tasks import IntervalReader
 from scatterfit.synthetic.workload import Workload
 
 WORKLOAD = Workload(seed=11)

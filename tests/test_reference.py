@@ -1,14 +1,21 @@
+import subprocess
+import sys
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from scatterfit import reference, train_reference
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.statistics import sum_statistics
+from scatterfit.core.subprocesses import start_module
 from scatterfit.data.batches import concatenate_batches
 from scatterfit.data.inspection.files import inspect_files
 from scatterfit.data.sources.listing import list_local_files
 from scatterfit.data.sources.local import LocalStorage
+from scatterfit.errors import InvalidInputError
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.factory import create_model
 from scatterfit.models.interface.composite import apply_intercept
@@ -16,6 +23,7 @@ from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.models.serving.export import describe_model, export_model, load_model
 from scatterfit.models.serving.serving_input import iterate_input_batches
 from scatterfit.reference import choose_thread_count, run_reference
+from scatterfit.reference_tasks import TaskRunner
 from tests.models.helpers import create_base, train_rounds
 
 DATA = DataConfig(train="logs.tsv")
@@ -64,6 +72,61 @@ def test_large_table_gives_the_same_model_without_a_replica(tmp_path, monkeypatc
     monkeypatch.setattr("scatterfit.models.serving.export.MAX_UNSHARDED_PARAMETER_COUNT", 0)
     monkeypatch.setattr(TableModel, "create_replica", None)
     assert run_and_predict("slices") == expected
+
+
+def use_processes(monkeypatch):
+    """Return a list that gets each child process. The parent can no longer train."""
+    monkeypatch.setattr(reference, "get_core_count", lambda: 3)
+    monkeypatch.setattr(reference, "MIN_PROCESS_ROW_COUNT", 0)
+    monkeypatch.setattr(reference, "MIN_PROCESS_TASK_COUNT", 0)
+    monkeypatch.setattr(TaskRunner, "train_shard", None)
+    processes = []
+
+    def start_recorded(*arguments):
+        processes.append(start_module(*arguments))
+        return processes[-1]
+
+    monkeypatch.setattr("scatterfit.core.remote_objects.start_module", start_recorded)
+    return processes
+
+
+def test_processes_give_the_result_of_threads_on_two_levels(tmp_path, monkeypatch):
+    _, arguments = prepare_job(tmp_path, 3000, 50)
+    expected = run_reference(*arguments, thread_count=1)
+    processes = use_processes(monkeypatch)
+    actual = run_reference(*arguments)
+    assert replace(actual, replica=None) == replace(expected, replica=None)
+    assert [process.returncode is not None for process in processes] == [True] * 3
+
+
+def test_processes_give_the_result_of_threads_on_event_streams(tmp_path, monkeypatch):
+    options = [tmp_path / "logs", "--workload", "streams", "--row-count", "30000"]
+    subprocess.run([sys.executable, "-m", "scatterfit", "generate", *options], check=True)
+    path = tmp_path / "logs" / "job.toml"
+    settings = "shard_count = 4\nround_count = 5\ntune = false\nnegative_sampling_rate = 0.5"
+    path.write_text(f"{path.read_text()}\n[training]\n{settings}\n")
+    expected = train_reference(path)
+    processes = use_processes(monkeypatch)
+    actual = train_reference(path)
+    assert len(processes) == 3
+    for name in ("model_digest", "metrics", "labels", "row_count", "trained_row_count"):
+        assert getattr(actual, name) == getattr(expected, name)
+
+
+def test_error_in_a_process_is_raised_and_ends_all_processes(tmp_path, monkeypatch):
+    _, arguments = prepare_job(tmp_path, 600, 4)
+    processes = use_processes(monkeypatch)
+    (tmp_path / "logs.tsv").unlink()
+    with pytest.raises(InvalidInputError, match=r"logs\.tsv"):
+        run_reference(*arguments)
+    assert [process.returncode is not None for process in processes] == [True] * 3
+
+
+def test_killed_process_fails_the_run(tmp_path, monkeypatch):
+    _, arguments = prepare_job(tmp_path, 600, 4)
+    processes = use_processes(monkeypatch)
+    with pytest.raises(ChildProcessError, match="ended with status -9"):
+        run_reference(*arguments, on_round=lambda *_: processes[1].kill())
 
 
 def test_fewer_rows_than_shards_are_counted_once(tmp_path):

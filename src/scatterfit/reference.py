@@ -1,21 +1,22 @@
-"""The computation of a job in one process, without a store. Workers must match it bit for bit."""
+"""The computation of a job on one machine, without a store. Workers must match it bit for bit."""
 
 import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import chain, islice
 from pathlib import Path
 from queue import SimpleQueue
 from tempfile import TemporaryDirectory
-from typing import TypeVar
+from typing import NamedTuple, TypeVar, cast
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, ResolvedTraining
+from scatterfit.config.model_types import BUILT_IN_TYPES
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import get_core_count
-from scatterfit.core.dropped_rows import DroppedRowCounter
 from scatterfit.core.grid import Grid, create_grid, get_max_one_level_shard_count
 from scatterfit.core.input_files import FileSource
 from scatterfit.core.intercept import InterceptFit
@@ -23,23 +24,22 @@ from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.labels import HeadEvaluation
 from scatterfit.core.level_history import LevelHistory
 from scatterfit.core.metrics import Metrics
-from scatterfit.core.model import Contribution, Model, Replica, SliceState, WorkingSet
+from scatterfit.core.model import Model, Replica, SliceState
 from scatterfit.core.profile import InputProfile
-from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.core.remote_objects import RemoteObject
+from scatterfit.core.rows import InputSummary
 from scatterfit.core.schedule import (
-    Interval,
-    get_holdout_interval,
     sum_first_epoch,
 )
 from scatterfit.core.segments import SegmentMetrics
 from scatterfit.core.set_aside import SetAsidePlan, plan_set_aside
 from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.holdout.set_aside import RowSplitter, SetAsideRows, decode_set_aside
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.negatives.training_reader import TrainingReader
 from scatterfit.data.order.revision import InputRevision, revise_dataset
 from scatterfit.data.reader import RowReader
+from scatterfit.data.sources.local import LocalStorage
 from scatterfit.models.embeddings.sliced_version import SlicedVersion
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.final_evaluation import Evaluator
@@ -56,21 +56,29 @@ from scatterfit.models.interface.warm_start import (
 from scatterfit.models.serving.export import has_table_shards
 from scatterfit.preparation.join.revision import create_join_revision
 from scatterfit.preparation.join.spec import LabelJoin
+from scatterfit.reference_tasks import (
+    IntervalReader,
+    RoundReader,
+    SetAsideFiles,
+    TaskRunner,
+    create_process_runner,
+)
 
-MEMORY_PER_THREAD = 2**28
-MEMORY_PER_THREAD_AND_PARAMETER = 10
-"""A replica and its undo log, in bytes. The threads get half of the machine's memory."""
+MEMORY_PER_RUNNER = 2**28
+MEMORY_PER_RUNNER_AND_PARAMETER = 10
+"""A replica and its undo log, in bytes. All runners together get half of the machine's memory."""
 DEFAULT_PARAMETER_COUNT = 50_000_000
 MIN_PARALLEL_BLOCK_ROW_COUNT = 400
 """A round encodes `shard_count`² blocks. With less work per block, in rows, threads lose more time
 on the GIL than they gain: see journal/client-parallelism.md."""
 PARAMETERS_PER_ROW_OF_WORK = 30
 """Merging this many parameters takes about as long as reading and training one row."""
+MIN_PROCESS_COUNT = 3
+MIN_PROCESS_ROW_COUNT = 1_000_000
+MIN_PROCESS_TASK_COUNT = 64
+"""A small task holds the GIL for most of its time, but a process takes seconds to start."""
 
-Rows = TypeVar("Rows", bound=RowBatch | SetAsideRows)
-RoundReader = Callable[[int, int], Iterator[RowBatch]]
-"""Yields the rows of a round index and a shard index."""
-IntervalReader = Callable[[Interval], Iterator[RowBatch]]
+Result = TypeVar("Result")
 RoundCallback = Callable[[tuple[Statistics, ...], bool], None]
 """Takes the totals of each finished round, and whether the training has restarted."""
 
@@ -91,6 +99,12 @@ class ReferenceResult:
     """Set if the job has a join, or the training has restarted."""
 
 
+class Processes(NamedTuple):
+    process_count: int
+    create_runner: Callable[[SetAsideFiles], TaskRunner]
+    """Picklable. Each process calls it once."""
+
+
 def run_reference(
     model: ModelConfig,
     training: ResolvedTraining,
@@ -106,18 +120,26 @@ def run_reference(
 ) -> ReferenceResult:
     """Train and evaluate with resolved tables. The result does not depend on `thread_count`.
 
-    Memory holds one version, the encoded payloads of one round, and for each thread a replica or,
-    if that is large, the rows and the working set of one task.
+    Without `thread_count`, a large job of local files uses processes instead of threads. Memory
+    holds one version, the encoded payloads of one round, and for each of either a replica or, if
+    that is large, the rows and the working set of one task.
     """
     grid = create_grid(training.shard_count, get_max_one_level_shard_count(model.type))
     join_revision = None
     plan = plan_set_aside(
         train.config, training, summary, train.parsed_row_size, bool(holdout), level_histories
     )
+    files = chain(train.files, holdout.files if holdout else ())
+    process_source: FileSource | None = None
+    is_local = isinstance(source, LocalStorage) and not any(file.bucket for file in files)
+    if is_local and thread_count is None and base is None:
+        process_source = LocalStorage()
     if join is not None:
         from scatterfit.preparation.join.local import run_join
 
         source = joined = run_join(join, train.config, train.files, source, None, thread_count)
+        if process_source:
+            process_source = joined.replace_source(process_source)
         join_revision = create_join_revision(train, joined.counts)
         train = revise_dataset(train, join_revision)
         summary = train.summary
@@ -131,6 +153,12 @@ def run_reference(
         instance = apply_warm_start(create_model(model, training, summary, grid), base)
         arguments = (read_train, read_holdout, thread_count, dataset.config, plan, dataset)
         has_working_sets = _prefers_working_sets(model, training, summary)
+        process_count = choose_process_count(model, training, summary) if process_source else 0
+        processes = None
+        if process_source and process_count and not has_working_sets:
+            inputs = (dataset, holdout, process_source)
+            create_runner = partial(create_process_runner, model, training, summary, grid, *inputs)
+            processes = Processes(process_count, create_runner)
         return run_rounds(
             instance,
             training,
@@ -138,6 +166,7 @@ def run_reference(
             *arguments,
             has_working_sets,
             lambda history: on_round(history, is_restarted),
+            processes,
         )
 
     result = run_pass(train, summary)
@@ -162,34 +191,50 @@ def run_rounds(
     train: Dataset | None = None,
     has_working_sets: bool = False,
     on_round: Callable[[tuple[Statistics, ...]], None] = lambda _: None,
+    processes: Processes | None = None,
 ) -> ReferenceResult | InputRevision:
     """Like `run_reference`, for any model and any thread-safe source of rows.
 
     Without a `plan`, no rows are set aside. Only with `train` can the result be a revision of it.
+    `processes` replace the threads, and must compute the same as `model` and both readers.
     """
-    thread_count = min(thread_count, grid.shard_count)
-    with (
-        TemporaryDirectory() as directory,
-        ThreadPoolExecutor(thread_count) as trainers,
-        ThreadPoolExecutor(thread_count) as mergers,
-    ):
-        run = _Run(model, grid, trainers, mergers, 0 if has_working_sets else thread_count)
-        set_aside = _SetAsideFiles(Path(directory), plan, data)
-        try:
-            for round_index in range(1, training.round_count + 1):
-                run.run_round(read_train, round_index, set_aside)
-                totals = sum_first_epoch(run.history, training)
-                check_skipped_row_count(totals.skipped_row_count, data)
-                on_round(tuple(run.history))
-            evaluator = Evaluator(data, training, plan, run.history)
-            payloads, skipped_count = run.evaluate_shards(evaluator, read_holdout, set_aside)
-        finally:
-            trainers.shutdown(cancel_futures=True)
+    count = min(processes.process_count if processes else thread_count, grid.shard_count)
+    with ExitStack() as stack:
+        set_aside = SetAsideFiles(Path(stack.enter_context(TemporaryDirectory())), plan, data)
+        trainers, mergers = ThreadPoolExecutor(count), ThreadPoolExecutor(count)
+        for executor in (mergers, trainers):
+            stack.callback(executor.shutdown, cancel_futures=True)
+        if processes:
+            # Closing them first ends the calls that the executors wait for.
+            remotes = [stack.enter_context(closing(RemoteObject())) for _ in range(count)]
+            create_runner = partial(processes.create_runner, set_aside)
+            list(trainers.map(lambda remote: remote.create_target(create_runner), remotes))
+            runners = cast(list[TaskRunner], remotes)
+        else:
+            states = _read_states(model, grid, mergers, has_working_sets)
+            runner = TaskRunner(model, read_train, read_holdout, set_aside, states, replica=None)
+            runners = [runner] * count
+            if not has_working_sets:
+                replicas = trainers.map(lambda _: model.create_replica(), runners)
+                runners = [replace(runner, replica=replica) for replica in replicas]
+        run = _Run(grid, runners, trainers, mergers)
+        for _ in range(training.round_count):
+            run.run_round()
+            totals = sum_first_epoch(run.history, training)
+            check_skipped_row_count(totals.skipped_row_count, data)
+            on_round(tuple(run.history))
+        evaluator = Evaluator(data, training, plan, run.history)
+        payloads, skipped_count = run.evaluate_shards(evaluator)
+        final = run.load_replica(model) if processes else runners[0].replica
     if train and (revision := find_revision(train, payloads)):
         return revision
     evaluation = evaluator.combine_shards(model, payloads)
     check_skipped_row_count(skipped_count, data)
-    replica = run.get_final_model(evaluation.intercept)
+    replica: Replica | SlicedVersion
+    if final is None:
+        replica = replace(runners[0].get_version(), intercept=evaluation.intercept)
+    else:
+        replica = apply_intercept(final, evaluation.intercept)
     digest = replica.compute_digest()
     return ReferenceResult(
         replica,
@@ -217,83 +262,71 @@ def choose_thread_count(model: ModelConfig, training: ResolvedTraining, row_coun
     """Return the number of threads that the cores, the memory and the work of a round allow."""
     if not load_family(model).has_known_size:  # Users' code also shares the global generators.
         return 1
-    memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     parameter_count = model.parameter_count or DEFAULT_PARAMETER_COUNT
     round_work = row_count / training.round_count + parameter_count / PARAMETERS_PER_ROW_OF_WORK
     if round_work < MIN_PARALLEL_BLOCK_ROW_COUNT * training.shard_count**2:
         return 1
-    thread_size = MEMORY_PER_THREAD + MEMORY_PER_THREAD_AND_PARAMETER * parameter_count
-    return max(1, min(get_core_count(), memory_size // 2 // thread_size))
+    return _count_affordable_runners(model)
 
 
-@dataclass(frozen=True)
-class _SetAsideFiles:
-    """Keeps the rows that tasks set aside on disk, since a holdout can exceed the memory."""
-
-    directory: Path
-    plan: SetAsidePlan | None
-    data: DataConfig
-
-    def split_batches(
-        self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
-    ) -> Iterator[RowBatch]:
-        """Yield the rows to train on, and then store what was set aside."""
-        if self.plan is None:
-            yield from batches
-            return
-        splitter = RowSplitter(self.plan, self.data, shard_index, history)
-        yield from splitter.split_batches(batches)
-        if splitter.is_first_epoch:
-            (self.directory / f"{len(history)}-{shard_index}").write_bytes(splitter.encode_rows())
-
-    def iterate_rows(self, shard_index: int) -> Iterator[SetAsideRows]:
-        for index in range(self.plan.round_count if self.plan else 0):
-            yield decode_set_aside((self.directory / f"{index}-{shard_index}").read_bytes())
+def choose_process_count(
+    model: ModelConfig, training: ResolvedTraining, summary: InputSummary
+) -> int:
+    """Return the number of processes, or 0 if threads are the better choice."""
+    count = min(_count_affordable_runners(model), training.shard_count)
+    is_large = (
+        summary.row_count * training.epoch_count >= MIN_PROCESS_ROW_COUNT
+        and training.shard_count * training.round_count >= MIN_PROCESS_TASK_COUNT
+    )
+    # Another type may exist only in this process, or use several cores itself.
+    is_built_in = model.type in BUILT_IN_TYPES and load_family(model).has_hashed_table
+    return count if is_large and is_built_in and count >= MIN_PROCESS_COUNT else 0
 
 
-def _list_batches(rows: RowBatch | SetAsideRows) -> list[RowBatch]:
-    return [rows] if isinstance(rows, RowBatch) else rows.list_batches()
+def _count_affordable_runners(model: ModelConfig) -> int:
+    memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    parameter_count = model.parameter_count or DEFAULT_PARAMETER_COUNT
+    runner_size = MEMORY_PER_RUNNER + MEMORY_PER_RUNNER_AND_PARAMETER * parameter_count
+    return max(1, min(get_core_count(), memory_size // 2 // runner_size))
+
+
+def _read_states(
+    model: Model, grid: Grid, executor: Executor, has_working_sets: bool
+) -> list[SliceState | None]:
+    """Return the states of version 0. Only the working sets of a warm start need any."""
+    if not has_working_sets or not (base := get_base_version(model)):
+        return [None] * grid.shard_count
+    table_model = remove_warm_start(model)
+    assert isinstance(table_model, TableModel)
+
+    def read_state(index: int) -> SliceState:
+        return table_model.unpack_state(index, base.read_state(index))
+
+    return list(executor.map(read_state, range(grid.shard_count)))
 
 
 class _Run:
-    """The latest version, as slice states and as any number of replicas.
+    """Gives each shard to an idle runner, and each slice always to the same one.
 
     `mergers` sums each shard group while `trainers` continues with the next ones.
     """
 
     def __init__(
-        self, model: Model, grid: Grid, trainers: Executor, mergers: Executor, replica_count: int
+        self, grid: Grid, runners: Sequence[TaskRunner], trainers: Executor, mergers: Executor
     ) -> None:
-        self._model = model
         self._grid = grid
+        self._runners = runners
         self._trainers = trainers
         self._mergers = mergers
-        self._states: list[SliceState | None] = [None] * grid.shard_count
         self.history: list[Statistics] = []
-        self.replicas = list(trainers.map(lambda _: model.create_replica(), range(replica_count)))
-        self._idle_replicas: SimpleQueue[Replica] = SimpleQueue()
-        for replica in self.replicas:
-            self._idle_replicas.put(replica)
-        if not replica_count and (base := get_base_version(model)):
-            unpack_state = self._get_version().model.unpack_state
-            indices = range(grid.shard_count)
-            self._states = list(mergers.map(lambda i: unpack_state(i, base.read_state(i)), indices))
+        self._idle_runners: SimpleQueue[TaskRunner] = SimpleQueue()
+        for runner in runners:
+            self._idle_runners.put(runner)
 
-    def get_final_model(self, intercept: InterceptFit | None) -> Replica | SlicedVersion:
-        if self.replicas:
-            return apply_intercept(self.replicas[0], intercept)
-        return replace(self._get_version(), intercept=intercept)
-
-    def run_round(self, read: RoundReader, round_index: int, set_aside: _SetAsideFiles) -> None:
-        def train_shard(shard_index: int) -> Contribution:
-            dropped = DroppedRowCounter()
-            batches = dropped.observe_batches(read(round_index, shard_index))
-            batches = set_aside.split_batches(batches, shard_index, self.history)
-            with self._open_working_set(batches) as (working_set, rows):
-                result = working_set.train_shard(rows, shard_index, self.history)
-            return Contribution(result.sections, dropped.add_counts(result.statistics))
-
-        contributions = self._trainers.map(train_shard, range(self._grid.shard_count))
+    def run_round(self) -> None:
+        contributions = self._map_shards(
+            lambda runner, index: runner.train_shard(index, self.history)
+        )
         statistics: list[Statistics] = []
         merge_inputs: list[Sequence[Buffer]] = []
         for shards in self._grid.shard_groups:
@@ -304,63 +337,47 @@ class _Run:
         self.history.append(sum_statistics(statistics))
         self._merge_slices(merge_inputs)
 
-    def evaluate_shards(
-        self, evaluator: Evaluator, read_holdout: IntervalReader | None, set_aside: _SetAsideFiles
-    ) -> tuple[list[Buffer], int]:
+    def evaluate_shards(self, evaluator: Evaluator) -> tuple[list[Buffer], int]:
         """Return each shard's evaluation, and the number of skipped rows in a separate holdout."""
-        shard_count = self._grid.shard_count
+        results = list(
+            self._map_shards(lambda runner, index: runner.evaluate_shard(index, evaluator))
+        )
+        return [payload for payload, _ in results], sum(count for _, count in results)
 
-        def evaluate_shard(shard_index: int) -> Buffer:
-            interval = get_holdout_interval(shard_count, shard_index)
-            holdout = read_holdout(interval) if read_holdout else ()
-            holdout = dropped[shard_index].observe_batches(holdout)
-            rows: Iterable[SetAsideRows | RowBatch]
-            rows = chain(set_aside.iterate_rows(shard_index), holdout)
-            with self._open_working_set(rows) as (working_set, rows):
-                return evaluator.evaluate_shard(working_set, rows)
+    def load_replica(self, model: Model) -> Replica:
+        """Return the latest version in this process."""
+        replica = model.create_replica()
+        for index in range(self._grid.shard_count):
+            replica.load_slice(index, self._get_owner(index).get_parameters(index))
+        return replica
 
-        dropped = [DroppedRowCounter() for _ in range(shard_count)]
-        payloads = list(self._trainers.map(evaluate_shard, range(shard_count)))
-        return payloads, sum(counter.skipped_count for counter in dropped)
+    def _get_owner(self, index: int) -> TaskRunner:
+        return self._runners[index % len(self._runners)]
 
-    @contextmanager
-    def _open_working_set(
-        self, rows: Iterable[Rows]
-    ) -> Iterator[tuple[WorkingSet, Iterable[Rows]]]:
-        """Yield an idle replica or a new working set, and `rows` again."""
-        if not self.replicas:
-            rows = list(rows)
-            batches = chain.from_iterable(map(_list_batches, rows))
-            yield self._get_version().create_working_set(batches), rows
-            return
-        replica = self._idle_replicas.get()
-        try:
-            yield replica, rows
-        finally:
-            self._idle_replicas.put(replica)
+    def _map_shards(self, function: Callable[[TaskRunner, int], Result]) -> Iterator[Result]:
+        def call_function(shard_index: int) -> Result:
+            runner = self._idle_runners.get()
+            try:
+                return function(runner, shard_index)
+            finally:
+                self._idle_runners.put(runner)
 
-    def _get_version(self) -> SlicedVersion:
-        model = remove_warm_start(self._model)
-        assert isinstance(model, TableModel)
-        return SlicedVersion(model, [state.parameters for state in self._states if state])
+        return self._trainers.map(call_function, range(self._grid.shard_count))
 
     def _sum_sections(self, contributions: list[Sequence[Buffer]]) -> list[Buffer]:
         """Return the partial sum of one shard group for every slice."""
-        indices = range(len(self._grid.slice_groups))
-        columns = zip(*contributions, strict=True)
-        groups = self._mergers.map(self._model.sum_sections, indices, columns)
+
+        def sum_column(index: int) -> Sequence[Buffer]:
+            column = [sections[index] for sections in contributions]
+            return self._get_owner(index).sum_sections(index, column)
+
+        groups = self._mergers.map(sum_column, range(len(self._grid.slice_groups)))
         return [partial_sum for group in groups for partial_sum in group]
 
     def _merge_slices(self, inputs: list[Sequence[Buffer]]) -> None:
         def merge_slice(index: int) -> Buffer:
-            self._states[index], delta = self._model.merge_slice(
-                index, self._states[index], [sections[index] for sections in inputs], self.history
-            )
-            return delta if self.replicas else b""
-
-        def apply_deltas(replica: Replica) -> None:
-            for index, delta in enumerate(deltas):
-                replica.apply_delta(index, delta)
+            column = [sections[index] for sections in inputs]
+            return self._get_owner(index).merge_slice(index, column, self.history)
 
         deltas = list(self._mergers.map(merge_slice, range(self._grid.shard_count)))
-        list(self._mergers.map(apply_deltas, self.replicas))
+        list(self._mergers.map(lambda runner: runner.apply_deltas(deltas), self._runners))

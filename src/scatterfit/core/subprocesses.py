@@ -13,15 +13,19 @@ from scatterfit.errors import ScatterfitError
 Result = TypeVar("Result")
 
 
+def start_module(name: str, search_path: Sequence[str]) -> subprocess.Popen[bytes]:
+    """Run the module `name` with pipes for its input and output, and that `sys.path`."""
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, search_path))}
+    command = [sys.executable, "-P", "-m", name]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment)
+
+
 def call_in_subprocess(function: Callable[[], Result], search_path: Sequence[str]) -> Result:
     """Return the result of the picklable `function`, or raise its `ScatterfitError`.
 
     `search_path` is the child's `sys.path`. Any other end of the child raises `ChildProcessError`.
     """
-    environment = os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, search_path))}
-    command = [sys.executable, "-P", "-m", __name__]
-    pipe = subprocess.PIPE
-    with subprocess.Popen(command, stdin=pipe, stdout=pipe, env=environment) as process:
+    with start_module(__name__, search_path) as process:
         assert process.stdin and process.stdout
         with suppress(BrokenPipeError), process.stdin:
             pickle.dump(function, process.stdin, pickle.HIGHEST_PROTOCOL)

@@ -3,6 +3,7 @@
 import dataclasses
 import threading
 from collections.abc import Callable
+from copy import copy
 from functools import lru_cache
 from itertools import accumulate, pairwise
 from typing import TYPE_CHECKING
@@ -44,12 +45,23 @@ class JoinedSource(LabellingSource):
         self.counts = counts
         self._join = join
         self._config = config
+        self._read_encoded_answer = read_answer
         self._file_indices = {file.name: index for index, file in enumerate(join.rows.files)}
         self._offsets = [0, *accumulate(file.size for file in join.rows.files)]
         self._read_cached_answer = lru_cache(CACHED_ANSWER_COUNT)(
             lambda index: msgspec.msgpack.decode(read_answer(index), type=dict[int, memoryview])
         )
         self._locks = [threading.Lock() for _ in counts.source_ends]
+
+    def __reduce__(self) -> tuple[type, tuple[object, ...]]:
+        """A copy has caches and locks of its own."""
+        join, read_answer = self._join, self._read_encoded_answer
+        return JoinedSource, (self.inner_source, join, self._config, self.counts, read_answer)
+
+    def replace_source(self, source: FileSource) -> "JoinedSource":
+        joined = copy(self)
+        joined.inner_source = source
+        return joined
 
     def get_exact_cutoffs(self) -> dict[str, int]:
         return self.counts.get_cutoffs()
