@@ -144,7 +144,7 @@ def train_reference(
     is_json: JsonOption = False,
     platform: PlatformOption = None,
 ) -> None:
-    """Train a job in one process, without a store. The model is the same as that of `train`."""
+    """Train a job on this machine, without a store. The model is the same as that of `train`."""
     job = scatterfit.load_job(job_path, date, overrides=parse_overrides(assignments))
     with display_progress() as show:
         result = scatterfit.train_reference(

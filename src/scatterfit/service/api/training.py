@@ -189,7 +189,7 @@ def train_reference(
     platform: PlatformSource = None,
     on_progress: ProgressCallback | None = None,
 ) -> RunResult:
-    """Do the computation of `job` in this process. s3:// input and warm starts need a store.
+    """Do the computation of `job` on this machine. s3:// input and warm starts need a store.
 
     `on_progress` gets the status after each round.
     """
