@@ -46,6 +46,31 @@ The first guess for the threshold was 100 rows per block, which this table refut
 parameters count as work too, at 30 per row, which is estimated from the merge time of a slice. Just
 above the threshold, many threads are probably still slower than a few; that is not measured.
 
+## Processes of the reference run
+
+With the default rounds, a task of 32 shards has only a few thousand rows. On 8M rows of raw streams, a `deepfm` job then took 118 CPU
+seconds on one thread instead of 27 with one shard. On 5M rows of text, `fm` took 46 instead of 9. Most of that is Python.
+
+| Option | Result |
+| --- | --- |
+| Threads | They share the GIL, and the rule above chooses one |
+| Read in the parent's threads, and train in processes | Reading alone takes 4.3 ms of CPU per task, or 12 s per job, and 8 threads were hardly faster than one |
+| `fork` | Not tried: the caller and pyarrow have threads, and the store's event loop would be missing in the child |
+| **New interpreters that read, train, merge and evaluate** | Chosen. The parent only forwards payloads, in 2 to 8 CPU seconds |
+
+Each process holds a replica and owns some slices, so the memory limit is that of threads. The digests are those of one thread. A
+process must open its own input, so objects in a store, warm starts and tables that need working sets still use threads.
+
+`python -m benchmarks.reference_time` on 16 cores, in seconds for the whole command:
+
+| Job | 1 shard | 16 shards | 32 shards | 32 shards on one thread |
+| --- | --- | --- | --- | --- |
+| `deepfm`, streams | 25.7 | 42.7 | 48.0 | 149 |
+| `fm`, text | 8.6 | 16.4 | 19.5 | 56 |
+
+Each is one run under a load average of 45, in which the processes got only 3 to 5 cores. So the aim, no more time than with one
+shard, is not shown. The processes also double the CPU time, through their starts, their replicas and the shared cores.
+
 ## Headers of many files
 
 `plan` on 10,000 files spent nearly all its time on their headers, in 64 threads. The guess was the

@@ -5,6 +5,8 @@ the factorization machine plus a ReLU network on the same table. All figures are
 
 ## The kernel
 
+This is the first kernel. [deepfm-kernel.md](deepfm-kernel.md) describes its successor, whose forward pass has the same bits.
+
 Each element of a matrix product is one chain of fused multiply-adds in index order, so the register tile (6 × 16 with
 AVX2, 8 × 32 with AVX-512) does not change the bits. A prototype compiled one kernel per field count and width, which a
 worker image cannot cache. Here all sizes are run-time values, and widths are padded to 16 with units that stay 0. The

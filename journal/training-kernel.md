@@ -179,3 +179,9 @@ sizes 11%, the parents 9%, the undo log 9%, and 4% to 6% each for four more part
 With `x86-64-v3`, 6% of the samples were on a row's logarithm and its two sums. Storing the predictions and summing them after the batch was
 1% to 4% slower, with old and new sharing one core. So those instructions already overlap with the next row. The rest of that profile is
 flat: 24% for prefetching and the undo log, 13% for the updates, 12% for the step sizes, 12% for the sums and 7% for the sigmoid.
+
+## Predictions of a whole block
+
+A shard's linearized predictions depend only on the parent version, so those of 16 rows are now computed together, with a vectorized
+sigmoid. The losses are summed after the batch, also in vectors. Together that takes 5% off a task with 20 fields, with the same bits.
+Recording a whole working set in the undo log at once takes off another 9%. [deepfm-kernel.md](deepfm-kernel.md) has the method.
