@@ -119,6 +119,37 @@ def test_a_worker_whose_bucket_is_slow_is_not_replaced(monkeypatch):
     assert "superseded" not in list_exit_reasons(world)
 
 
+def simulate_overloaded_bucket(monkeypatch, *faults, seed=0):
+    """The first 8 of 12 shards read from one bucket, which gives each 10 MB/s."""
+
+    def select_file(self, chunk):
+        shard_index = chunk.label[1]
+        return self.files[0 if shard_index < 8 else shard_index]
+
+    monkeypatch.setattr(InputFiles, "select_file", select_file)
+    return simulate_and_check(
+        SCENARIO,
+        *faults,
+        seed=seed,
+        workload=replace(CPU_BOUND, input_bytes=300e6, parse_seconds=3, train_seconds=1),
+        shard_count=12,
+        round_count=1,
+        input_bucket_count=12,
+        bucket_bytes_per_second=80e6,
+    )
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_readers_of_an_overloaded_bucket_are_not_evicted(monkeypatch, seed):
+    world = simulate_overloaded_bucket(monkeypatch, seed=seed)
+    assert count_evictions(world) == 0
+
+
+def test_an_overloaded_bucket_does_not_prevent_the_eviction_of_a_slow_host(monkeypatch):
+    world = simulate_overloaded_bucket(monkeypatch, Fault("slow_cpu", "*10/claim-0.json"))
+    assert count_evictions(world) == 1
+
+
 @pytest.mark.parametrize("is_attached", [True, False])
 @pytest.mark.parametrize("start_seconds", [1, 6], ids=["loading the kernels", "training"])
 def test_a_starved_worker_without_a_peer_replaces_itself(start_seconds, is_attached):

@@ -63,7 +63,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     is_partitioned: bool = False
     """Whether a failing request has kept the writer's task from advancing for a long time."""
     pending_read: Location | None = None
-    """The writer's oldest open download, by which a reader tells a slow bucket from a slow host."""
+    """A download that the writer has waited for. It tells a slow bucket from a slow host."""
     first_attempt: "Heartbeat | None" = None
     """What a retry's heartbeat replaced, with the store's `time`. That progress still counts."""
     row_seconds: float = 0.0

@@ -1,4 +1,4 @@
-"""Tells a dead worker from one that waits for a bucket which hangs for everybody."""
+"""Tells a dead or slow worker from one whose bucket hangs or is overloaded for everybody."""
 
 import asyncio
 import math
@@ -12,6 +12,13 @@ from scatterfit.storage.interface import Location
 
 MIN_HANG_SECONDS = 1.0
 PROBE_INTERVAL_SECONDS = 0.25
+DOWNLOAD_PROBE_SIZE = 8 << 20
+DOWNLOAD_PROBE_TIMEOUT_SECONDS = 0.5
+"""An idle link needs a third of this. An overloaded bucket divides its rate among connections."""
+DOWNLOAD_PROBE_INTERVAL_SECONDS = 10.0
+"""For each overloaded bucket, because the probes of all observers add to its load."""
+OVERLOAD_EXPIRY_SECONDS = 30.0
+"""The observer's own downloads may have delayed a probe, so its result must expire."""
 
 
 class HangDetector:
@@ -58,3 +65,44 @@ class HangDetector:
                 timeout_seconds = PROBE_INTERVAL_SECONDS * 2 ** len(requests)
                 requests.append(scope.start(self._run.client.head(location)))
                 await asyncio.wait(requests, timeout=timeout_seconds, return_when="FIRST_COMPLETED")
+
+
+class HolderBuckets:
+    """Probes the objects that late holders read in one round.
+
+    If the bucket causes the delay, an eviction only adds two more readers to it.
+    """
+
+    def __init__(self, run: Run) -> None:
+        self._client = run.client
+        self._delay_end_times: dict[int, float] = {}
+        self._overload_times: dict[str, float] = {}
+
+    def delays_holder(self, worker_index: int) -> bool:
+        return get_monotonic_time() < self._delay_end_times.get(worker_index, -math.inf)
+
+    async def probe_read(self, worker_index: int, location: Location, is_slow: bool) -> None:
+        """Repeat a holder's read of `location`. Only if it `is_slow`, the rate matters too."""
+        try:
+            async with asyncio.timeout(MIN_HANG_SECONDS):
+                info = await self._client.head(location)
+        except TimeoutError:
+            self._delay_end_times[worker_index] = math.inf
+            return
+        if is_slow and info is not None and await self._is_overloaded(location, info.size):
+            end_time = get_monotonic_time() + OVERLOAD_EXPIRY_SECONDS
+            known_time = self._delay_end_times.get(worker_index, end_time)
+            self._delay_end_times[worker_index] = max(known_time, end_time)
+
+    async def _is_overloaded(self, location: Location, size: int) -> bool:
+        overload_time = self._overload_times.get(location.bucket, -math.inf)
+        if get_monotonic_time() < overload_time + DOWNLOAD_PROBE_INTERVAL_SECONDS:
+            return True
+        try:
+            async with asyncio.timeout(DOWNLOAD_PROBE_TIMEOUT_SECONDS):
+                byte_range = range(DOWNLOAD_PROBE_SIZE) if size > DOWNLOAD_PROBE_SIZE else None
+                await self._client.get(location, byte_range, expected_size=size)
+        except TimeoutError:
+            self._overload_times[location.bucket] = get_monotonic_time()
+            return True
+        return False

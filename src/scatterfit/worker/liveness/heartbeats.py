@@ -8,6 +8,7 @@ from scatterfit.errors import StoreError
 from scatterfit.protocol.attempts import RECORDED_ATTEMPT_COUNT, TaskAttempt, record_attempt
 from scatterfit.protocol.claims import Heartbeat, Utilization
 from scatterfit.protocol.run import Run
+from scatterfit.storage.interface import Location
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.supervisor import Supervisor
 from scatterfit.worker.liveness.takeover import FIRST_HEARTBEAT_SECONDS
@@ -43,6 +44,7 @@ class HeartbeatWriter:
         self._progress = progress
         self._utilization = utilization
         self._due_time = 0.0
+        self._last_read: tuple[int, Location] | None = None
         self._attempt_indices: dict[RowAttempt | None, int | None] = {}
         self._max_interval_seconds = supervisor.control.get_heartbeat_interval()
 
@@ -134,10 +136,19 @@ class HeartbeatWriter:
             is_computing=is_advancing and not is_blocked,
             utilization=None if is_limited_by_store else self._utilization.measure_recent(),
             is_partitioned=self._supervisor.is_partitioned(),
-            pending_read=next(iter(self._run.client.pending_reads), None),
+            pending_read=self._select_pending_read(),
         )
         await self._claim_manager.write_heartbeats(heartbeat)
         self._due_time = get_monotonic_time() + interval_seconds
+
+    def _select_pending_read(self) -> Location | None:
+        """Between downloads, the utilization still describes the last ones of this round."""
+        round_index = self._run.get_open_round_index()
+        if reads := self._run.client.pending_reads:
+            self._last_read = round_index, reads[0]
+        if self._last_read is None or self._last_read[0] != round_index:
+            return None
+        return self._last_read[1]
 
     def _classify_attempt(self) -> tuple[bool, bool]:
         """Return whether the current work is a retry, and whether it may postpone a stall."""

@@ -14,7 +14,7 @@ from scatterfit.protocol.progress import MAX_CLOCK_ERROR_SECONDS, read_clock_off
 from scatterfit.protocol.topology import Task
 from scatterfit.storage.interface import Location
 from scatterfit.worker.context import WorkerContext
-from scatterfit.worker.liveness.hangs import HangDetector
+from scatterfit.worker.liveness.hangs import HangDetector, HolderBuckets
 from scatterfit.worker.liveness.takeover import (
     MAX_SILENCE_SECONDS,
     Holder,
@@ -24,6 +24,7 @@ from scatterfit.worker.liveness.takeover import (
     get_heartbeat_timeout,
     is_holder_slow,
 )
+from scatterfit.worker.liveness.utilization import is_slow
 from scatterfit.worker.rounds.waiting import Wait, Waiter
 from scatterfit.worker.timing import MERGE_PHASE, ROW_PHASE, STARTUP
 
@@ -31,7 +32,6 @@ MAX_SEARCHER_COUNT = 75
 LATE_SEARCH_SECONDS = 5.0
 LATE_RANK_COUNT = 3
 """This many further workers of each group start to search every `LATE_SEARCH_SECONDS`."""
-PROBE_TIMEOUT_SECONDS = 1.0
 EARLY_PROBE_SECONDS = 3.0
 """The probe at a takeover would miss a hang that has just ended, so another one precedes it."""
 TICK_SECONDS = 0.1
@@ -57,7 +57,7 @@ class TakeoverMonitor:
         self._start_time = get_monotonic_time()
         self._is_late_joiner = not worker.claim_manager.has_joined
         self._first_seen_times: dict[Task | Claim | Heartbeat, float] = {}
-        self._blocked_indices: set[int] = set()
+        self._holder_buckets = HolderBuckets(worker.run)
         self._clock_offset: float | None = None
         self._end_times: dict[int, float] = {}
         self._hangs = HangDetector(worker.run, worker.supervisor.get_partition_timeout())
@@ -154,15 +154,15 @@ class TakeoverMonitor:
         if may_be_blocked and self._hangs.end_time > hang_end_time:
             return False
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
-        is_slow = is_holder_slow(missing_task, self._describe_observer(), holder)
+        is_eviction = is_holder_slow(missing_task, self._describe_observer(), holder)
         # The end of a lifetime may have cut the last attempt short, so the previous one counts too.
         if (
             claim is None
             or claim_manager.get_attempt_count(claim) < max_attempt_count
             or await claim_manager.has_advanced_since(index, claim.attempt - holder.has_ended)
         ):
-            return await claim_manager.take_over(index, claim, is_eviction=is_slow)
-        if not is_slow:
+            return await claim_manager.take_over(index, claim, is_eviction=is_eviction)
+        if not is_eviction:
             await worker.supervisor.stall_run(f"{task} failed in {max_attempt_count} attempts")
         return False
 
@@ -202,14 +202,12 @@ class TakeoverMonitor:
         return claim, holder._replace(has_ended=True)
 
     async def _is_store_responsive(self, worker_index: int, heartbeat: Heartbeat) -> bool:
-        """Return False if a read that delayed the holder in this round hangs here too."""
+        """Return False if a read that delayed the holder in this round is slow here too."""
         if heartbeat.pending_read and heartbeat not in self._first_seen_times:
-            try:
-                async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                    await self._worker.run.client.head(heartbeat.pending_read)
-            except TimeoutError:
-                self._blocked_indices.add(worker_index)
-        return worker_index not in self._blocked_indices
+            reference = self._worker.utilization.measure_reference()
+            is_late = bool(heartbeat.utilization and is_slow(heartbeat.utilization, reference))
+            await self._holder_buckets.probe_read(worker_index, heartbeat.pending_read, is_late)
+        return not self._holder_buckets.delays_holder(worker_index)
 
     def _describe_task(self, task: Task, depth: int) -> MissingTask:
         worker = self._worker
