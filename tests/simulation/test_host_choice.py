@@ -58,6 +58,11 @@ def test_the_fleet_runs_on_the_fastest_hosts_without_a_cold_start(uneven_hosts, 
     assert len(list_workers(world, fleet_index=1)) <= 12
 
 
+def test_hosts_are_chosen_on_a_store_whose_responses_need_confirmation(uneven_hosts):
+    world = simulate_and_check(SCENARIO, Fault("corrupt_body", "manifests/0001*"))
+    assert [worker.host_speeds.slowdown for worker in list_trainers(world)] == [1.0] * 6
+
+
 def test_no_invocation_is_forwarded_on_even_hosts():
     assert len(list_workers(simulate_and_check(SCENARIO), fleet_index=1)) == 6
 

@@ -223,9 +223,10 @@ class StoreClient:
 
         If the store does not protect its responses, two listings must agree. If none of
         `max_listing_count` do, the objects keep changing, and the last three decide for each key.
+        With a `max_listing_count` of 1, the caller accepts altered entries.
         """
         listings = [await self._list_once(prefix)]
-        if not self.store.needs_confirmation(prefix.bucket):
+        if max_listing_count == 1 or not self.store.needs_confirmation(prefix.bucket):
             return listings[0]
         while len(listings) < max_listing_count:
             if (objects := await self._list_once(prefix)) in listings:
