@@ -8,6 +8,8 @@ from collections import defaultdict, deque
 from functools import partial
 from typing import TYPE_CHECKING
 
+import msgspec
+
 from scatterfit.core.function_hosts import ScalingLimit
 from scatterfit.errors import FunctionError, ScatterfitError
 from scatterfit.fleet import watchdog
@@ -67,6 +69,7 @@ class FunctionPlatform:
 
     async def invoke(self, agent: SimulatedRuntime, invocation: Invocation) -> None:
         agent.check_alive()
+        _check_encoding(invocation)
         fault = self._world.faults.trigger_faults(agent, "invoke", str(invocation.worker_index))
         kind = fault.kind if fault else None
         latency = self._random.uniform(*INVOKE_LATENCY_SECONDS)
@@ -169,3 +172,9 @@ class FunctionPlatform:
             self._warm_ups[runtime.memory_mb].append(runtime)
         self.running.remove(runtime)
         self._start_queued_events()
+
+
+def _check_encoding(invocation: Invocation) -> None:
+    """Like a real handler, reject a value that JSON lacks or that contradicts its annotation."""
+    if msgspec.json.decode(msgspec.json.encode(invocation), type=Invocation) != invocation:
+        raise ValueError(f"JSON does not preserve {invocation}")

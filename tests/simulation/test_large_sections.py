@@ -40,6 +40,14 @@ def compute_mean_seconds(runtime, activity):
     return mean(span.end_seconds - span.start_seconds for span in list_spans(runtime, activity))
 
 
+def test_a_successor_decodes_the_durations_that_it_inherits():
+    world = simulate(replace(SCENARIO, shard_count=4, round_count=20, lifetime_seconds=30))
+    assert world.history.final_state == "succeeded"
+    assert not any(worker.report and worker.report.error for worker in world.functions.started)
+    invocations = [worker.invocation for worker in world.functions.started if worker.invocation]
+    assert any(name.startswith("miss of") for item in invocations for name in item.durations)
+
+
 def test_sections_take_few_polls_and_keys_are_listed_during_a_barrier():
     world = simulate(SCENARIO)
     assert world.history.final_state == "succeeded"

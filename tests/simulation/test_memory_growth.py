@@ -1,5 +1,6 @@
 """A run finishes with larger workers if the platform kills its planned ones for their memory."""
 
+import asyncio
 import math
 
 import pytest
@@ -101,6 +102,24 @@ def test_accepted_declared_size_suffices_for_the_predicted_peak(simulate_kills):
     if not plan.refusals:
         world = simulate_kills(plan.peak_memory_mb, "0002/*/contribution-*", sizes=())
         assert world.history.final_state == "succeeded"
+
+
+def test_worker_that_reads_its_own_record_still_invokes_the_larger_fleet(
+    simulate_kills, monkeypatch
+):
+    invoke = SimulatedRuntime.invoke
+
+    async def invoke_slowly(self, invocation):
+        is_relaunch = self.invocation and self.invocation.launch_epoch < invocation.launch_epoch
+        await asyncio.sleep(12 if is_relaunch else 0)  # A heartbeat reads the record meanwhile.
+        await invoke(self, invocation)
+
+    monkeypatch.setattr(SimulatedRuntime, "invoke", invoke_slowly)
+    settings = {"shard_count": 36, "round_count": 1, "workload": Workload(train_seconds=10)}
+    world = simulate_kills(800, "*/9/heartbeat.json", is_client_attached=False, **settings)
+    assert world.history.final_state == "succeeded"
+    fleets = [worker.invocation for worker in world.functions.started if worker.invocation]
+    assert {invocation.launch_epoch for invocation in fleets} == {0, 1}
 
 
 def test_other_deaths_keep_the_planned_size(simulate_kills):

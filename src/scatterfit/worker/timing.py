@@ -35,7 +35,7 @@ class Durations:
             self.add_sample(activity, seconds)
 
     def add_sample(self, activity: str, seconds: float) -> None:
-        self._samples[activity].append(seconds)
+        self._samples[activity].append(float(seconds))  # An invocation cannot carry a bool.
 
     def replace_samples(self, activity: str, seconds: float) -> None:
         self._samples[activity].clear()

@@ -48,6 +48,7 @@ class Supervisor:
         self._run = run
         self._invocation = invocation
         self._progress = progress
+        self._launch_lock = asyncio.Lock()
         self.launch_time = get_monotonic_time() - invocation.elapsed_seconds
         self._accept(control)
         self._idle_timeout_seconds = timeout = control.limits.stall_timeout_seconds
@@ -57,7 +58,7 @@ class Supervisor:
 
     async def refresh(self) -> None:
         """Read new control records. Raises `WorkerExit` if they end this launch."""
-        self._accept(await find_latest_control(self._run, self.control))
+        await self._accept_after_launch(await find_latest_control(self._run, self.control))
 
     async def end_run(self, state: str, reason: str, is_invalid_input: bool = False) -> NoReturn:
         """Record a final state, unless the run has changed in the meantime."""
@@ -104,7 +105,10 @@ class Supervisor:
     async def grow_memory_after_kills(self, failures: asyncio.Queue[Failure]) -> NoReturn:
         """Replace the fleet by a larger one, if possible, after a child's kill for memory."""
         while True:
-            if await grow_fleet_memory(self._runtime, self._run, await failures.get()):
+            failure = await failures.get()
+            async with self._launch_lock:
+                has_relaunched = await grow_fleet_memory(self._runtime, self._run, failure)
+            if has_relaunched:
                 await self.refresh()
 
     async def restore_fleet(self, round_index: int) -> None:
@@ -201,14 +205,25 @@ class Supervisor:
                 raise WorkerExit("the run makes no progress")
 
     async def _relaunch(self, run: Run, reason: str, **changes: object) -> None:
-        self._accept(
-            await relaunch_fleet(self._runtime, run, self.control, reason, None, False, **changes)
-        )
+        previous = self.control
+        async with self._launch_lock:
+            control = await relaunch_fleet(
+                self._runtime, run, previous, reason, None, False, **changes
+            )
+        self._accept(control)
 
     async def _append(self, **changes: object) -> None:
         author = self._runtime.launcher_id
         now = self._runtime.get_wall_time()
-        self._accept(await append_control(self._run, self.control, author, now, **changes))
+        control = await append_control(self._run, self.control, author, now, **changes)
+        await self._accept_after_launch(control)
+
+    async def _accept_after_launch(self, control: Control) -> None:
+        """An exit would cancel the invocations that another task sends for this worker's record."""
+        if control.author == self._runtime.launcher_id and control.epoch > self.control.epoch:
+            async with self._launch_lock:
+                pass
+        self._accept(control)
 
     def _accept(self, control: Control) -> None:
         if control.epoch > self.control.epoch:
