@@ -128,7 +128,7 @@ class OverlapSample:
 class _Matches(NamedTuple):
     """The distinct holdout rows that have the features of a rare training row."""
 
-    train_labels: NDArray[np.float32]
+    train_groups: RowGroups
     holdout_labels: NDArray[np.float32]
     compared_count: int
     excess_share: float
@@ -145,8 +145,8 @@ def check_overlap(
     matches = _match_groups(train.rows, holdout.rows, stride * size_ratio)
     matches = matches._replace(excess_share=stride * matches.excess_share)
     labels = matches.holdout_labels
-    conflict_count = np.count_nonzero(labels != matches.train_labels)
-    expected_count = np.count_nonzero(labels != np.roll(matches.train_labels, 1))
+    conflict_count = _count_conflicts(matches.train_groups, labels)
+    expected_count = _count_conflicts(np.roll(matches.train_groups, 1), labels)
     has_same_labels = conflict_count <= MAX_CONFLICT_RATIO * expected_count
     if expected_count < MIN_EXPECTED_CONFLICT_COUNT:
         positives = _match_groups(train.positives, holdout.positives, size_ratio)
@@ -162,6 +162,12 @@ def check_overlap(
         )
 
 
+def _count_conflicts(groups: RowGroups, labels: NDArray[np.float32]) -> int:
+    """Count the `labels` that no row of their group can have. Only its highest one is known."""
+    is_lower = (labels < groups["max_label"]) & (groups["row_count"] == 1)
+    return int(np.count_nonzero(is_lower | (labels > groups["max_label"])))
+
+
 def _match_groups(train: _GroupSample, holdout: _GroupSample, size_ratio: float) -> _Matches:
     merged = train.merge_groups(), holdout.merge_groups()
     fraction = min(train.fraction, holdout.fraction)
@@ -174,7 +180,7 @@ def _match_groups(train: _GroupSample, holdout: _GroupSample, size_ratio: float)
     matches = matches[is_match]
     excess_count = _count_excess_matches(trained["row_count"], matches["row_count"], size_ratio)
     share = excess_count / max(int(held["row_count"].sum()), 1)
-    return _Matches(matches["max_label"], held["max_label"][rows[is_match]], len(held), share)
+    return _Matches(matches, held["max_label"][rows[is_match]], len(held), share)
 
 
 def _select_groups(groups: RowGroups, fraction: float) -> RowGroups:

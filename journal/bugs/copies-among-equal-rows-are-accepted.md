@@ -1,0 +1,11 @@
+# A holdout of copies passed if training rows shared their features
+
+**Found by:** a model that tested the reader without having written it. Commit 4f0fb5a4 has the bug too.
+
+**Symptom:** 40,000 holdout rows were all copies of training rows. The run succeeded if 87% of the distinct rows were unique, and failed at 93%.
+
+**Cause:** A group of equal rows keeps only its highest label, so the copy of a negative row with a positive twin counted as a conflict of labels.
+
+**Fix:** Only a label that no row of the group can have is a conflict.
+
+**Test:** `tests/data/holdout/test_copies_among_equal_rows.py`
