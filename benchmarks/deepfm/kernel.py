@@ -43,7 +43,8 @@ def time_training(learner: InterceptLearner, rows: RowBatch) -> list[float]:
     """Excludes the encoding of the contribution."""
     durations = []
     learner.train_shard(iterate_timed_blocks(rows, durations), 0, [])
-    return durations[1:]  # The learner trains on each block when it gets the next one.
+    # The learner trains on blocks of another size, each when it gets the next one.
+    return [np.mean(durations[2:])]
 
 
 def time_prediction(learner: InterceptLearner, rows: RowBatch) -> list[float]:
