@@ -69,7 +69,9 @@ process must open its own input, so objects in a store, warm starts and tables t
 | `fm`, text | 8.6 | 16.4 | 19.5 | 56 |
 
 Each is one run under a load average of 45, in which the processes got only 3 to 5 cores. So the aim, no more time than with one
-shard, is not shown. The processes also double the CPU time, through their starts, their replicas and the shared cores.
+shard, is not shown. The processes also double the CPU time, through their starts, their replicas and the shared cores. With 32
+shards, four processes spent 101 CPU seconds on training and 20 on merges for `deepfm`, and 22 and 32 for `fm`. On 16 idle cores that
+projects to about the time of one shard.
 
 ## Headers of many files
 

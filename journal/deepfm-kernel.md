@@ -26,7 +26,8 @@ d29dd686, which lacks the last two rows of the changes below. The second has sev
 | `fm`, 20 fields | 782, 619, 640 | 457, 465, 517 | 0.73 | 0.64 (0.52 to 0.76) |
 | `fm`, 89 fields with lists | 2,310, 2,486, 2,505 | 2,329, 2,246, 2,240 | 0.90 | 0.83 (0.72 to 1.09) |
 
-So `deepfm` is at or just above its aim, and `fm` misses it with many fields. The ratios include the faster encoder of the same
+A third series of 15 tasks on other rows gave `deepfm` 0.68 (0.52 to 0.93) and 0.69 (0.56 to 0.80). So `deepfm` misses its aim by
+about 0.03, and `fm` misses it with many fields. The ratios include the faster encoder of the same
 period. A request of 100 rows takes 65 to 75 µs in its kernel, before and after, with equal bits. Compiling the `deepfm` kernels
 takes 50 CPU seconds instead of 38. A small job gives one digest with SSE2, AVX2 and AVX-512, and under QEMU with arm64.
 
