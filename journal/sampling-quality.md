@@ -50,9 +50,9 @@ of a hash bucket by how frequent it is. A threshold of 20,000 clicks was better 
 
 Each change alone, on `cubic` with 256M rows, 8 shards, 35 rounds and a mean rate of 0.3. The baseline has 1.961:
 
-| Neither | The owners' decay | Both |
-| --- | --- | --- |
-| 2.058 | 1.945 | 1.923 |
+| Neither | The curvature rule | The owners' decay | Both |
+| --- | --- | --- | --- |
+| 2.058 | 2.041 | 1.945 | 1.923 |
 
 On `streams` with 48 rounds, the curvature rule alone gains 0.06. The lower dense rate did not carry over to 256M rows (1.932
 against 1.901), so it was dropped. A higher linear rate for rare ids was not pursued, since it must lose on ids without signal.
@@ -68,6 +68,7 @@ of the variance of the click rate beyond the noise. The reader multiplies them w
 | Truth, 256M rows (168M for `calder`) | Mean rate | Uniform | For each row |
 | --- | --- | --- | --- |
 | `segments` | 0.16 | 2.139, and 2.005 at the rate 0.5 | 1.966 |
+| `cubic` | 0.3 | 1.924 | 1.923 |
 | `streams` | 0.29 | 3.758 | 3.776 |
 | `calder`, type `fm` | 0.34 | 3.975 | 3.985 at 0.25, and 3.940 at 0.38 |
 
@@ -102,9 +103,10 @@ The pilot round has a million trained rows. Tuning runs on a small sample, which
 | And 3 shards | | 98.85% | 99.47% |
 | And 15 rounds instead of 12 | | 99.77% | 99.48% |
 | `c = 0.055` and 14 rounds | 99.64% to 99.74% | 100.18% | 99.01% to 99.36% |
+| **`c = 0.035`** | 99.76% to 99.89% | 99.62% | 99.17%, 99.75%, 99.99% |
 
 Two more rounds were the default for a while. But they moved the calibration on `streams` by up to 4%, and cost as much as the
-higher rate. I also tried to scale `c` by the variance that the rate model explains, which does not tell these truths apart.
+higher rate. The remaining miss has a calibration that is 3% off, which explains about a third of it (projected). I also tried to scale `c` by the variance that the rate model explains, which does not tell these truths apart.
 
 ## Rounds
 
@@ -115,10 +117,28 @@ higher rate. I also tried to scale `c` by the variance that the rate model expla
 | `streams` | 24 × 78 | 24 × 48 | 100.9%; 100.2% |
 | `streams` | 24 × 78 | 24 × 32 | 100.6%; 99.3% |
 | `streams` | 24 × 78 | 8 × 34 | 100.8%; 99.8% |
-| `cubic` | 32 × 91 | 28 × 54 | 100.7% |
+| `cubic` | 32 × 91 | 28 × 54 | 100.7%; 100.3% |
 
 The conversion head sets the limit, since it is not sampled and gains nothing from the owners' decay. Its own rates, batch size and
 decay changed it by about the noise, or made it worse. The shard count is still the planner's cheapest within the deadline.
+
+**The margin shrinks with the size.** With 5 billion rows of `streams`, 24 × 51 at the rate 0.19 has 100.05% against 36 × 96. The
+full-size job on workers had 99.67% at its default rate of 0.29, with another seed. So I kept `c`, although 0.09 lost nothing at a billion rows.
+
+## What is still missed
+
+The worst of about 40 segments often misses its target, mostly for conversions, and the earlier defaults do so against their own
+other seed on 32M rows. Two causes are known, and neither is fixed:
+
+- The intercept's fit decides from 400,000 sampled rows whether the level has changed. On `segments`, one such decision moved the
+  calibration to 0.953. A sample that grows with the input would help.
+- A weekday's parameters are trained only in the rounds that contain that day, so the next day's level depends on the shards and rounds.
+  Reading each shard's block in a permuted order might remove that.
+
+The real data sets are too small for any of this. On Criteo, iPinYou, Frappe and MovieLens-1M, `fm` and `linear` have the log losses of
+commit 4f0fb5a4 to five digits. `deepfm` has a new kernel, and differs in both directions: its means of three seeds are 0.4677 against
+0.4666, 0.00560 against 0.00559, 0.1157 against 0.1167, and 0.5189 against 0.5177. On Criteo, eight seeds give 0.4676 against 0.4672, since
+tuning chose a second cross or a second epoch less often.
 
 ## A draw that was not random
 
