@@ -219,3 +219,17 @@ assumed CPU. The lower bound now applies only to a delay of at most 15%.
 The ten validation jobs, which decided none of these changes, then ran once each on four cores of a busy machine. The errors were −16% to +16% of
 the time, except for **+38%** on `v1`, and −10% to +22% of the bill. The memory was never too little, but 16% to **94%** too much, and within 25% for
 only two jobs. The model assumes that every buffer fills, which short jobs probably do not reach.
+
+## With sampling and two fleets
+
+The planner now counts the trained rows after sampling, and [chooses each stage's fleet](stage-fleets.md). With the new kernel, it
+predicted 1.62 s of computation for a full-size round that took 0.99 s (measured on two workers). `deepfm` is now 0.038 ns per weight
+and row. Before that change, those runs' predictions were 8 to 14% above their time and 15 to 19% above their bill.
+
+| Still wrong | Predicted | Measured |
+| --- | --- | --- |
+| The exchange of that round | 1.54 s | 1.86 s |
+| Its peak memory | 1,576 MB | 1,324 MB |
+
+In four runs of four workers at recorded speeds, with up to 12 warm-ups on three busy cores, the plan was 14 to 19% below the time and
+14 to 25% below the bill. The constants were not validated on a full-size run.

@@ -86,6 +86,24 @@ Measured again with 4 workers on MinIO, alternating, on a loaded machine: one wo
 instead of 1.2 to 1.4. Simulated at 300 workers: 1.19 to 1.20 times the time, 1.15 to 1.16 times the bill, and a
 slowest round of 7.3 to 7.5 s.
 
+### A bucket that lacks bandwidth
+
+In a full-size join on 200 workers, 47 live workers were replaced nevertheless (measured once). For 19, the replacement was two to seven
+times as fast, so the host was probably the cause. The other 28 mostly had consecutive indices, and so probably read from the same
+machines. Their replacements were about as slow, and among the last of the phase. An observer had only sent a HEAD request for the
+holder's object, which a bucket that lacks bandwidth answers at once.
+
+An observer that is about to evict now downloads 8 MiB of that object, and leaves the holder alone if that takes over 0.5 s. Simulated
+with three seeds: 32 workers read 880 MB each, and 12 of them from one bucket that sends 120 MB/s.
+
+| Probe | Evictions | Time | Bill |
+| --- | --- | --- | --- |
+| HEAD | 12, 12, 12 | 390 to 398 s | $0.49 to $0.53 |
+| Download: chosen | 0, 0, 1 | 105 s | $0.12 |
+
+The cause of the one eviction was not found. The change has not been measured at full size. A slow host that reads from a slow bucket now
+stays, and so does one whose observers' own links are full, for up to 30 s.
+
 ## A starved worker with no peer
 
 Four of 10,000 simulated histories slowed the only running worker twice, to a hundredth of its speed. Eviction needs a

@@ -12,7 +12,7 @@ Readers, the registry, `prune` and released stores all assume that a version is 
 | Option | Outcome |
 | --- | --- |
 | Stages before the training shift the rounds | Rejected on paper: every reader would need a mapping |
-| They get negative indices | Rejected on paper: keys and listings assume decimals, and no feature needs two such rounds |
+| They get negative indices | Rejected at first, when no feature needed two such rounds. All but the last [now have them](stage-fleets.md#several-stages-before-the-training) |
 | They compute round 0 | Chosen. Version 0 depends on the counted click rate anyway, so the join's manifest is its commit |
 
 A restart cannot reuse version numbers, so it appends rounds. A second run was rejected, because the client, the watchdog, the cost

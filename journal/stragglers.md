@@ -1,5 +1,7 @@
 # Stragglers
 
+[Spares](host-choice.md) have replaced the handover rule below, which commit 79ad6ced still has. The work stealing remains.
+
 ## The problem
 
 Real fleets ran longer than simulated ones, whose workers all have one speed. The reports of the first full-size fortnight

@@ -2,8 +2,8 @@
 
     python -m benchmarks.real_speeds.host_choice --worker-count 16
 
-The product has none of these policies, so this does not run its worker. A round is two barriers
-and a fixed time. The hosts come from the fitted model, and again from the recorded traces.
+This does not run the worker, as `worker_policies.py` does. A round is two barriers and a fixed
+time. The hosts come from the fitted model, and again from the recorded traces.
 Time and function bill are multiples of those of even hosts. See journal/real-speeds.md.
 """
 
