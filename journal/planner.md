@@ -233,3 +233,8 @@ and row. Before that change, those runs' predictions were 8 to 14% above their t
 
 In four runs of four workers at recorded speeds, with up to 12 warm-ups on three busy cores, the plan was 14 to 19% below the time and
 14 to 25% below the bill. The constants were not validated on a full-size run.
+
+Counting only the trained rows in the memory was wrong. With `data.shuffle` and large row groups, a worker took 1,104 MB at a rate of
+0.05 and 1,148 MB at 1 (measured), but the prediction fell from 1,165 to 870 MB, and planned workers were killed. The prefetch buffer
+counts all rows again. The real cause is probably that the decoders of several streams are underestimated, which that buffer's term hides:
+without the shuffle, the same job takes under 500 MB, and 1,102 MB are predicted.

@@ -8,7 +8,13 @@ from msgspec.structs import replace
 from scatterfit.data.row_order import RowOrder
 from scatterfit.errors import InvalidJobError
 from scatterfit.planner.environment import Environment
-from tests.planner.datasets import CALDER_MODEL, CALDER_ROW_COUNT, describe_logs, plan_logs
+from tests.planner.datasets import (
+    CALDER_MODEL,
+    CALDER_ROW_COUNT,
+    describe_logs,
+    describe_parquet,
+    plan_logs,
+)
 
 CALDER = describe_logs(CALDER_ROW_COUNT)
 
@@ -198,3 +204,15 @@ def test_cost_limit_must_pay_for_the_storage_of_ten_checkpoints():
     (refusal,) = list_refusals(0.006)
     assert "too small to be enforced with checkpoints" in refusal
     assert not list_refusals(float(refusal.rpartition(" = ")[2]))
+
+
+def test_sampling_does_not_lower_the_memory_for_decoded_rows():
+    def get_peak_mb(rate):
+        return plan_logs(
+            describe_parquet(3_000_000, row_group_size=10**6),
+            model={"type": "linear", "parameter_count": 100_000},
+            training={"shard_count": 2, "round_count": 2, "negative_sampling_rate": rate},
+            workers={"count": 1, "memory_mb": 1344},
+        ).peak_memory_mb
+
+    assert get_peak_mb(0.05) == pytest.approx(get_peak_mb(1.0), rel=0.05)

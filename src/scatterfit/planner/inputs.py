@@ -88,6 +88,8 @@ class DatasetProfile:
     """Those with which the shards' blocks are aligned."""
     max_byte_ratio: float = 1.0
     """The stored bytes of an interval in the format with the largest rows, relative to the mean."""
+    unsampled_bytes: int = 0
+    """The size of all parsed rows, if `row_count` has only those that negative sampling keeps."""
 
     @property
     def start_seconds(self) -> float:
@@ -152,6 +154,7 @@ def select_trained_rows(inputs: InputProfile, fraction: float) -> InputProfile:
         inputs.train,
         row_count=max(1, round(fraction * inputs.train.row_count)),
         record_size=inputs.train.record_size + RATE_SIZE * (len(summary.heads) or 1),
+        unsampled_bytes=inputs.train.row_count * inputs.train.record_size,
     )
     positive_rate = min(1.0, summary.positive_rate / fraction)
     return replace(

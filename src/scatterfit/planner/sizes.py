@@ -222,9 +222,12 @@ def estimate_peak_bytes(
     parsed_bytes = train.row_count * train.record_size
     retained_bytes = min(budget.retained_bytes, count * payloads.task_row_count * train.record_size)
     row_bytes = min(planned_share * parsed_bytes, budget.prefetch_bytes + retained_bytes)
+    # Rows are decoded before they are sampled, and the measured peak hardly falls with the rate.
+    row_bytes = max(row_bytes, min(planned_share * train.unsampled_bytes, budget.prefetch_bytes))
     row_bytes *= ROW_OVERHEAD_FACTOR
     if train.is_resident:
-        row_bytes += 2 * parsed_bytes  # Loading holds the batches and their concatenation.
+        # Loading holds the batches and their concatenation.
+        row_bytes += 2 * max(parsed_bytes, train.unsampled_bytes)
     else:
         stream_bytes = train.stream_count * STREAM_DOWNLOAD_COUNT * train.download_size
         spare_bytes = SPARE_DOWNLOAD_COUNT * train.download_size + UNBUFFERED_BATCH_BYTES
