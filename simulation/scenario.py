@@ -88,6 +88,8 @@ class Scenario:
     """The worker count and the memory size, if the exchange or a real job's join has its own."""
     earlier_exchanges: tuple[Exchange, ...] = ()
     """The stages before that one."""
+    has_phases: bool = False
+    """Whether each exchange that ends a fleet has them."""
     restarts_training: bool = False
     """Whether the first evaluation of a toy model revises the input. A real job counts labels."""
     has_working_sets: bool = False

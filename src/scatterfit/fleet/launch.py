@@ -73,11 +73,14 @@ async def relaunch_fleet(
     """Replace all workers, unless a rival changes the run first. Return the next record.
 
     The new workers are the fleet of the open stage. `invoke` replaces `launcher.invoke`. Unless
-    `changes` has a `restart_count`, the stall timeout starts anew.
+    `changes` has a `restart_count` or a `start_epoch`, the stall timeout starts anew.
     """
     previous = replace(replace(previous, restart_count=0), **changes)
     previous = previous.replace_fleets(previous.list_fleets(), run.get_open_stage().fleet_index)
     remaining_usd = await read_remaining_budget(run, previous)
+    launched_count = get_launched_count(run, previous.fleet, remaining_usd)
+    phase = previous.get_phase(run.get_open_round_index())
+    keeps_start = previous.restart_count or "start_epoch" in changes
     now = launcher.get_wall_time()
     control = await append_control(
         run,
@@ -88,10 +91,11 @@ async def relaunch_fleet(
         reason=reason,
         is_invalid_input=False,
         launch_epoch=previous.epoch + 1,
-        start_epoch=previous.start_epoch if previous.restart_count else previous.epoch + 1,
+        start_epoch=previous.start_epoch if keeps_start else previous.epoch + 1,
         launch_time=now,
         launch_round_index=run.get_open_round_index(),
-        launched_count=get_launched_count(run, previous.fleet, remaining_usd),
+        launched_count=phase.limit_worker_count(launched_count) if phase else launched_count,
+        phase=phase,
     )
     if control.author == launcher.launcher_id:
         await launch_fleet(launcher, run, control, invoke, needs_root)

@@ -12,6 +12,7 @@ from scatterfit.core.billing import USD_PER_GB_SECOND
 from scatterfit.core.concurrency import gather
 from scatterfit.errors import CorruptObjectError
 from scatterfit.protocol.backups import create_both_copies, read_either_copy
+from scatterfit.protocol.phases import Phase
 from scatterfit.protocol.records import find_last_record, list_record_indices, wait_until_visible
 from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run
@@ -61,6 +62,8 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     launched_count: int
     """The number of worker indices. See `get_launched_count` for when it is not the whole fleet."""
     launch_round_index: int = 0
+    phase: Phase | None = None
+    """That of the current launch, unless it starts at the beginning of a round."""
     restart_count: int = 0
     """Consecutive restarts by the watchdog in `launch_round_index` with no new task output."""
     spent_usd: float = 0.0
@@ -99,6 +102,13 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_restart_count(self, round_index: int) -> int:
         return self.restart_count if round_index == self.launch_round_index else 0
+
+    def get_phase(self, round_index: int) -> Phase | None:
+        """Return `phase`, unless it belongs to another round or to an abandoned generation."""
+        phase = self.phase
+        if phase and (phase.round_index, phase.generation) == (round_index, self.generation):
+            return phase
+        return None
 
     def get_inactivity_timeout(self) -> float:
         """Return the seconds without any write after which all workers count as dead."""

@@ -65,6 +65,8 @@ class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     has_working_sets: bool = False
     exchange_name: str = JOIN_EXCHANGE
     """What a keyed exchange computes. It is unique within the run."""
+    has_phases: bool = False
+    """See `protocol.phases`. Only the last stage of a fleet before the training may have them."""
     worker_count: int | None = None
     memory_mb: int | None = None
     """None means the value in the job's `[workers]`, as it does for `worker_count`. Consecutive

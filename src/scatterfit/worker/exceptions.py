@@ -1,5 +1,7 @@
 """Exceptions that steer the worker loop."""
 
+from scatterfit.protocol.phases import Phase
+
 
 class WorkerExit(Exception):
     """The invocation has nothing left to do. The message is only for its report."""
@@ -13,7 +15,7 @@ class RunComplete(WorkerExit):
 
 
 class StagesComplete(WorkerExit):
-    """The invocation has no task left in the stages of its fleet, and another fleet follows."""
+    """The invocation has no task left in its fleet's stages or phase. Another launch follows."""
 
     def __init__(self) -> None:
         super().__init__("the stages of its fleet are complete")
@@ -21,6 +23,14 @@ class StagesComplete(WorkerExit):
 
 class BudgetSpent(Exception):
     """The run's bill has reached `limits.max_cost_usd`."""
+
+
+class PhaseEnded(Exception):
+    """The open round continues with a launch for `next_phase`, which is None for the first one."""
+
+    def __init__(self, next_phase: Phase | None) -> None:
+        super().__init__()
+        self.next_phase = next_phase
 
 
 class RoundInterrupted(Exception):

@@ -20,6 +20,7 @@ from scatterfit.fleet.meter import read_remaining_budget
 from scatterfit.protocol.control import Control, find_latest_control, get_launched_count
 from scatterfit.protocol.failures import Failure, write_failure
 from scatterfit.protocol.garbage import RETAINED_ROUND_COUNT, delete_intermediate_outputs
+from scatterfit.protocol.phases import Phase
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import StagesComplete
 
@@ -40,7 +41,7 @@ async def keep_next_fleet_warm(worker: WorkerContext) -> None:
     """Let the worker of index 0 invoke warm-ups for as long as its fleet runs."""
     if worker.invocation.worker_index != 0 or not worker.supervisor.control.later_fleets:
         return
-    is_successor = worker.invocation.elapsed_seconds > 0
+    is_successor = worker.invocation.elapsed_seconds > 0 or worker.supervisor.control.phase
     await asyncio.sleep(WARM_UP_INTERVAL_SECONDS / 2 if is_successor else WARM_UP_DELAY_SECONDS)
     while True:
         worker.scope.start(_invoke_warm_ups(worker))
@@ -72,9 +73,26 @@ async def _invoke_warm_ups(worker: WorkerContext) -> None:
 
 
 async def start_next_fleet(worker: WorkerContext) -> NoReturn:
-    """Exit once the fleet of the open stage is launched.
+    """Exit once the fleet of the open stage is launched."""
+    reason = f"round {worker.run.get_open_round_index()} has a fleet of its own"
+    if await _replace_launch(worker, reason):
+        await _delete_intermediate_outputs(worker)
+    raise StagesComplete
 
-    The holder of index 0 launches it at once, and any other worker if that is late.
+
+async def start_next_phase(worker: WorkerContext, phase: Phase | None) -> NoReturn:
+    """Exit once `phase` is launched. The round's stall timeout and generation limit continue."""
+    index = phase.index if phase else 0
+    reason = f"round {worker.run.get_open_round_index()} continues with phase {index + 1}"
+    start_epoch = worker.supervisor.control.start_epoch
+    await _replace_launch(worker, reason, phase=phase, start_epoch=start_epoch)
+    raise StagesComplete
+
+
+async def _replace_launch(worker: WorkerContext, reason: str, **changes: object) -> bool:
+    """Return whether this worker has made the launch that follows its own.
+
+    The holder of index 0 makes it at once, and any other worker if that is late.
     """
     runtime = worker.runtime
     control = worker.supervisor.control
@@ -82,16 +100,17 @@ async def start_next_fleet(worker: WorkerContext) -> NoReturn:
         control = await _wait_for_launch(worker, control)
     try:
         while _is_own_launch(worker, control):
-            reason = f"round {worker.run.get_open_round_index()} has a fleet of its own"
-            # This worker exits, and a platform reports a death only to the invoker.
-            control = await relaunch_fleet(runtime, worker.run, control, reason, needs_root=True)
+            # The launch needs a root: a platform reports a death only to the invoker, which exits.
+            control = await relaunch_fleet(
+                runtime, worker.run, control, reason, None, True, **changes
+            )
         if control.author == runtime.launcher_id:
-            await _delete_intermediate_outputs(worker)
-        elif worker.claim_manager.own_index == BACKUP_LAUNCHER_INDEX:
+            return True
+        if worker.claim_manager.own_index == BACKUP_LAUNCHER_INDEX:
             await _repeat_lost_launch(worker, control)
     except FunctionError as error:  # The workers that have started take over, or the watchdog does.
         await write_failure(worker.run.client, worker.run.keys, Failure("invocation", str(error)))
-    raise StagesComplete
+    return False
 
 
 def _is_own_launch(worker: WorkerContext, control: Control) -> bool:

@@ -390,7 +390,9 @@ class ClaimManager:
 
     def _create_replacement(self, worker_index: int) -> Invocation:
         # With working sets, a worker's memory is planned for its own slices only.
-        is_waiting = self._run.get_open_stage().spec.has_working_sets
+        # With phases, a few workers watch all others, and the tasks are too long to run twice.
+        spec = self._run.get_open_stage().spec
+        is_waiting = spec.has_working_sets or spec.has_phases
         return replace(
             self._create_invocation(), worker_index=worker_index, is_predecessor_waiting=is_waiting
         )

@@ -5,18 +5,21 @@ from abc import abstractmethod
 from collections.abc import Iterable
 from contextlib import ExitStack
 from functools import cached_property, partial
+from typing import NoReturn
 
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.buffers import Buffer, encode_part_sizes, join_parts, split_parts
+from scatterfit.core.concurrency import gather
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.order.revision import InputRevision
 from scatterfit.preparation.keyed_exchange import KeyedExchange, PartBuffer, check_input_size
 from scatterfit.protocol.coverage import get_common_coverage, sum_coverage
+from scatterfit.protocol.phases import LAST_STEPS, Phase
 from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
-from scatterfit.worker.exceptions import StagesComplete
+from scatterfit.worker.exceptions import PhaseEnded, StagesComplete
 from scatterfit.worker.rounds.large_tasks import LargeTasks
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
@@ -55,7 +58,8 @@ class KeyedExchangeRound(Round):
         self._retained: dict[int, Buffer] = {}
         self._order = StepOrder()
         self._stealer = WorkStealer(worker, self.outputs, self._waiter)
-        self._stolen_steps: set[Step] = set()
+        self._stealing: dict[Step, asyncio.Task[None]] = {}
+        self._control = worker.supervisor.control
 
     @abstractmethod
     def create_exchange(self) -> KeyedExchange: ...
@@ -69,6 +73,11 @@ class KeyedExchangeRound(Round):
         return self.create_exchange()
 
     async def run_steps(self) -> None:
+        phase = self._control.get_phase(self._index)
+        if phase != self._control.phase:  # The new generation needs the workers that have exited.
+            raise PhaseEnded(None)
+        phase_index = phase.index if phase else 0
+        last_step = LAST_STEPS[phase_index] if self._stage.spec.has_phases else Step.MANIFEST
         await self._claim_own_index(needs_replica=False)
 
         functions: dict[Step, TaskFunction] = {
@@ -83,12 +92,34 @@ class KeyedExchangeRound(Round):
         async def serve_shard(run_task: TaskRunner) -> None:
             for step, function in functions.items():
                 await run_task(step, partial(self._run_in_order, function))
+                if step is last_step:
+                    return
 
         await self._scheduler.serve_shards(serve_shard)
+        if last_step is not Step.MANIFEST:
+            await self._end_phase(phase_index)
         if self._worker.run.topology.is_fleet_end(self._index) and self._can_exit_early():
             raise StagesComplete
         with self._worker.timeline.record_span(self._index, "read manifest"):
             await self._wait_for_commit(self._read_manifest())
+
+    async def _end_phase(self, phase_index: int) -> NoReturn:
+        """Exit, or else watch the other workers until all outputs of the phase are stored."""
+        if self._can_exit_early():
+            await gather(self._stealing.values())
+        if self._can_exit_early():
+            raise StagesComplete
+        present = self._waiter.present
+
+        async def find_output(task: Task) -> Task | None:
+            return task if task in present or await self.outputs.has_output(task) else None
+
+        step = LAST_STEPS[phase_index]
+        tasks = [Task(self._index, step, index) for index in self._stage.graph.shards]
+        activity = f"read end of {step}"
+        with self._worker.timeline.record_span(self._index, activity):
+            await self._waiter.read_large_inputs(activity, tasks, find_output, lambda _: False)
+        raise PhaseEnded(Phase(self._index, self.outputs.generation, phase_index + 1))
 
     async def _run_in_order(self, function: TaskFunction, task: Task) -> None:
         """A task cannot end before this worker's tasks of earlier steps, so it saves its polls."""
@@ -99,9 +130,8 @@ class KeyedExchangeRound(Round):
 
     def _start_stealing(self, step: Step, function: TaskFunction) -> None:
         """Help other workers with a long step, once this worker has finished its own tasks."""
-        if step in (Step.KEYS, Step.REPLIES) and step not in self._stolen_steps:
-            self._stolen_steps.add(step)
-            self._scope.start(self._stealer.steal_tasks(step, function))
+        if step in (Step.KEYS, Step.REPLIES) and step not in self._stealing:
+            self._stealing[step] = self._scope.start(self._stealer.steal_tasks(step, function))
 
     async def _scatter_keys(self, task: Task) -> None:
         # The prefetch continues while the source is blocked.

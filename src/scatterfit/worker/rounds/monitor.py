@@ -76,6 +76,8 @@ class TakeoverMonitor:
         worker_count = worker.supervisor.control.launched_count
         stride = max(1, math.isqrt(worker_count) // 4, worker_count // MAX_SEARCHER_COUNT)
         search_rank = worker.claim_manager.own_index % stride
+        if self._outputs.stage.spec.has_phases and worker.supervisor.is_core_worker:
+            search_rank = 0  # The other workers exit instead of searching.
         delay_seconds = LATE_SEARCH_SECONDS * math.ceil(search_rank / LATE_RANK_COUNT)
         while True:
             await asyncio.sleep(TICK_SECONDS * random.uniform(0.5, 1.5))

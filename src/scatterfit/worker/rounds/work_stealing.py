@@ -34,7 +34,7 @@ class WorkStealer:
     async def is_stored(self, task: Task) -> bool:
         """Return whether another worker is known to have finished `task`."""
         present = self._waiter.present
-        if task not in present and self._is_active() and await self._outputs.has_output(task):
+        if task not in present and self._is_long_round() and await self._outputs.has_output(task):
             present.add(task)
         return task in present
 
@@ -49,14 +49,18 @@ class WorkStealer:
     async def steal_tasks(self, step: Step, function: TaskFunction) -> None:
         """Run other workers' tasks until none is queued. A marker admits one thief per task."""
         worker = self._worker
-        while self._is_active() and (task := await self._mark_queued_task(step)):
+        while self._has_queues() and (task := await self._mark_queued_task(step)):
             with worker.progress.mark_task(task):
                 await function(task)
 
-    def _is_active(self) -> bool:
+    def _is_long_round(self) -> bool:
+        """Return whether a task may have another attempt, by a thief or after a takeover."""
+        has_peers = self._worker.supervisor.control.launched_count > 1
+        return has_peers and get_monotonic_time() - self._start_time > MIN_ROUND_SECONDS
+
+    def _has_queues(self) -> bool:
         worker_count = self._worker.supervisor.control.launched_count
-        is_long = get_monotonic_time() - self._start_time > MIN_ROUND_SECONDS
-        return is_long and 1 < worker_count < len(self._outputs.graph.shards)
+        return self._is_long_round() and worker_count < len(self._outputs.graph.shards)
 
     async def _wait_until_stored(self, task: Task) -> None:
         while True:
