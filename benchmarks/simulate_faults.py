@@ -80,6 +80,7 @@ def main():
     parser.add_argument("--replay", type=int, metavar="SEED", help="print one history's writes")
     parser.add_argument("--working-sets", action="store_true", help="in every history")
     parser.add_argument("--fleets", action="store_true", help="only histories with several")
+    parser.add_argument("--phases", action="store_true", help="only histories with them")
     parser.add_argument("--version-damage", action="store_true", help="damage versions in each one")
     options = parser.parse_args()
     probability = 1 if options.working_sets else chaos.WORKING_SET_PROBABILITY
@@ -92,6 +93,12 @@ def main():
         candidates = (seed for seed in candidates if create_chaos_scenario(seed).has_working_sets)
     if options.fleets:
         candidates = (seed for seed in candidates if has_several_fleets(seed))
+    if options.phases:
+        candidates = (
+            seed
+            for seed in candidates
+            if create_chaos_scenario(seed).has_phases and has_several_fleets(seed)
+        )
     seeds = list(islice(candidates, options.count))
     totals = Counter()
     fault_counts = Counter()

@@ -13,6 +13,8 @@ from scatterfit.core.billing import compute_cost
 from scatterfit.planner.join import SLOT_MARGIN
 from scatterfit.preparation.keyed_exchange import Answer, Split
 from scatterfit.protocol.topology import Step
+from simulation.inputs import InputFiles
+from simulation.resources import Link
 from simulation.scenario import Scenario, Workload
 from simulation.spec import create_spec
 from simulation.stages import DuplicateSearchRound
@@ -27,6 +29,8 @@ INPUT_BYTES_PER_ROW = 38
 PARSE_SECONDS_PER_ROW = 0.22e-6
 SPLIT_SECONDS_PER_ROW = 0.055e-6
 OWNER_SECONDS_PER_ROW = 0.05e-6
+INPUT_BUCKET_COUNT = 16
+FAST_BUCKET_BYTES_PER_SECOND = 1e12
 
 
 class SizedExchange:
@@ -68,6 +72,19 @@ def simulate_exchange(options):
     def create_exchange(self):
         return SizedExchange(self._worker.runtime, options.shard_count, task_row_count)
 
+    def get_file(self, chunk):
+        """As in a real stream, the files of a source and of its neighbors share a bucket."""
+        return self.files[chunk.label[1] * len(self.files) // options.shard_count]
+
+    def run_to_first_commit(world):
+        rates = {"logs-5": options.slow_input_mb_s, "bucket-3": options.slow_store_mb_s}
+        for bucket, rate in rates.items():
+            if rate:
+                world.store.bucket_links[bucket] = Link(world.loop, rate * 1e6)
+        submitter = world.clients.start_all()
+        world.loop.run_until(lambda: world.commit_snapshots or submitter.done(), 900)
+
+    has_slow_bucket = options.slow_input_mb_s or options.slow_store_mb_s
     workload = Workload(
         byte_scale=BYTE_SCALE,
         input_bytes=INPUT_BYTES_PER_ROW * task_row_count,
@@ -85,21 +102,20 @@ def simulate_exchange(options):
         exchange_shard_count=options.shard_count,
         round_count=1,
         bucket_count=8,
-        input_bucket_count=8,
+        input_bucket_count=INPUT_BUCKET_COUNT,
+        bucket_bytes_per_second=FAST_BUCKET_BYTES_PER_SECOND if has_slow_bucket else 0,
+        has_recorded_speeds=options.host_speeds == "recorded",
+        has_phases=options.phases,
         constants={"scatterfit.protocol.outputs.MIN_SLOT_SIZE": 1024 // BYTE_SCALE},
     )
     with (
         patch("simulation.clients.create_spec", create_sized_spec),
         patch.object(DuplicateSearchRound, "create_exchange", create_exchange),
         patch.object(DuplicateSearchRound, "estimate_task_size", lambda _: task_size),
+        patch.object(InputFiles, "get_file", get_file),
         patch.object(World, "run_to_end", run_to_first_commit),
     ):
         return simulate(scenario)
-
-
-def run_to_first_commit(world):
-    submitter = world.clients.start_all()
-    world.loop.run_until(lambda: world.commit_snapshots or submitter.done(), 900)
 
 
 def main():
@@ -108,11 +124,21 @@ def main():
     parser.add_argument("--worker-count", type=int, default=100)
     parser.add_argument("--shard-count", type=int, default=200)
     parser.add_argument("--memory-mb", type=int, default=1024)
+    parser.add_argument("--phases", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--host-speeds", default="even", choices=["even", "recorded"])
+    parser.add_argument("--slow-input-mb-s", type=float, help="of one of 16 input buckets")
+    parser.add_argument("--slow-store-mb-s", type=float, help="of one of 8 buckets of the run")
     parser.add_argument("--seed", type=int, default=0)
     world = simulate_exchange(parser.parse_args())
     time, usage, request_counts = world.commit_snapshots[0]
-    print(f"version 0 after {time:.1f} s (simulated)")
-    print(f"{usage.invocation_count} invocations, {usage.requests}, {compute_cost(usage)}")
+    cost = compute_cost(replace(usage, short_lived_bytes=usage.stored_bytes))
+    print(f"version 0 after {time:.1f} s and ${cost.total:.3f} (simulated)")
+    print(f"{usage.invocation_count} invocations, {usage.requests}, {cost}")
+    start_times = {}
+    for runtime in world.functions.started:
+        if runtime.invocation:
+            start_times.setdefault(runtime.invocation.launch_epoch, round(runtime.start_time, 1))
+    print(f"launches at {list(start_times.values())} s")
     print(request_counts.most_common(12), flush=True)
     os._exit(0)  # The simulated workers are still running.
 

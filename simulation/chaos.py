@@ -35,6 +35,8 @@ RESTART_PROBABILITY = 0.15
 CHECKPOINT_PROBABILITY = 0.5
 EXCHANGE_PROBABILITY = 0.25
 EXCHANGE_FLEET_PROBABILITY = 0.6
+PHASE_PROBABILITY = 0.5
+LAST_PHASE_WORKER_COUNT = "scatterfit.protocol.phases.MAX_LAST_PHASE_WORKER_COUNT"
 WORKING_SET_PROBABILITY = 0.4
 PACKING_PROBABILITY = 0.5
 RECORDED_SPEED_PROBABILITY = 0.4
@@ -126,6 +128,7 @@ def create_chaos_scenario(seed: int) -> Scenario:
     scenario = _add_stages(scenario, Random(f"{seed}/stages"))
     scenario = _add_exchange_fleet(scenario, Random(f"{seed}/fleets"))
     scenario = _add_earlier_exchanges(scenario, Random(f"{seed}/earlier exchanges"))
+    scenario = _add_phases(scenario, Random(f"{seed}/phases"))
     scenario = _add_working_sets(scenario, Random(f"{seed}/working sets"))
     scenario = _add_recorded_speeds(scenario, Random(f"{seed}/recorded speeds"))
     scenario = _add_orphaned_outputs(scenario, Random(f"{seed}/orphaned outputs"))
@@ -175,6 +178,13 @@ def _add_earlier_exchanges(scenario: Scenario, random: Random) -> Scenario:
 
     count = random.choice([0, 1, 2]) if scenario.exchange_shard_count else 0
     return replace(scenario, earlier_exchanges=tuple(draw_exchange() for _ in range(count)))
+
+
+def _add_phases(scenario: Scenario, random: Random) -> Scenario:
+    if not scenario.exchange_fleet or random.random() >= PHASE_PROBABILITY:
+        return scenario
+    constants = {**scenario.constants, LAST_PHASE_WORKER_COUNT: random.choice([1, 3, 32])}
+    return replace(scenario, has_phases=True, constants=constants)
 
 
 def _add_working_sets(scenario: Scenario, random: Random) -> Scenario:

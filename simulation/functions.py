@@ -25,7 +25,7 @@ REJECTIONS = ("throttle", "internal_error", "reset")
 
 
 class FunctionPlatform:
-    """A start is cold unless a warm-up or a forwarded invocation has left an environment.
+    """A start is cold unless a warm-up, a forwarder or an earlier phase has left an environment.
 
     An event above the quota or the scaling limit waits in a queue.
     """
@@ -43,6 +43,8 @@ class FunctionPlatform:
         self._is_start_scheduled = False
         self._warm_ups: dict[int, list[SimulatedRuntime]] = defaultdict(list)
         """Those whose environments are idle, by memory size."""
+        self._exited_workers: dict[tuple[int, int], list[SimulatedRuntime]] = defaultdict(list)
+        """The same for the workers of a fleet with phases, by fleet index and memory size."""
         self._loop.schedule(self._random.uniform(0, WATCHDOG_INTERVAL_SECONDS), self._run_schedule)
 
     def list_running_workers(self) -> list[SimulatedRuntime]:
@@ -108,7 +110,10 @@ class FunctionPlatform:
             invocation = self._queue[0]
             warm_ups = []
             if invocation and not invocation.is_warm_up:
-                warm_ups = self._warm_ups[invocation.fleet.memory_mb]
+                size = invocation.fleet.memory_mb
+                warm_ups = (
+                    self._exited_workers[invocation.fleet_index, size] or self._warm_ups[size]
+                )
             if not warm_ups and (delay := self._scaling_limit.get_delay_seconds(self._loop.now)):
                 if not self._is_start_scheduled:
                     self._is_start_scheduled = True
@@ -167,5 +172,9 @@ class FunctionPlatform:
         is_forwarder = runtime.report and runtime.report.exit_reason.startswith("forwarded")
         if runtime.invocation and (runtime.invocation.is_warm_up or is_forwarder) and not has_died:
             self._warm_ups[runtime.memory_mb].append(runtime)
+        elif runtime.invocation and self._world.scenario.has_phases and not has_died:
+            if runtime.has_kernels.is_set():
+                key = runtime.invocation.fleet_index, runtime.memory_mb
+                self._exited_workers[key].append(runtime)
         self.running.remove(runtime)
         self._start_queued_events()

@@ -77,6 +77,9 @@ class InputFiles:
         labels = ((round_index, shard_index, index) for index in range(count))
         return [Chunk(int(size / count), label) for label in labels]
 
+    def get_file(self, chunk: Chunk) -> InputFile:
+        return self.files[sum(chunk.label) % len(self.files)]
+
     def get_stored_size(self, chunk: Chunk) -> int:
         return max(1, chunk.size // self._workload.byte_scale)
 
@@ -146,7 +149,7 @@ class SimulatedRowSource:
 
     async def _read_chunk(self, chunk: Chunk, answers: bytes) -> Batch:
         inputs = self._inputs
-        file = inputs.files[sum(chunk.label) % len(inputs.files)]
+        file = inputs.get_file(chunk)
         data = await read_input_range(self._run.client, file, 0, inputs.get_stored_size(chunk))
         self.downloaded_bytes += chunk.size
         await self._runtime.has_kernels.wait()

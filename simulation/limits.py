@@ -110,7 +110,8 @@ class LimitMonitor:
                 replay["first_round_index"], replay["last_round_index"] + 1
             )
         is_launch = fields["launch_epoch"] == fields["epoch"]
-        is_start = is_launch and not fields["restart_count"]  # A submission, resume or repair.
+        # A submission, a resume, a repair or a change of fleets.
+        is_start = is_launch and not (fields["restart_count"] or "with phase" in fields["reason"])
         if is_start:
             self._start_epoch = fields["epoch"]
             self.progress_time = time

@@ -18,7 +18,7 @@ from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.data.dataset import Dataset
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.protocol.stages import StageKind, StageSpec, list_training_stages
+from scatterfit.protocol.stages import StageKind, StageSpec, Topology, list_training_stages
 from scatterfit.service.submission import start as submission
 from simulation.scenario import Exchange
 
@@ -48,7 +48,12 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
 
     if not any(stage.worker_count for stage in spec.stages):
         return spec
-    return replace(spec, stages=(spec.stages[0], *map(add_warm_ups, spec.stages[1:])))
+    stages = [spec.stages[0], *map(add_warm_ups, spec.stages[1:])]
+    topology = Topology(stages, spec.shard_count, spec.max_one_level_shard_count)
+    for index, stage in enumerate(topology.list_exchanges()):
+        has_phases = world.scenario.has_phases and topology.is_fleet_end(stage.rounds.start)
+        stages[index] = replace(stage.spec, has_phases=has_phases)
+    return replace(spec, stages=tuple(stages))
 
 
 # With tasks of these sizes, a real job's join has about as many shards as workers, or more.

@@ -14,8 +14,11 @@ from tests.preparation.join.joining import LABEL_NAMES, write_streams
 JOIN_WORKERS = ResolvedWorkers(count=4, memory_mb=1280)
 
 
+@pytest.mark.parametrize("has_phases", [False, True])
 @pytest.mark.parametrize("faults", ["none", "chaos"])
-def test_two_fleets_give_the_reference_digest(faults):
+def test_two_fleets_give_the_reference_digest(monkeypatch, faults, has_phases):
+    if has_phases:
+        monkeypatch.setattr("scatterfit.planner.join.MAX_LAST_PHASE_WORKER_COUNT", 3)
     write_streams(StreamSettings(5, 20_000, "uuid"))
     job = {
         "data": create_data_table("", LABEL_NAMES),
@@ -33,7 +36,7 @@ def test_two_fleets_give_the_reference_digest(faults):
     fleets = [(fleet.stage, fleet.worker_count, fleet.memory_mb) for fleet in plan.fleets]
     assert fleets == [("join", 4, 1280), ("training", 2, 1769)]
     memory_sizes = [record.memory_mb for record in run.usage.invocations]
-    assert memory_sizes.count(1280) >= 4
+    assert memory_sizes.count(1280) >= (12 if has_phases else 4)
     assert memory_sizes.count(1769) >= 2
     assert run.result.settings["workers"]["count"] == 2
     assert "join_workers" not in run.result.settings

@@ -6,9 +6,12 @@ import pytest
 
 from benchmarks.full_size_jobs import describe_fortnight, resolve_full_size_job
 from scatterfit.config.emulator import EmulatorConfig
+from scatterfit.config.job import ResolvedWorkers
 from scatterfit.core.grid import create_grid
 from scatterfit.planner import choice
 from scatterfit.planner.environment import Environment
+from scatterfit.planner.fleets import predict_join_fleet
+from scatterfit.planner.join import plan_join_stage
 from scatterfit.planner.plans import create_plan
 from scatterfit.planner.steps import FleetModel
 from scatterfit.protocol.control import Fleet
@@ -60,6 +63,25 @@ def test_the_training_chooses_among_uneven_hosts_within_the_bounds(
     job, _ = resolve_fortnight(environment, **overrides)
     spec = create_spec("run", job, describe_fortnight(), ("bucket",))
     assert [stage.warm_up_count for stage in spec.stages] == [0, expected, 0]
+
+
+@pytest.mark.parametrize(("count", "expected"), [(32, False), (33, True)])
+def test_only_a_wide_fleet_of_the_joins_own_has_phases(count, expected):
+    join = describe_fortnight().join
+    workers = ResolvedWorkers(count=count, memory_mb=1280)
+    assert plan_join_stage(join, workers, has_own_fleet=True).has_phases == expected
+    assert not plan_join_stage(join, workers).has_phases
+
+
+def test_uneven_hosts_delay_a_wide_join_but_add_little_to_its_bill():
+    _, inputs = resolve_fortnight()
+    workers = ResolvedWorkers(count=200, memory_mb=1280)
+    even, uneven = (
+        predict_join_fleet(inputs, workers, Environment(config, core_count=1000))
+        for config in (EmulatorConfig(), EmulatorConfig(host_speeds="recorded"))
+    )
+    assert uneven.seconds > 1.2 * even.seconds
+    assert even.usage.gb_seconds < uneven.usage.gb_seconds < 1.05 * even.usage.gb_seconds
 
 
 def test_a_small_job_keeps_one_fleet():

@@ -109,6 +109,13 @@ class HostSpeeds:
         return correlation * value + math.sqrt(1 - correlation**2) * self._generator.gauss()
 
 
+def estimate_slowest_host(host_count: int) -> float:
+    """Return the typical slowdown of the slowest of `host_count` hosts in a task of 10 to 30 s."""
+    score = NormalDist().inv_cdf(0.5 ** (1 / host_count))
+    deviation = math.sqrt(PERMANENT_VARIANCE + DRIFT_VARIANCE)  # The noise averages out.
+    return _interpolate_slowdown(COMPUTE_QUANTILES, deviation * score)
+
+
 def _interpolate_slowdown(quantiles: tuple[float, ...], load: float) -> float:
     """Interpolate the logarithm of `quantiles`. No slowdown lies outside of the measured range."""
     load = min(max(load, _NORMAL_SCORES[0]), _NORMAL_SCORES[-1])

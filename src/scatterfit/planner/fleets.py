@@ -60,26 +60,30 @@ def predict_join_fleet(
 ) -> FleetPrediction:
     """The result has fewer workers than `workers` if the join has too few shards for them."""
     assert inputs.join is not None
-    shard_count = plan_join_stage(inputs.join, workers).shard_count or 1
+    stage = plan_join_stage(inputs.join, workers, has_own_fleet=True)
+    shard_count = stage.shard_count or 1
     workers = replace(workers, count=min(workers.count, shard_count))
     count = min(workers.count, environment.config.concurrency_quota)
     limits = Fleet(count, workers.memory_mb, workers.lifetime_seconds)
     fleet = FleetModel(environment, limits, create_grid(shard_count))
     launch = fleet.estimate_launch(IMPORT_SECONDS + inputs.train.start_seconds)
-    join = predict_join(inputs.join, workers, limits, environment)
+    join = predict_join(inputs.join, stage, limits, environment)
     steps = [launch, *join.steps]
     seconds = sum_seconds(steps)
     stored_bytes = round(sum(step.stored_bytes for step in steps))
+    billed_seconds = count * seconds - join.unbilled_seconds
+    poll_count = fleet.count_polls(billed_seconds / count)
     usage = Usage(
         RequestCounts(
             # Each worker also stores its final usage.
             put=round(count + sum(step.put_count for step in steps)),
-            get=round(fleet.count_polls(seconds) + sum(step.get_count for step in steps)),
+            get=round(poll_count + sum(step.get_count for step in steps)),
         ),
         stored_bytes=stored_bytes,
         short_lived_bytes=stored_bytes,
-        invocation_count=count * math.ceil(seconds / workers.lifetime_seconds),
-        gb_seconds=seconds * count * workers.memory_mb / 1024,
+        invocation_count=count * math.ceil(seconds / workers.lifetime_seconds)
+        + join.relaunched_count,
+        gb_seconds=billed_seconds * workers.memory_mb / 1024,
     )
     peak_bytes = RUNTIME_BYTES + join.peak_bytes
     return FleetPrediction(

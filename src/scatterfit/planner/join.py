@@ -6,19 +6,22 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.config.job import ResolvedWorkers
+from scatterfit.core.function_hosts import estimate_slowest_host
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.data.schema import list_job_steps
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import EXPRESSION_SECONDS_PER_ROW, count_file_gets
 from scatterfit.planner.rows import count_heartbeats
 from scatterfit.planner.sizes import PARQUET_RUNTIME_BYTES
-from scatterfit.planner.steps import REQUEST_SECONDS, FleetModel, Step
+from scatterfit.planner.steps import REQUEST_SECONDS, FleetModel, Step, sum_seconds
 from scatterfit.preparation.join.spec import LabelJoin
 from scatterfit.preparation.keyed_exchange import MAX_TASK_INPUT_SIZE
 from scatterfit.protocol.control import Fleet
+from scatterfit.protocol.phases import MAX_LAST_PHASE_WORKER_COUNT
 from scatterfit.protocol.stages import StageKind, StageSpec
 from scatterfit.protocol.topology import MAX_DIRECT_KEY_SHARD_COUNT
 from scatterfit.protocol.topology import Step as TaskStep
+from scatterfit.worker.liveness.supervisor import CORE_WORKER_COUNT
 from scatterfit.worker.rounds.large_tasks import TASK_MEMORY_FACTOR, get_max_task_size
 
 MIN_TASK_SIZE_LIMIT = 32 << 20
@@ -54,6 +57,10 @@ SCAN_BYTES = 150 << 20
 LINK_UTILIZATION = 0.9
 MAX_TRANSFER_DELAY_SECONDS = 0.5
 """The slowest of many short transfers is far slower than their mean, but long ones even out."""
+HOST_BOUND_FRACTION = 0.7
+"""The part of a task that a slow host prolongs. The rest is limited by the link."""
+BARRIER_SECONDS = 0.5
+"""From the last output of a phase to the poll that finds it."""
 
 
 class _JoinFleetModel(FleetModel):
@@ -62,7 +69,20 @@ class _JoinFleetModel(FleetModel):
         return min(seconds, super().estimate_slowest_transfer_time(size))
 
 
-def plan_join_stage(join: LabelJoin, workers: ResolvedWorkers) -> StageSpec:
+class _MeanFleetModel(FleetModel):
+    """Gives the times of a typical worker instead of those of the slowest."""
+
+    def __init__(self, environment: Environment, fleet: Fleet, grid: Grid) -> None:
+        super().__init__(environment, fleet, grid)
+        self._max_deviation = 0.0
+
+    def estimate_slowest_transfer_time(self, size: float) -> float:
+        return self.estimate_transfer_time(size) / LINK_UTILIZATION
+
+
+def plan_join_stage(
+    join: LabelJoin, workers: ResolvedWorkers, has_own_fleet: bool = False
+) -> StageSpec:
     """Give each worker equally many shards. No result depends on their number."""
     max_task_size = get_max_task_size(workers.memory_mb) / SLOT_MARGIN
     max_task_size = min(max(max_task_size, MIN_TASK_SIZE_LIMIT), MAX_TASK_INPUT_SIZE / 2)
@@ -76,7 +96,17 @@ def plan_join_stage(join: LabelJoin, workers: ResolvedWorkers) -> StageSpec:
     reply_size += REPLY_SIZE_PER_EVENT * sum(stream.row_count for stream in join.events.values())
     sizes = {TaskStep.KEYS: SLOT_MARGIN * join.exchange_size, TaskStep.REPLIES: reply_size}
     output_sizes = {step: math.ceil(size / count) for step, size in sizes.items()}
-    return StageSpec(StageKind.KEYED_EXCHANGE, shard_count=count, output_sizes=output_sizes)
+    stage = StageSpec(StageKind.KEYED_EXCHANGE, shard_count=count, output_sizes=output_sizes)
+    if not has_own_fleet:
+        return stage
+    worker_count = min(workers.count, count)
+    return replace(
+        stage,
+        worker_count=worker_count,
+        memory_mb=workers.memory_mb,
+        # Fewer workers wait for less than two launches cost: they even out their tasks by stealing.
+        has_phases=worker_count > MAX_LAST_PHASE_WORKER_COUNT,
+    )
 
 
 class JoinPrediction(NamedTuple):
@@ -88,43 +118,93 @@ class JoinPrediction(NamedTuple):
     peak_bytes: float = 0.0
     """Of a worker, without the model's libraries."""
     task_seconds: float = 0.0
+    unbilled_seconds: float = 0.0
+    """The sum over the workers of the time in `steps` for which they do not run."""
+    relaunched_count: int = 0
+    """The invocations of the phases after the first."""
 
 
 def predict_join(
-    join: LabelJoin, workers: ResolvedWorkers, limits: Fleet, environment: Environment
+    join: LabelJoin, stage: StageSpec, limits: Fleet, environment: Environment
 ) -> JoinPrediction:
     """Predict round 0. `limits` has the workers that the quota admits."""
-    stage = plan_join_stage(join, workers)
     count = stage.shard_count or 1
     grid = create_grid(count)
     limits = replace(limits, worker_count=min(count, limits.worker_count))
-    fleet = _JoinFleetModel(environment, limits, grid)
+    fleet = last_fleet = _JoinFleetModel(environment, limits, grid)
+    if stage.has_phases:
+        last_count = min(limits.worker_count, MAX_LAST_PHASE_WORKER_COUNT)
+        last_fleet = _JoinFleetModel(environment, replace(limits, worker_count=last_count), grid)
     key_size, reply_size = (stage.output_sizes[step] for step in (TaskStep.KEYS, TaskStep.REPLIES))
     record_count = sum(stream.row_count for stream in join.list_inputs())
-    scan = _estimate_scan(fleet, join)
-    task_seconds = scan.seconds / fleet.worker_shard_count
     owner_seconds = OWNER_SECONDS_PER_RECORD * record_count / count
-    steps = (
-        scan,
-        fleet.estimate_write(STEP_NAME, count, key_size, task_seconds),
-        *_list_read_steps(fleet, create_grid(count, MAX_DIRECT_KEY_SHARD_COUNT), key_size, True),
-        fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * owner_seconds),
-        fleet.estimate_write(STEP_NAME, count, reply_size),
-        *_list_read_steps(fleet, grid, reply_size, False),
-        fleet.estimate_write(STEP_NAME, count, ANSWER_FRACTION * reply_size),
+
+    def list_source_steps(fleet: FleetModel) -> list[Step]:
+        scan = _estimate_scan(fleet, join)
+        task_seconds = scan.seconds / fleet.worker_shard_count
+        return [scan, fleet.estimate_write(STEP_NAME, count, key_size, task_seconds)]
+
+    def list_owner_steps(fleet: FleetModel) -> list[Step]:
+        key_grid = create_grid(count, MAX_DIRECT_KEY_SHARD_COUNT)
+        return [
+            *_list_read_steps(fleet, key_grid, key_size, True),
+            fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * owner_seconds),
+            fleet.estimate_write(STEP_NAME, count, reply_size),
+        ]
+
+    answer_steps = [
+        *_list_read_steps(last_fleet, grid, reply_size, False),
+        last_fleet.estimate_write(STEP_NAME, count, ANSWER_FRACTION * reply_size),
         fleet.estimate_read(STEP_NAME, 1, 2 * count, count * len(join.events) * SUMMARY_SIZE),
         fleet.estimate_write(STEP_NAME, 1, 0),
-        fleet.estimate_read(STEP_NAME, limits.worker_count, 1, 0),
-    )
-    capacity = get_max_task_size(workers.memory_mb) // max(1, key_size)
+        fleet.estimate_read(STEP_NAME, last_fleet.fleet.worker_count, 1, 0),
+    ]
+    mean_fleet = _MeanFleetModel(environment, limits, grid)
+    steps: list[Step] = []
+    unbilled_seconds = 0.0
+    for list_steps, next_fleet in [(list_source_steps, fleet), (list_owner_steps, last_fleet)]:
+        phase_steps = list_steps(fleet)
+        mean_seconds = sum_seconds(list_steps(mean_fleet))
+        if stage.worker_count:
+            phase_steps.append(_estimate_host_delay(fleet, mean_seconds, sum_seconds(phase_steps)))
+        steps += phase_steps
+        if stage.has_phases:
+            idle_seconds = sum_seconds(phase_steps) + BARRIER_SECONDS - mean_seconds
+            unbilled_seconds += max(0, limits.worker_count - CORE_WORKER_COUNT) * idle_seconds
+            steps.append(_estimate_phase_change(next_fleet))
+    last_seconds = steps[-1].seconds + sum_seconds(answer_steps)
+    unbilled_seconds += (limits.worker_count - last_fleet.fleet.worker_count) * last_seconds
+    scan = steps[0]
+    capacity = get_max_task_size(limits.memory_mb) // max(1, key_size)
     held_count = min(max(1, capacity), MAX_HELD_TASK_COUNT)
     scan_bytes = min(SCAN_BYTES, 2 * scan.downloaded_bytes)
     table_bytes = (TASK_MEMORY_FACTOR - 1) * held_count * key_size
     return JoinPrediction(
-        steps,
+        (*steps, *answer_steps),
         limits.worker_count * scan.cpu_seconds + count * owner_seconds,
         PARQUET_RUNTIME_BYTES + held_count * key_size + max(scan_bytes, table_bytes),
-        task_seconds + fleet.estimate_transfer_time(key_size),
+        scan.seconds / fleet.worker_shard_count + fleet.estimate_transfer_time(key_size),
+        unbilled_seconds,
+        stage.has_phases * (limits.worker_count + last_fleet.fleet.worker_count),
+    )
+
+
+def _estimate_host_delay(fleet: FleetModel, mean_seconds: float, slowest_seconds: float) -> Step:
+    """Return what uneven hosts add to `slowest_seconds`. Stealing leaves only one task's delay."""
+    environment = fleet.environment
+    if environment.core_count and environment.config.host_speeds == "even":
+        return Step(STEP_NAME, 0.0)
+    slowdown = estimate_slowest_host(fleet.fleet.worker_count)
+    delay_seconds = HOST_BOUND_FRACTION * (slowdown - 1) * mean_seconds / fleet.worker_shard_count
+    return Step(STEP_NAME, max(0.0, mean_seconds + delay_seconds - slowest_seconds))
+
+
+def _estimate_phase_change(next_fleet: FleetModel) -> Step:
+    launch = next_fleet.estimate_warm_launch()
+    # Each core worker finds every output, and each new worker those of its own shards.
+    get_count = launch.get_count + (CORE_WORKER_COUNT + 2) * next_fleet.shard_count
+    return launch._replace(
+        name=STEP_NAME, seconds=BARRIER_SECONDS + launch.seconds, get_count=get_count
     )
 
 

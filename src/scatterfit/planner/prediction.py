@@ -42,7 +42,12 @@ from scatterfit.planner.fleets import FleetPrediction, predict_join_fleet
 from scatterfit.planner.gate import predict_gate_seconds, predict_gate_usage
 from scatterfit.planner.inputs import DatasetProfile, InputProfile, select_trained_rows
 from scatterfit.planner.inspection import estimate_inspection_seconds
-from scatterfit.planner.join import JOIN_MEMORY_MARGIN, JoinPrediction, predict_join
+from scatterfit.planner.join import (
+    JOIN_MEMORY_MARGIN,
+    JoinPrediction,
+    plan_join_stage,
+    predict_join,
+)
 from scatterfit.planner.rows import (
     SKIPPED_UNIT_FRACTION,
     RowPipeline,
@@ -251,7 +256,8 @@ class _RunModel:
         )
         self._join = JoinPrediction()
         if inputs.join is not None and is_first_fleet:
-            self._join = predict_join(inputs.join, workers, self._limits, environment)
+            stage = plan_join_stage(inputs.join, workers)
+            self._join = predict_join(inputs.join, stage, self._limits, environment)
         self._steps: list[tuple[int, Step]] = []
         """Each step of the critical path, and how often it occurs."""
 

@@ -48,10 +48,8 @@ def create_spec(
         job.training.round_count, checkpoint_interval, job.workers.has_working_sets
     )
     if inputs.join is not None:
-        stage = plan_join_stage(inputs.join, job.join_workers or job.workers)
-        if workers := job.join_workers:
-            count = min(workers.count, stage.shard_count or 1)
-            stage = replace(stage, worker_count=count, memory_mb=workers.memory_mb)
+        workers = job.join_workers or job.workers
+        stage = plan_join_stage(inputs.join, workers, has_own_fleet=bool(job.join_workers))
         stages = (stage, replace(stages[1], warm_up_count=job.warm_up_count or 0), *stages[2:])
     return RunSpec(
         run_id=run_id,

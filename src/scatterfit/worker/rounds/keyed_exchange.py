@@ -9,7 +9,6 @@ from typing import NoReturn
 
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.buffers import Buffer, encode_part_sizes, join_parts, split_parts
-from scatterfit.core.concurrency import gather
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.order.revision import InputRevision
@@ -59,7 +58,7 @@ class KeyedExchangeRound(Round):
         self._order = StepOrder()
         self._stealer = WorkStealer(worker, self.outputs, self._waiter)
         self._stealing: dict[Step, asyncio.Task[None]] = {}
-        self._control = worker.supervisor.control
+        self._launch_phase = worker.supervisor.control.phase
 
     @abstractmethod
     def create_exchange(self) -> KeyedExchange: ...
@@ -73,10 +72,7 @@ class KeyedExchangeRound(Round):
         return self.create_exchange()
 
     async def run_steps(self) -> None:
-        phase = self._control.get_phase(self._index)
-        if phase != self._control.phase:  # The new generation needs the workers that have exited.
-            raise PhaseEnded(None)
-        phase_index = phase.index if phase else 0
+        phase_index = self._get_phase_index()
         last_step = LAST_STEPS[phase_index] if self._stage.spec.has_phases else Step.MANIFEST
         await self._claim_own_index(needs_replica=False)
 
@@ -103,11 +99,21 @@ class KeyedExchangeRound(Round):
         with self._worker.timeline.record_span(self._index, "read manifest"):
             await self._wait_for_commit(self._read_manifest())
 
+    def _get_phase_index(self) -> int:
+        """Raises `PhaseEnded` for a new generation, which needs the workers that have exited."""
+        phase = self._launch_phase
+        if phase is None or phase.round_index != self._index:
+            return 0
+        if phase.generation != self.outputs.generation:
+            raise PhaseEnded(None)
+        return phase.index
+
     async def _end_phase(self, phase_index: int) -> NoReturn:
         """Exit, or else watch the other workers until all outputs of the phase are stored."""
         if self._can_exit_early():
-            await gather(self._stealing.values())
-        if self._can_exit_early():
+            for stealing in list(self._stealing.values()):
+                await stealing
+        if self._can_exit_early():  # It may have taken over an index meanwhile.
             raise StagesComplete
         present = self._waiter.present
 

@@ -213,6 +213,18 @@ class TakeoverMonitor:
                 self._blocked_indices.add(worker_index)
         return worker_index not in self._blocked_indices
 
+    def _has_late_neighbor(self, worker_index: int) -> bool:
+        """Adjacent sources read adjacent files. If those are slow, a repeat only adds load."""
+        outputs = self._outputs
+        if not outputs.stage.spec.has_phases:
+            return False
+        shards = self._worker.get_shards(worker_index)
+        return any(
+            Task(outputs.round_index, outputs.graph.first_step, index) not in self._waiter.present
+            for index in (shards.start - 1, shards.stop)
+            if index in outputs.graph.shards
+        )
+
     def _describe_task(self, task: Task, depth: int) -> MissingTask:
         worker = self._worker
         graph = self._outputs.graph
@@ -272,9 +284,10 @@ class TakeoverMonitor:
         attempt = heartbeat.claim_attempt
         is_from_holder = attempt is not None and attempt >= claim.attempt
         is_valid = is_current and is_from_holder
+        may_be_slow_host = is_responsive and not self._has_late_neighbor(worker_index)
         return claim, holder._replace(
             heartbeat_time=heartbeat_time,
-            utilization=heartbeat.utilization if is_valid and is_responsive else None,
+            utilization=heartbeat.utilization if is_valid and may_be_slow_host else None,
             is_partitioned=heartbeat.is_partitioned and is_valid,
             heartbeat_interval_seconds=heartbeat.interval_seconds,
         )
