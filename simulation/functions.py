@@ -110,10 +110,8 @@ class FunctionPlatform:
             invocation = self._queue[0]
             warm_ups = []
             if invocation and not invocation.is_warm_up:
-                size = invocation.fleet.memory_mb
-                warm_ups = (
-                    self._exited_workers[invocation.fleet_index, size] or self._warm_ups[size]
-                )
+                warm_ups = self._exited_workers[invocation.fleet_index, invocation.fleet.memory_mb]
+                warm_ups = warm_ups or self._warm_ups[invocation.fleet.memory_mb]
             if not warm_ups and (delay := self._scaling_limit.get_delay_seconds(self._loop.now)):
                 if not self._is_start_scheduled:
                     self._is_start_scheduled = True
@@ -169,12 +167,11 @@ class FunctionPlatform:
         runtime.kill()
         has_died = runtime.report is None or runtime.report.error is not None
         self._loop.schedule(INVOKE_LATENCY_SECONDS[1], runtime.has_died.set_result, has_died)
+        is_reusable = runtime.has_kernels.is_set() and not has_died
         is_forwarder = runtime.report and runtime.report.exit_reason.startswith("forwarded")
         if runtime.invocation and (runtime.invocation.is_warm_up or is_forwarder) and not has_died:
             self._warm_ups[runtime.memory_mb].append(runtime)
-        elif runtime.invocation and self._world.scenario.has_phases and not has_died:
-            if runtime.has_kernels.is_set():
-                key = runtime.invocation.fleet_index, runtime.memory_mb
-                self._exited_workers[key].append(runtime)
+        elif runtime.invocation and self._world.scenario.has_phases and is_reusable:
+            self._exited_workers[runtime.invocation.fleet_index, runtime.memory_mb].append(runtime)
         self.running.remove(runtime)
         self._start_queued_events()

@@ -68,7 +68,7 @@ def test_each_phase_has_a_launch_and_no_task_is_repeated(is_client_attached, sha
 
 @pytest.mark.parametrize("step", ["keys", "replies"])
 def test_only_the_core_waits_for_a_late_task(step):
-    world = simulate_and_check(SCENARIO, Fault("pause", f"0/{step}-0012", seconds=3))
+    world = simulate_and_check(SCENARIO, Fault("pause", f"0/{step}-0012", seconds=4.5))
     time = get_write_time(world, f"/{step}-0012") - 0.5
     running = [w for w in list_workers(world, 0) if w.start_time < time < w.end_time]
     assert {w.invocation.worker_index for w in running} == {*range(CORE_WORKER_COUNT), 12}

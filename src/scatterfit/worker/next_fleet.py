@@ -92,6 +92,14 @@ async def start_next_phase(worker: WorkerContext, phase: Phase | None) -> NoRetu
     raise StagesComplete
 
 
+async def follow_next_phase(worker: WorkerContext) -> None:
+    """Exit like `start_next_phase` if this worker has seen its launch before the last output."""
+    control = worker.supervisor.control
+    is_next_launch = control.start_epoch <= worker.invocation.launch_epoch < control.launch_epoch
+    if control.phase and is_next_launch and not control.restart_count:
+        await start_next_phase(worker, control.phase)
+
+
 async def _replace_launch(worker: WorkerContext, reason: str, **changes: object) -> bool:
     """Return whether this worker has made the launch that follows its own.
 

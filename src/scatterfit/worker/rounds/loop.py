@@ -9,8 +9,14 @@ from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.stages import Stage, StageKind
 from scatterfit.protocol.versions import is_superseded
 from scatterfit.worker.context import WorkerContext
-from scatterfit.worker.exceptions import PhaseEnded, RoundCorrupted, RoundInterrupted, RunComplete
-from scatterfit.worker.next_fleet import start_next_fleet, start_next_phase
+from scatterfit.worker.exceptions import (
+    PhaseEnded,
+    RoundCorrupted,
+    RoundInterrupted,
+    RunComplete,
+    WorkerExit,
+)
+from scatterfit.worker.next_fleet import follow_next_phase, start_next_fleet, start_next_phase
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.rounds.evaluation import EvaluationRound
 from scatterfit.worker.rounds.join import JoinRound
@@ -57,6 +63,9 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
             pass
         except PhaseEnded as end:
             await start_next_phase(worker, end.next_phase)
+        except WorkerExit:
+            await follow_next_phase(worker)
+            raise
         except VersionPrunedError:
             await run.find_latest_commit()
         except DamagedVersionError as error:
