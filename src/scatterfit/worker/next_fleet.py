@@ -107,6 +107,7 @@ async def _replace_launch(worker: WorkerContext, reason: str, **changes: object)
     """
     runtime = worker.runtime
     control = worker.supervisor.control
+    worker.supervisor.is_replacing_launch = True
     if 0 not in worker.claim_manager.held:
         control = await _wait_for_launch(worker, control)
     try:

@@ -44,6 +44,8 @@ class Supervisor:
     ) -> None:
         self.control = control
         self.is_core_worker = invocation.worker_index < CORE_WORKER_COUNT
+        self.is_replacing_launch = False
+        """Whether the worker makes or backs up the next launch, whose record must not end it."""
         self._runtime = runtime
         self._run = run
         self._invocation = invocation
@@ -57,7 +59,9 @@ class Supervisor:
 
     async def refresh(self) -> None:
         """Read new control records. Raises `WorkerExit` if they end this launch."""
-        self._accept(await find_latest_control(self._run, self.control))
+        control = await find_latest_control(self._run, self.control)
+        if not (self.is_replacing_launch and control.state == "running"):
+            self._accept(control)
 
     async def end_run(self, state: str, reason: str, is_invalid_input: bool = False) -> NoReturn:
         """Record a final state, unless the run has changed in the meantime."""
