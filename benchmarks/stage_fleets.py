@@ -59,11 +59,13 @@ def run_job(job, platform, join_workers, warm_ups_per_worker):
 def format_fleets(plan, usage):
     """A warm-up belongs to the launch that has invoked it, but has the next fleet's size."""
     lines = []
-    for launch_epoch, fleet in enumerate(plan.fleets):
+    last_epoch = max(record.launch_epoch for record in usage.invocations)
+    for fleet in plan.fleets:
         records = [
             record
             for record in usage.invocations
-            if (record.launch_epoch, record.memory_mb) == (launch_epoch, fleet.memory_mb)
+            if record.memory_mb == fleet.memory_mb
+            and (record.launch_epoch == last_epoch) == (fleet is plan.fleets[-1])
         ]
         peak_mb = max(record.peak_rss_bytes for record in records) >> 20
         cpu_seconds = sum(record.cpu_seconds for record in records)
