@@ -115,8 +115,49 @@ A source groups each block's keys only if a counter of their hashes exceeds 8, w
 
 The copies cost 1.08 times as much. They are no cheaper, because the slots are planned for distinct ids and are transferred with their padding.
 
+## The barriers
+
+At full size on a cluster of shared machines, 200 × 1,280 MB took 204 s and $1.25, where even hosts simulate at 35 s and $0.21 (measured).
+
+| Observation | Cause |
+| --- | --- |
+| Half of the first attempts' and repeats' `keys` were stored at 70 s, 90% at 160 s and the last at 193 s | Every source read 920 to 938 MB, so none had more work. Adjacent ones were slow together, also when repeated. The input's machines had lost their page cache |
+| $0.38 for waiting in `read for replies`, $0.15 in `read for answer`, and 300,000 GETs | All 200 workers waited at both barriers |
+| 293 source tasks for 200 shards | A slow source was evicted, and then both the taker and the replacement repeated it |
+| Owners computed from 159 s, and the round ended at 204 s | With one shard for each worker, an attempt that had lost was not cancelled, and its worker's owner task waited for it |
+
+| Option | Verdict |
+| --- | --- |
+| **A launch for each [phase](../docs/design/join.md#phases) of the one round** | Chosen. A relaunched fleet already skips stored tasks, so the manifests, repair and garbage collection are unchanged |
+| `keys` as a stage with its own commit | Not built. It has the same launches, but a round would read the uncollected outputs of its parent, and a replay would span both |
+| Invoking the exited indices again within one launch | Not built. A worker could exit only if its wait is long, which would save the launches on even hosts. But each index would need a state between held and dead |
+
+Simulated with `python -m benchmarks.simulate_keyed_exchange` and its `--no-phases`, one seed each, with an hour of storage. The slow
+input is one of 16 buckets, which sends 100 MB/s to its 12 sources. The slow store is one of the run's 8 buckets, at 300 MB/s.
+
+| Fleet | Hosts | Without phases | With phases | The planner |
+| --- | --- | --- | --- | --- |
+| 200 × 1,280 MB | Even | 35 s, $0.208 | 39 s, $0.199 | 40 s, $0.193 |
+| 200 × 1,280 MB | Recorded | 49 s, $0.282 | 57 s, $0.208 | 69 s, $0.198 |
+| 200 × 1,280 MB | Recorded, and a slow input | 522 s, $2.76 | 160 s, $0.262 | |
+| 200 × 1,280 MB | Recorded, and a slow store | SLOWSTORE | |
+| 100 × 1,024 MB | Recorded | 76 s, $0.196 | 86 s, $0.165 | 83 s, $0.146 |
+| 50 × 1,024 MB | Recorded | 149 s, $0.192 | 142 s, $0.156 | 121 s, $0.134 |
+| 33 × 1,024 MB | Recorded | 171 s, $0.149 | 182 s, $0.148 | |
+
+So phases cost 4 to 11 s, and pay from about 33 workers. Fewer workers have many tasks each, which stealing evens out. The planner's
+time includes the slowest of the fleet's hosts, and its bill the typical one.
+
+- **Evictions.** With the slow input, phases in which only the replacement repeats a task took 307 s and $0.401: the repeats still shared
+  the slow bucket with the first attempts. Sparing a source whose neighbor is late too gave the 160 s, of which that bucket needs 120.
+- **Cancelling the losing attempt** is in both columns, so its own gain is not measured. In the cluster's run it would have saved up to 33 s.
+- **Real workers.** `python -m benchmarks.stage_fleets` on 20M impressions, with phases forced on 12 × 1,024 MB that shared three cores,
+  took 19.8 instead of 13.5 s for the join, with the same digest (measured once). Phases have not been measured at full size.
+
 ## Failures
 
+- A heartbeat's poll of the control log ended the worker that backs up a launch, and could have ended the launcher before its
+  invocations. A kill at every write showed it. Such a worker now ignores the record of a newer launch.
 - With 48 reads of equal sections, all ended at once. In the second between two such bursts the owner did not count as busy, so it wrote no
   heartbeat, and 40 owners were taken over. It now reads 12 at a time, and the permitted gap follows from their size.
 - Postponing a wait's overdue time made the monitor take the square root of a negative number. Only a simulation with long tasks showed it.
@@ -126,6 +167,8 @@ The copies cost 1.08 times as much. They are no cheaper, because the slots are p
 
 ## What remains
 
-In the order of their projected gains: fewer heartbeats, usage records and control polls for small workers ($0.02); relays and answers on a
-few workers, so that the others exit after their replies ($0.01); an owner that downloads its next task while it computes ($0.004); and
+In the order of their projected gains: fewer heartbeats, usage records and control polls for small workers ($0.02); an owner that downloads its next task while it computes ($0.004); and
 hashing ids directly from Parquet pages, which saves three copies or 25 ns ($0.004).
+
+The slowest source still sets the time, which smaller source tasks would shorten. The core workers still run when the next phase starts,
+so up to eight of its workers have a cold start.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -29,6 +30,7 @@ from scatterfit.errors import (
     StoreUnavailableError,
 )
 from scatterfit.protocol.sections import HEADER_SIZE, MAGIC
+from scatterfit.storage.hedging import ON_TRANSFER_PROGRESS
 from scatterfit.storage.interface import Body, Location, ObjectInfo, list_body_parts
 from simulation.damage import flip_bit
 from simulation.faults import ERROR_FAULTS, LATE_FAULTS, READS, WRITES, Fault
@@ -39,6 +41,7 @@ if TYPE_CHECKING:
     from simulation.runtime import SimulatedRuntime
     from simulation.world import World
 
+MAX_BODY_PART_COUNT = 8
 EPOCH_SECONDS = 1_800_000_000.0
 ERRORS = {404: ObjectNotFoundError, 409: ObjectExistsError, 503: StoreThrottledError}
 REFUSAL_STATUSES = {"conflict": 409, "corrupt_upload": 400}
@@ -267,6 +270,14 @@ class SimulatedStore:
         return changed
 
 
+async def _send_body(link: Link, size: int) -> None:
+    """Report progress during a download from a slow bucket, as a real client does every 64 KB."""
+    part_count = min(MAX_BODY_PART_COUNT, math.ceil(size / 2**16))
+    for _ in range(part_count):
+        await link.transfer(size // part_count)
+        ON_TRANSFER_PROGRESS.get()()
+
+
 class StoreConnection:
     """The `Store` of one agent."""
 
@@ -284,7 +295,7 @@ class StoreConnection:
         body, size = await self._send("get", location, (byte_range, if_match))
         if self._agent.world.scenario.bucket_bytes_per_second:
             links = self._server.bucket_links[location.bucket], self._agent.downlink
-            await gather(link.transfer(size) for link in links)
+            await gather([_send_body(links[0], size), links[1].transfer(size)])
         else:
             await self._agent.downlink.transfer(size)
         return cast(Buffer, body)
