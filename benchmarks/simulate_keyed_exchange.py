@@ -72,7 +72,7 @@ def simulate_exchange(options):
     def create_exchange(self):
         return SizedExchange(self._worker.runtime, options.shard_count, task_row_count)
 
-    def get_file(self, chunk):
+    def select_file(self, chunk):
         """As in a real stream, the files of a source and of its neighbors share a bucket."""
         return self.files[chunk.label[1] * len(self.files) // options.shard_count]
 
@@ -112,7 +112,7 @@ def simulate_exchange(options):
         patch("simulation.clients.create_spec", create_sized_spec),
         patch.object(DuplicateSearchRound, "create_exchange", create_exchange),
         patch.object(DuplicateSearchRound, "estimate_task_size", lambda _: task_size),
-        patch.object(InputFiles, "get_file", get_file),
+        patch.object(InputFiles, "select_file", select_file),
         patch.object(World, "run_to_end", run_to_first_commit),
     ):
         return simulate(scenario)
