@@ -121,7 +121,7 @@ At full size on a cluster of shared machines, 200 × 1,280 MB took 204 s and $1.
 
 | Observation | Cause |
 | --- | --- |
-| Half of the first attempts' and repeats' `keys` were stored at 70 s, 90% at 160 s and the last at 193 s | Every source read 920 to 938 MB, so none had more work. Adjacent ones were slow together, also when repeated. The input's machines had lost their page cache |
+| Half of the attempts at `keys` had ended at 70 s, 90% at 160 s and the last at 193 s | Every source read 920 to 938 MB, so none had more work. Adjacent ones were slow together, also when repeated. The input's machines had lost their page cache |
 | $0.38 for waiting in `read for replies`, $0.15 in `read for answer`, and 300,000 GETs | All 200 workers waited at both barriers |
 | 293 source tasks for 200 shards | A slow source was evicted, and then both the taker and the replacement repeated it |
 | Owners computed from 159 s, and the round ended at 204 s | With one shard for each worker, an attempt that had lost was not cancelled, and its worker's owner task waited for it |
@@ -139,17 +139,22 @@ input is one of 16 buckets, which sends 100 MB/s to its 12 sources. The slow sto
 | --- | --- | --- | --- | --- |
 | 200 × 1,280 MB | Even | 35 s, $0.208 | 39 s, $0.199 | 40 s, $0.193 |
 | 200 × 1,280 MB | Recorded | 49 s, $0.282 | 57 s, $0.208 | 69 s, $0.198 |
-| 200 × 1,280 MB | Recorded, and a slow input | 522 s, $2.76 | 160 s, $0.262 | |
-| 200 × 1,280 MB | Recorded, and a slow store | SLOWSTORE | |
+| 200 × 1,280 MB | Recorded, and a slow input | 541 s, $2.87 | 160 s, $0.262 | |
+| 200 × 1,280 MB | Recorded, and a slow store | 81 s, $0.436 | 101 s, $0.434 | |
 | 100 × 1,024 MB | Recorded | 76 s, $0.196 | 86 s, $0.165 | 83 s, $0.146 |
 | 50 × 1,024 MB | Recorded | 149 s, $0.192 | 142 s, $0.156 | 121 s, $0.134 |
 | 33 × 1,024 MB | Recorded | 171 s, $0.149 | 182 s, $0.148 | |
 
-So phases cost 4 to 11 s, and pay from about 33 workers. Fewer workers have many tasks each, which stealing evens out. The planner's
+So phases usually cost 4 to 11 s, and pay from about 33 workers. Fewer workers have many tasks each, which stealing evens out. The planner's
 time includes the slowest of the fleet's hosts, and its bill the typical one.
 
 - **Evictions.** With the slow input, phases in which only the replacement repeats a task took 307 s and $0.401: the repeats still shared
   the slow bucket with the first attempts. Sparing a source whose neighbor is late too gave the 160 s, of which that bucket needs 120.
+- **A slow store gains nothing,** because every owner reads from it, so all are busy for that time. At first 170 owners were replaced
+  there, because a simulated download reported no progress until its end. Real ones do every 64 KB, and now those from a slow bucket too.
+- **Memory.** A worker of 60 × 1,024 MB without phases ran out of memory after 11 takeovers (measured, cause not found). With phases, a
+  worker holds no owner's records beside a source, and leaves a takeover to the replacement. The planned memory of a task also rose from
+  1.6 to 1.75 times its records, for $0.004 (projected). Neither is confirmed to prevent that failure.
 - **Cancelling the losing attempt** is in both columns, so its own gain is not measured. In the cluster's run it would have saved up to 33 s.
 - **Real workers.** `python -m benchmarks.stage_fleets` on 20M impressions, with phases forced on 12 × 1,024 MB that shared three cores,
   took 19.8 instead of 13.5 s for the join, with the same digest (measured once). Phases have not been measured at full size.

@@ -22,7 +22,7 @@ Result = TypeVar("Result")
 
 RESERVED_BYTES = 420 << 20
 """The libraries, and the buffers of the scan."""
-TASK_MEMORY_FACTOR = 1.6
+TASK_MEMORY_FACTOR = 1.75
 """A task's memory per byte of its records. That covers an owner's tables, or a source and the part
 of the next one that is read during its upload."""
 MAX_STEP_TASK_COUNT = 2
