@@ -90,6 +90,8 @@ class Scenario:
     """Of each fleet but the first. With more than one, the fleet chooses its hosts."""
     earlier_exchanges: tuple[Exchange, ...] = ()
     """The stages before that one."""
+    has_phases: bool = False
+    """Whether each exchange that ends a fleet has them."""
     restarts_training: bool = False
     """Whether the first evaluation of a toy model revises the input. A real job counts labels."""
     has_working_sets: bool = False
