@@ -6,6 +6,9 @@
 
 **Cause:** A group of equal rows keeps only its highest label, so the copy of a negative row with a positive twin counted as a conflict of labels.
 
-**Fix:** Only a label that no row of the group can have is a conflict.
+**Fix:** Only a label that no row of the group can have is a conflict. A large sampled job compares only one of 16 training rows, so a copy's match
+can be its twin. There, the sample of all positive rows decides instead.
+
+**Still open:** Without sampling, a holdout of which half are copies passes at 87% unique rows, because the chance matches of its new rows are conflicts.
 
 **Test:** `tests/data/holdout/test_copies_among_equal_rows.py`

@@ -147,8 +147,10 @@ def check_overlap(
     labels = matches.holdout_labels
     conflict_count = _count_conflicts(matches.train_groups, labels)
     expected_count = _count_conflicts(np.roll(matches.train_groups, 1), labels)
-    has_same_labels = conflict_count <= MAX_CONFLICT_RATIO * expected_count
-    if expected_count < MIN_EXPECTED_CONFLICT_COUNT:
+    # With a stride, the match of a copy may be another row with its features. All positive rows
+    # are sampled, though, so only they decide.
+    has_same_labels = stride > 1 or conflict_count <= MAX_CONFLICT_RATIO * expected_count
+    if stride > 1 or expected_count < MIN_EXPECTED_CONFLICT_COUNT:
         positives = _match_groups(train.positives, holdout.positives, size_ratio)
         has_same_labels &= positives.excess_share >= MIN_POSITIVE_MATCH_RATIO * matches.excess_share
     if matches.excess_share > MAX_COPIED_SHARE and has_same_labels:
