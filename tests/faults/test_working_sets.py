@@ -24,6 +24,7 @@ def test_both_updates_match_the_reference_from_scratch_and_warm(
     for update in ("working-sets", "broadcast"):
         warm_job = scatterfit.load_job(job, overrides=overrides | {"workers.update": update})
         result = scatterfit.train(warm_job)
+        assert result.state == "succeeded", (update, result.reason)
         assert (result.model_digest, result.metrics) == (expected.model_digest, expected.metrics)
 
 
