@@ -58,7 +58,8 @@ seconds on one thread instead of 27 with one shard. On 5M rows of text, `fm` too
 | `fork` | Not tried: the caller and pyarrow have threads, and the store's event loop would be missing in the child |
 | **New interpreters that read, train, merge and evaluate** | Chosen. The parent only forwards payloads, in 2 to 8 CPU seconds |
 
-Each process holds a replica and owns some slices, so the memory limit is that of threads. The digests are those of one thread. A
+Each process holds a replica and owns some slices, and is budgeted with 640 MB more, or 896 MB with a resident input. The first
+budget was a thread's 256 MB, but processes held 390 to 600 MB. The digests are those of one thread. A
 process must open its own input, so objects in a store, warm starts and tables that need working sets still use threads.
 
 `python -m benchmarks.reference_time` on 16 cores, in seconds for the whole command:

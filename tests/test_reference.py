@@ -1,3 +1,5 @@
+import os
+import signal
 import subprocess
 import sys
 from dataclasses import replace
@@ -9,6 +11,7 @@ from scatterfit import reference, train_reference
 from scatterfit.config.data import DataConfig
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
+from scatterfit.core.rows import InputSummary
 from scatterfit.core.statistics import sum_statistics
 from scatterfit.core.subprocesses import start_module
 from scatterfit.data.batches import concatenate_batches
@@ -77,6 +80,7 @@ def test_large_table_gives_the_same_model_without_a_replica(tmp_path, monkeypatc
 def use_processes(monkeypatch):
     """Return a list that gets each child process. The parent can no longer train."""
     monkeypatch.setattr(reference, "get_core_count", lambda: 3)
+    monkeypatch.setattr(reference, "read_memory_limit", lambda: 64 << 30)
     monkeypatch.setattr(reference, "MIN_PROCESS_ROW_COUNT", 0)
     monkeypatch.setattr(reference, "MIN_PROCESS_TASK_COUNT", 0)
     monkeypatch.setattr(TaskRunner, "train_shard", None)
@@ -127,6 +131,43 @@ def test_killed_process_fails_the_run(tmp_path, monkeypatch):
     processes = use_processes(monkeypatch)
     with pytest.raises(ChildProcessError, match="ended with status -9"):
         run_reference(*arguments, on_round=lambda *_: processes[1].kill())
+
+
+@pytest.mark.parametrize(
+    ("limit", "is_resident", "expected"),
+    [(8 << 30, False, 6), (8 << 30, True, 4), (2 << 30, False, 0), ("max", False, 16)],
+)
+def test_processes_fit_into_half_of_a_containers_memory(
+    tmp_path, monkeypatch, limit, is_resident, expected
+):
+    (tmp_path / "memory.max").write_text(f"{limit}\n")
+    monkeypatch.setattr("scatterfit.core.memory.CGROUP_LIMIT_PATHS", [tmp_path / "memory.max"])
+    monkeypatch.setattr(os, "sysconf", {"SC_PHYS_PAGES": 2**24, "SC_PAGE_SIZE": 4096}.get)
+    monkeypatch.setattr(reference, "get_core_count", lambda: 16)
+    summary = InputSummary(24, numeric_count=0, row_count=2_000_000, positive_rate=0.02)
+    training = TrainingConfig(shard_count=16, round_count=4)
+    configs = resolve_model(ModelConfig(parameter_count=10**6), training, summary)
+    assert reference.choose_process_count(*configs, summary, is_resident) == expected
+
+
+def test_interrupt_stops_the_rounds(tmp_path):
+    prepare_job(tmp_path, 5000, 8)
+    (tmp_path / "job.toml").write_text(
+        '[data]\ntrain = "logs.tsv"\nnumeric_field_count = 13\ncategorical_field_count = 26\n'
+        "[training]\ntune = false\nshard_count = 8\nround_count = 500\n"
+    )
+    with subprocess.Popen(
+        [sys.executable, "-m", "scatterfit", "reference", tmp_path / "job.toml"],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    ) as process:
+        next(line for line in process.stdout if line.startswith("round 2/"))
+        process.send_signal(signal.SIGINT)
+        output = process.stdout.read()
+    assert process.returncode == 130
+    assert "round 500/" not in output
 
 
 def test_fewer_rows_than_shards_are_counted_once(tmp_path):

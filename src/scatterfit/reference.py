@@ -1,6 +1,5 @@
 """The computation of a job on one machine, without a store. Workers must match it bit for bit."""
 
-import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -23,6 +22,7 @@ from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.label_counts import check_trained_labels
 from scatterfit.core.labels import HeadEvaluation
 from scatterfit.core.level_history import LevelHistory
+from scatterfit.core.memory import read_memory_limit
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.model import Model, Replica, SliceState
 from scatterfit.core.profile import InputProfile
@@ -35,6 +35,7 @@ from scatterfit.core.segments import SegmentMetrics
 from scatterfit.core.set_aside import SetAsidePlan, plan_set_aside
 from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.data.dataset import Dataset
+from scatterfit.data.inspection.order_choice import MAX_RESIDENT_SIZE
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.negatives.training_reader import TrainingReader
 from scatterfit.data.order.revision import InputRevision, revise_dataset
@@ -64,7 +65,9 @@ from scatterfit.reference_tasks import (
     create_process_runner,
 )
 
-MEMORY_PER_RUNNER = 2**28
+MEMORY_PER_THREAD = 2**28
+MEMORY_PER_PROCESS = 640 * 2**20
+"""With its own libraries and buffers. It also decodes a resident input for itself."""
 MEMORY_PER_RUNNER_AND_PARAMETER = 10
 """A replica and its undo log, in bytes. All runners together get half of the machine's memory."""
 DEFAULT_PARAMETER_COUNT = 50_000_000
@@ -153,7 +156,7 @@ def run_reference(
         instance = apply_warm_start(create_model(model, training, summary, grid), base)
         arguments = (read_train, read_holdout, thread_count, dataset.config, plan, dataset)
         has_working_sets = _prefers_working_sets(model, training, summary)
-        process_count = choose_process_count(model, training, summary) if process_source else 0
+        process_count = choose_process_count(model, training, summary, dataset.is_resident)
         processes = None
         if process_source and process_count and not has_working_sets:
             inputs = (dataset, holdout, process_source)
@@ -266,14 +269,15 @@ def choose_thread_count(model: ModelConfig, training: ResolvedTraining, row_coun
     round_work = row_count / training.round_count + parameter_count / PARAMETERS_PER_ROW_OF_WORK
     if round_work < MIN_PARALLEL_BLOCK_ROW_COUNT * training.shard_count**2:
         return 1
-    return _count_affordable_runners(model)
+    return _count_affordable_runners(model, MEMORY_PER_THREAD)
 
 
 def choose_process_count(
-    model: ModelConfig, training: ResolvedTraining, summary: InputSummary
+    model: ModelConfig, training: ResolvedTraining, summary: InputSummary, is_resident: bool
 ) -> int:
     """Return the number of processes, or 0 if threads are the better choice."""
-    count = min(_count_affordable_runners(model), training.shard_count)
+    process_size = MEMORY_PER_PROCESS + (MAX_RESIDENT_SIZE if is_resident else 0)
+    count = min(_count_affordable_runners(model, process_size), training.shard_count)
     is_large = (
         summary.row_count * training.epoch_count >= MIN_PROCESS_ROW_COUNT
         and training.shard_count * training.round_count >= MIN_PROCESS_TASK_COUNT
@@ -283,11 +287,10 @@ def choose_process_count(
     return count if is_large and is_built_in and count >= MIN_PROCESS_COUNT else 0
 
 
-def _count_affordable_runners(model: ModelConfig) -> int:
-    memory_size = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+def _count_affordable_runners(model: ModelConfig, fixed_size: int) -> int:
     parameter_count = model.parameter_count or DEFAULT_PARAMETER_COUNT
-    runner_size = MEMORY_PER_RUNNER + MEMORY_PER_RUNNER_AND_PARAMETER * parameter_count
-    return max(1, min(get_core_count(), memory_size // 2 // runner_size))
+    runner_size = fixed_size + MEMORY_PER_RUNNER_AND_PARAMETER * parameter_count
+    return max(1, min(get_core_count(), read_memory_limit() // 2 // runner_size))
 
 
 def _read_states(

@@ -7,6 +7,7 @@ import ctypes
 import math
 import mmap
 import os
+from contextlib import suppress
 from pathlib import Path
 
 from scatterfit.errors import MemoryLimitError
@@ -20,6 +21,10 @@ M_MMAP_THRESHOLD = -3
 M_ARENA_MAX = -8
 """Parameters of glibc's `mallopt`."""
 MAX_RETAINED_SIZE = 512 * 2**20
+CGROUP_LIMIT_PATHS = (
+    Path("/sys/fs/cgroup/memory.max"),
+    Path("/sys/fs/cgroup/memory/memory.limit_in_bytes"),
+)
 
 
 def retain_freed_memory() -> None:
@@ -37,6 +42,15 @@ def trim_heap() -> None:
     """Return the heap's free pages to the system. This has no effect without glibc."""
     if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
         malloc_trim(0)
+
+
+def read_memory_limit() -> int:
+    """Return the bytes of the machine's memory, or the container's limit if that is lower."""
+    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    for path in CGROUP_LIMIT_PATHS:
+        with suppress(OSError, ValueError):  # Without a limit, version 2 has the text "max".
+            limits.append(int(path.read_text()))
+    return min(limits)
 
 
 def read_resident_size() -> int:

@@ -228,6 +228,8 @@ async def _compute_reference(
     training = job.training
 
     def report_round(history: tuple[Statistics, ...], is_restarted: bool) -> None:
+        # Cancelling `to_thread` does not stop the thread. This raises once the bridge has closed.
+        bridge.run(asyncio.sleep(0))
         if on_progress is not None:
             on_progress(
                 summarize_history(history, training, job.data, "running", is_restarted=is_restarted)
