@@ -265,7 +265,9 @@ class RowReader:
             request = request._replace(columns=request.columns._replace(has_times=True))
         self._is_sampled = kept_fraction is not None
         # The intercept's fit needs the rows of both labels in the order in which they are mixed.
+        # Shuffled blocks give so small batches that sampling each costs more than it saves.
         is_sampled_last = dataset.is_resident or dataset.skips_training
+        is_sampled_last |= dataset.order.shuffles_blocks
         self._is_sampled_last = is_sampled_last or dataset.order.has_label_groups
         if self._is_sampled and not dataset.is_resident:
             request = request._replace(
