@@ -24,7 +24,59 @@ negatives of frequent users were kept, and training diverged. No test saw it, be
 
 ## Decoding only the kept rows
 
-`python -m benchmarks.sampled_reading` times the reader, with the rows that it sets aside and the profile.
+`python -m benchmarks.sampled_reading` times the reader with everything that it does to all rows: the join's answers, the windows, the
+rows that it sets aside and the profile. The input is one hour of the fortnight job at its full cardinalities, of which 27% of the rows remain.
+The figures are CPU nanoseconds per row before sampling (measured on AMD EPYC with AVX2 kernels).
+
+| Design | Streams | Streams in a chain | Parquet with a label column |
+| --- | --- | --- | --- |
+| All rows are hashed and assembled, and then sampled (7ee9cce9) | 221 to 237 | 331 to 372 | 157 to 218 |
+| Hashes of all rows by column, and only the kept rows are assembled (795dcb21) | 186 to 265 | 209 to 250 | 142 to 202 |
+| **Dictionary indices by column, and only the kept rows are hashed** | FINAL |
+
+The first two rows are nine alternating runs each on an idle machine.
+
+**The second design was a wrong guess.** It was meant to keep the validation, the presence counts and the fingerprints unchanged, and
+by the kernels' times in a loop it should have taken about 60 ns. But a batch's hashes are 4.8 MB, which three later passes read from
+outside the core's cache, so each kernel took twice its time in the loop. And 40% of the time was Python and small NumPy calls, about
+2 ms for each batch, which smaller batches only multiply: 112 ns with 60,000 rows a batch, and 149 with 20,000. The slow times were first
+blamed on the machine's load, until an idle machine gave the same.
+
+In the final design, a plain field is an array of 16-bit or 32-bit dictionary indices (`HashColumn`). No array has all hashes, so a
+batch can be a whole row group.
+
+| Change | Its own gain |
+| --- | --- |
+| Batches of 250,000 rows instead of 60,000 | 167 to 130 ns (medians of six alternating runs) |
+| One kernel call for a run of pages | 140 to 125 ns with uncompressed pages, and 149 to 128 with Snappy, in the second design (medians of 12). The minima differ by 12% and 9%. Snappy pages need a decoder in the kernel, which a test compares with the library's |
+| A sparse integer column, such as a user id, is hashed only in the kept rows | Not measured alone. Of 2.3 dictionary entries per row, 1.8 are in two such columns |
+| Integers are spelled with a table of four digits | 5.5 to 3.2 ns per value, and 30 to 17 above 10⁸ |
+| A chain's samples sort only the hashes below a bound, and its sums are kernels | About 125 of a chain's additional 135 ns |
+| The rate model is applied to a field's dictionary | Not measured alone |
+| The comparison with a separate holdout takes one row in 16 | Not measured alone. It would otherwise need every hash of every row |
+
+That comparison samples about 500,000 training rows by their fingerprint. On over 8M rows, it now fingerprints a uniform sixteenth and
+keeps a 16 times larger share of those, so equally many rows can match. The kept rows themselves would not do, because their classes
+are not in the holdout's proportions, which the estimate of chance matches assumes.
+
+The draw was first one kernel for all heads. It took 6 to 9 ns per row in three forms, although its hash takes 0.9. NumPy on a
+contiguous column for each head is shorter, and its passes take 0.2 to 0.6 ns each.
+
+**The roofline** is about 35 ns, from the kernels' times in a loop: 9 to unpack 21 columns, 4 for Snappy, 7 to hash, 5 to look up and
+assemble the kept rows, and 10 to read the bytes. A prototype without the join, the times, validation and the profile took 36 to 43. What
+stands in the way is about 70 passes over the labels, flags, times and positions of all rows, at 0.3 to 1 ns each: the join's answers (12%
+of the time), the holdout's comparison (15%), the profile (9%) and the draw (9%). Each belongs to another layer, and fusing them would put
+the rules of all those layers into one kernel.
+
+### What is still done for all rows
+
+- **Text and JSON,** which take about 420 and 1,400 ns a row with or without sampling. A row is malformed if any of its values is, so an exact
+  `row_count` needs every value parsed, and the parser hashes a value in the pass that validates it. The presence counts and the
+  spellings need those hashes too. Such jobs gain from the smaller prefetch, key lists and training only.
+- **Lists, crosses and the inputs of expressions** in Parquet, for the same reason.
+- **Mixed orders.** Interleaved partitions are sampled before they are mixed, in windows that are larger by the inverse of the kept share.
+  Shuffled blocks are not: their batches have a few thousand rows, and sampling each took the reader from about 870 to 1,000 ns, and to
+  1,600 with the final design. Streams of one label are mixed first too, since the intercept's fit needs both labels in training order.
 
 ## Downloads
 
