@@ -28,13 +28,16 @@ negatives of frequent users were kept, and training diverged. No test saw it, be
 rows that it sets aside and the profile. The input is one hour of the fortnight job at its full cardinalities, of which 27% of the rows remain.
 The figures are CPU nanoseconds per row before sampling (measured on AMD EPYC with AVX2 kernels).
 
-| Design | Streams | Streams in a chain | Parquet with a label column |
-| --- | --- | --- | --- |
-| All rows are hashed and assembled, and then sampled (7ee9cce9) | 221 to 237 | 331 to 372 | 157 to 218 |
-| Hashes of all rows by column, and only the kept rows are assembled (795dcb21) | 186 to 265 | 209 to 250 | 142 to 202 |
-| **Dictionary indices by column, and only the kept rows are hashed** | FINAL |
+| Design | Streams | Streams in a chain | Parquet with a label column | Streams without sampling | Shuffled blocks |
+| --- | --- | --- | --- | --- | --- |
+| All rows are hashed and assembled, and then sampled (7ee9cce9) | 227 (221 to 237) | 354 (331 to 372) | 170 (157 to 218) | 208 (197 to 224) | 874 (831 to 931) |
+| Hashes of all rows by column, and only the kept rows are assembled (795dcb21) | 198 (186 to 265) | 223 (209 to 250) | 156 (142 to 202) | 189 (171 to 207) | 1,001 (954 to 1,274) |
+| 7ee9cce9 again, on a busy machine | 259 (248 to 325) | 356 (337 to 409) | 165 (136 to 180) | 203 (175 to 270) | 827 (717 to 905) |
+| **Dictionary indices by column, and only the kept rows are hashed** | **168** (155 to 190) | **207** (192 to 222) | **105** (92 to 115) | 176 (154 to 353) | 917 (847 to 1,138) |
 
-The first two rows are nine alternating runs each on an idle machine.
+Each cell is the median and the range of nine runs. The first two rows alternated on an idle machine, and the last two on a busy one.
+So the final design takes 0.58 to 0.65 of the time, which is far from a prototype's factor of four. **Shuffled blocks became about a tenth slower,** also
+without sampling. Their batches have about a thousand rows here, and each column now takes more calls.
 
 **The second design was a wrong guess.** It was meant to keep the validation, the presence counts and the fingerprints unchanged, and
 by the kernels' times in a loop it should have taken about 60 ns. But a batch's hashes are 4.8 MB, which three later passes read from
@@ -51,7 +54,7 @@ batch can be a whole row group.
 | One kernel call for a run of pages | 140 to 125 ns with uncompressed pages, and 149 to 128 with Snappy, in the second design (medians of 12). The minima differ by 12% and 9%. Snappy pages need a decoder in the kernel, which a test compares with the library's |
 | A sparse integer column, such as a user id, is hashed only in the kept rows | Not measured alone. Of 2.3 dictionary entries per row, 1.8 are in two such columns |
 | Integers are spelled with a table of four digits | 5.5 to 3.2 ns per value, and 30 to 17 above 10⁸ |
-| A chain's samples sort only the hashes below a bound, and its sums are kernels | About 125 of a chain's additional 135 ns |
+| A chain's samples sort only the hashes below a bound, and its sums are kernels | What a chain adds fell from 127 to 25 ns, in the second design |
 | The rate model is applied to a field's dictionary | Not measured alone |
 | The comparison with a separate holdout takes one row in 16 | Not measured alone. It would otherwise need every hash of every row |
 
