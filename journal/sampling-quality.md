@@ -117,13 +117,16 @@ higher rate. The remaining miss has a calibration that is 3% off, which explains
 | `streams` | 24 × 78 | 24 × 48 | 100.9%; 100.2% |
 | `streams` | 24 × 78 | 24 × 32 | 100.6%; 99.3% |
 | `streams` | 24 × 78 | 8 × 34 | 100.8%; 99.8% |
+| `streams` | 24 × 78 | 4 × 28, the default | 101.2%; 99.4% |
 | `cubic` | 32 × 91 | 28 × 54 | 100.7%; 100.3% |
 
 The conversion head sets the limit, since it is not sampled and gains nothing from the owners' decay. Its own rates, batch size and
-decay changed it by about the noise, or made it worse. The shard count is still the planner's cheapest within the deadline.
+decay changed it by about the noise, or made it worse. On these rows, the earlier code on one shard also has only 99.4% for
+conversions, so the baseline may be a lucky one. The shard count is still the planner's cheapest within the deadline.
 
 **The margin shrinks with the size.** With 5 billion rows of `streams`, 24 × 51 at the rate 0.19 has 100.05% against 36 × 96. The
-full-size job on workers had 99.67% at its default rate of 0.29, with another seed. So I kept `c`, although 0.09 lost nothing at a billion rows.
+full-size job on workers had 99.67% at its default rate of 0.29, with another seed. So I kept `c`, although the rate 0.19 lost nothing on a
+billion rows of `cubic`. With 5 billion rows, 70 rounds instead of 51 gain 0.17%, for a projected $0.03 and 30 s. They are the cheapest further margin.
 
 ## What is still missed
 
