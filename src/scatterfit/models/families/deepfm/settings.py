@@ -25,7 +25,7 @@ MAX_VARIANCE_INCREASE = 0.07
 """Of the default negative sampling. The merge rule of large shards gains more than it loses."""
 VERY_LARGE_SHARD_ROW_COUNT = 20_000_000
 BASE_ROUND_COUNT = 12
-ROUNDS_PER_ROOT_OF_SHARD_COUNT = 8
+ROUNDS_PER_ROOT_OF_SHARD_COUNT = 11
 """Such shards need fewer rounds than other networks do. See journal/sampling-quality.md."""
 
 Training = TypeVar("Training", bound=TrainingConfig)
