@@ -37,11 +37,19 @@ five seeds. Time and bill are multiples of those of even hosts, which take 258 s
 Spares add little to the choice. A spare gets the rejected environments first, and is forwarded through them, which the last column
 counts too. It therefore accepts one within 1.17 times the chosen hosts' median, but that has not removed the long series.
 
+`python -m benchmarks.hard_cases` has one fleet, and so only spares. With 12 workers, 32 rounds of 8 s and three seeds:
+
+| Case | Time | Bill | Target |
+| --- | --- | --- | --- |
+| The recorded speeds | 1.22 to 1.35 | 1.20 to **1.36** | 1.35 |
+| One worker at half speed | 1.07 to **1.13** | 1.07 to **1.12** | 1.08 |
+
 ## On real processes
 
 The first runs forwarded nothing, although the simulation did. Over plain HTTP, a client takes the majority of several listings, and the
 majority of a single one was empty. After the fix, four of eight warm environments forwarded their invocations, and the digest stayed
-the same. Round 1 began 1.5 s after the join's commit, instead of about 1 s (measured once, on three busy cores). **The gain has not been
+the same. Round 1 began 1.5 s after the join's commit, instead of about 1 s (measured once, on three busy cores). With forged speeds of their peers, six real
+workers each handed over to a spare, which took the run from 45 to 51 s with the same digest (measured once). **The gain has not been
 measured on real processes.** Whether the probe predicts a real host's training speed is assumed.
 
 ## What is missing

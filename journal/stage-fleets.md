@@ -69,7 +69,7 @@ manifest repeats what the earlier stages have counted, so a reader needs only ma
 | The default draws, some with several fleets | 500 | 0 |
 | Each with several fleets | 1,500 | 1 |
 | The same, with damaged versions | 1,000 | 0 |
-| The default draws, with [warm-ups that choose hosts, and spares](host-choice.md) | 900 | 0 |
+| The default draws, with [warm-ups that choose hosts, and spares](host-choice.md) | 1,900 | 0 |
 
 The violation was an older bug, which is fixed: a restart whose record lacked its first copy postponed the report of a stall without
 a bound. `tests/faults/test_stage_fleets.py` runs two fleets of real processes under `chaos`.

@@ -159,6 +159,13 @@ def run_checked_job(job_path):
     delays = [entry.seconds for entry in faults if entry.fault == "delayed_visibility"]
     history.visibility_delay_seconds = max(delays, default=0.0)
     problems = [violation.message for violation in check_history(history)]
+    # No fault makes the handler raise. A worker that fails ends its process, which is a crash.
+    unexpected = {"error"} if usage.fault_counts else {"error", "crashed"}
+    problems += (
+        f"invocation {record.request_id} has the outcome {record.outcome}"
+        for record in usage.invocations
+        if record.outcome in unexpected
+    )
     if result.model_digest != reference_digest:
         problems.append(f"{result.state} without the reference digest: {result.reason}")
     return CheckedRun(result, usage, history, problems)

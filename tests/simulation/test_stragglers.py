@@ -6,6 +6,7 @@ from collections import Counter
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from scatterfit.worker.liveness.hosts import HostHistory
 from scatterfit.worker.worker import run_worker
@@ -130,12 +131,15 @@ def test_no_worker_leaves_if_the_whole_fleet_slows_down(monkeypatch):
 
 
 def test_handovers_get_rarer_if_the_shard_is_the_cause(monkeypatch):
-    consume_cpu = SimulatedRuntime.consume_cpu
+    """The rows of shard 1 take 1.75 times the CPU time for each byte, on any host."""
+    create_batch = InputFiles.create_batch
 
-    async def consume_more(runtime, seconds):
-        await consume_cpu(runtime, seconds * (1.75 if runtime.invocation.worker_index == 1 else 1))
+    def create_costly_batch(files, chunk, data, answers):
+        batch = create_batch(files, chunk, data, answers)
+        factor = 1.75 if chunk.label[1] == 1 else 1
+        return batch._replace(round_fraction=factor * batch.round_fraction)
 
-    monkeypatch.setattr(SimulatedRuntime, "consume_cpu", consume_more)
+    monkeypatch.setattr(InputFiles, "create_batch", create_costly_batch)
     counts = count_invocations(simulate_and_check(TRAINING, round_count=48))
     assert 8 < counts.total() == 7 + counts[1] <= 11
 
@@ -151,6 +155,22 @@ def test_a_spare_that_gets_the_environment_of_a_straggler_is_forwarded_once(slow
     reports = [worker.report for worker in world.functions.started if worker.invocation]
     reasons = [report.exit_reason for report in reports if report.worker_index == 1]
     assert reasons == ["handed over", "forwarded from a slow host", "the run is complete"]
+
+
+def test_the_environment_of_a_straggler_rejects_each_spare_of_that_run_once(slow_host):
+    world = simulate_and_check(TRAINING, round_count=16)
+    first, *_, spare = (w.invocation for w in world.functions.started if w.invocation)
+    history = HostHistory()
+
+    def is_rejected(invocation):
+        return asyncio.run(history.reject_invocation(None, None, invocation))
+
+    assert spare.is_spare
+    assert not is_rejected(spare)
+    history.record_slow_worker(first)
+    assert not is_rejected(replace(spare, run_id="other"))
+    assert not is_rejected(replace(first, run_id="other"))
+    assert [is_rejected(spare) for _ in range(2)] == [True, False]
 
 
 def test_idle_workers_run_the_queued_join_tasks_of_a_straggler(slow_host):
