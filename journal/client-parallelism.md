@@ -64,15 +64,18 @@ process must open its own input, so objects in a store, warm starts and tables t
 
 `python -m benchmarks.reference_time` on 16 cores, in seconds for the whole command:
 
-| Job | 1 shard | 16 shards | 32 shards | 32 shards on one thread |
-| --- | --- | --- | --- | --- |
-| `deepfm`, streams | 25.7 | 42.7 | 48.0 | 149 |
-| `fm`, text | 8.6 | 16.4 | 19.5 | 56 |
+| Job | 1 shard | 16 shards | 32 shards |
+| --- | --- | --- | --- |
+| `deepfm`, streams | 23.3, 19.7, 19.2 | 27.2, 22.2, 20.7 | Stopped after 19, 28 and 30 |
+| `fm`, text | 7.7, 7.8, 7.5 | 12.3, 12.2, 11.9 | 14.5, 13.4, 14.5 |
 
-Each is one run under a load average of 45, in which the processes got only 3 to 5 cores. So the aim, no more time than with one
-shard, is not shown. The processes also double the CPU time, through their starts, their replicas and the shared cores. With 32
-shards, four processes spent 101 CPU seconds on training and 20 on merges for `deepfm`, and 22 and 32 for `fm`. On 16 idle cores that
-projects to about the time of one shard.
+The counts alternate on a machine whose only other work was on other cores. A time limit of the measurement stopped the runs in one
+cell. Under a load average of 45, both jobs took 48 and 20 s with 32 shards, against 149 and 56 s on one thread.
+
+The aim, no more time than with one shard, is missed. The tasks' CPU times had projected about equal times, which was a wrong guess:
+16 processes take two to three times the CPU time of one thread, through their starts, their replicas and probably the memory that
+they share. With 32 shards, four processes spent 101 CPU seconds on training and 20 on merges for `deepfm`, and 22 and 32 for `fm`.
+What stands in the way is the fixed time of a task, about 30 ms, and that a merge of `fm` visits every hash bucket.
 
 ## Headers of many files
 
