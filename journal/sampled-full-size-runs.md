@@ -64,3 +64,67 @@ That passes the bar, but clicks have little margin, whereas smaller jobs had ove
 
 **Wrong guesses.** I took the stores' tunnels for the join's limit and doubled their number, which changed nothing. The disks of the log machines were the more likely cause. I also cancelled
 the third run as stuck, a few seconds after its join had ended.
+
+## A second set of machines
+
+These runs have the same streams, the defaults and a deadline of 360 s. The workers and the logs, now in memory, were on 26 machines of 8 cores, and the
+run's buckets on 10. The join ran in phases, so its workers exit at the first barrier. The baseline was not repeated here.
+
+| Commit | Busy time lost to other tenants: median; range | Join | Training | Inspection; export, s | Command, s | Functions + requests + storage, $ | GETs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9a8063b7 | 11%; 1% to 44% | 99 × 1,024 MB | 28 × 1,792 MB, 54 rounds | 14; 14 | 411 | 0.385 + 0.198 + 0.033 = 0.616 | 331,000 |
+| bf1ee921 | 21%; 1% to 73% | 197 × 1,024 MB | 28 × 1,769 MB, 70 rounds | 27; 19 | **468** | 0.496 + 0.242 + 0.034 = **0.772** | 386,000 |
+
+Both have the generator's counts and trained on 1,543,073,929 rows. A repeat of the first was cancelled in its join, to leave time for the second.
+
+| Rounds | Clicks: all rows; worst segment; calibration | Conversions: the same | Click loss by drawn labels |
+| --- | --- | --- | --- |
+| 54 | **99.49%**; 99.0%; 1.001 | 100.1%; 99.4%; 0.990 | 0.118386 |
+| 70 | 100.21%; 99.8%; 0.995 | 100.25%; 99.4%; 0.994 | 0.118307 |
+
+The first run missed the bar of 99.5%, so I raised the default rounds. The gain of 0.7% is four times what the runs in memory predicted, and 24 × 51 had 99.67%. So a part
+of it is probably noise, and another seed must confirm it. The further rounds cost about $0.08. The rest of the rise came with the wider join and the busier machines.
+
+| Output | Phases | 50%, s | 90%, s | Last, s | In a task | Sending | Receiving or waiting | Starting, other or exited | The last worker's extra task time, s | Its extra sending, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Join: keys | 1 | 38 | 53 | 65 | 50% | 16% | 1% | 33% | 37 | 2 |
+| Join: replies | 1 | 25 | 30 | 44 | 12% | 0% | 63% | 25% | 0 | 0 |
+| Join: relays | 1 | 5 | 7 | 10 | 4% | 6% | 55% | 36% | 0 | 0 |
+| Join: answers | 1 | 0 | 1 | 2 | 12% | 15% | 33% | 40% | 0 | 0 |
+| Pulls: requests | 2 | 4 | 5 | 6 | 0% | 3% | 21% | 76% | 0 | 0 |
+| Pulls: rows | 2 | 1 | 1 | 1 | 2% | 21% | 72% | 5% | 0 | 0 |
+| Contributions | 70 | 103 | 132 | 193 | 55% | 14% | 28% | 4% | 52 | 6 |
+| Checkpoints | 3 | 9 | 11 | 12 | 18% | 69% | 12% | 0% | 0 | 2 |
+| Merges and responses | 70 | 49 | 71 | 104 | 33% | 28% | 39% | 0% | 41 | 7 |
+| Evaluation | 1 | 1 | 1 | 1 | 42% | 6% | 27% | 26% | 0 | 0 |
+| **All, at bf1ee921** | 152 | **233** | **312** | **437** | 41% | 18% | 29% | 12% | 130 | 17 |
+| All, at 9a8063b7 | | 231 | 310 | 394 | 44% | 16% | 27% | 13% | 124 | 23 |
+
+- The long tail is 29% of the workers' time, and 21% at 9a8063b7. Two indices were last in 48 of the 70 contributions, so spares did not remove the slow hosts.
+- With 28 links, the limit is about 84 s, and the run took 5.6 times as long.
+- The join and the first round took 132 s. Join owners were billed $0.06 for reading and waiting for keys.
+- Small requests beside the run took 37 ms for a GET and 56 ms for a PUT at the median. The slowest 1% took 113 and 170 ms.
+- **The targets of 360 s and $0.45 are missed.** The planner projects about $0.43 for 54 rounds, so it underestimates this size.
+
+## The unsampled results that these replace
+
+This job joins 5 billion generated impressions with their [click and conversion streams](../docs/guides/streams.md), 344 GB in all, and trains a
+`deepfm` of 1 billion parameters with two heads, under a deadline of 900 s. Each row is one measured run with cold workers on 32 machines.
+The logs were in 20 buckets and the run in 21, most of them in memory. The command had no registry and wrote no export.
+
+| Run | Commit | Workers | Whole command, s | Bill, $ | Slowest round, s | Click loss | Calibration of clicks; conversions |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Defaults, streams A | 4166192b | 36 × 1,769 MB | 883 | 1.35 | 19 | 0.110474 | 0.951; 0.979 |
+| Defaults, streams B | 4166192b | 36 × 1,769 MB | 888 | 1.36 | 25 | 0.094305 | 1.011; 0.966 |
+| Defaults, streams C | 4166192b | 36 × 1,769 MB | 915 | 1.44 | 16 | 0.113501 | 1.001; 1.004 |
+| Defaults, streams D | 31017e55 | 40 × 1,769 MB | 723 | 1.26 | 11 | 0.091050 | 1.028; 1.008 |
+| Streams D under faults | faf37766 | 40 × 1,769 MB | 855 | 1.56 | 23 | 0.091017 | 1.028; 1.008 |
+
+Each set of streams has another seed, so only losses on the same streams are comparable. The runs on A, B and C took place at the same time as each
+other and as the Calder runs, and those on D alone. The run under [seven machine faults](fortnight-runs.md#machine-faults)
+had lifetimes of 240 s, and gave the digest of a fault-free run at its commit.
+
+`python -m benchmarks.fortnight` has the same commands as [the Calder benchmark](../docs/results.md#repeating-the-calder-job), and its `generate` prints the true counts.
+
+On one machine of 32 cores (AMD EPYC, Zen 3), a fifth of the impressions took 273, 276 and 280 s and cost $0.27, with 24 workers of 1,769 MB and 29 rounds. That was
+measured at commit 22f6b05c with `python -m benchmarks.timeline`. The hardware's limit is 42 s, and [the journal](where-the-time-goes.md) has the commands and each phase.

@@ -110,7 +110,7 @@ higher rate. The remaining miss has a calibration that is 3% off, which explains
 
 ## Rounds
 
-`deepfm` shards of 20M rows or more get `12 + 8 √K` rounds instead of `16 √K`. With a billion rows:
+`deepfm` shards of 20M rows or more first got `12 + 8 √K` rounds instead of `16 √K`. With a billion rows:
 
 | Truth | Baseline | Sampled | Improvement of clicks; of conversions |
 | --- | --- | --- | --- |
@@ -127,6 +127,9 @@ conversions, so the baseline may be a lucky one. The shard count is still the pl
 **The margin shrinks with the size.** With 5 billion rows of `streams`, 24 × 51 at the rate 0.19 has 100.05% against 36 × 96. The
 full-size job on workers had 99.67% at its default rate of 0.29, with another seed. So I kept `c`, although the rate 0.19 lost nothing on a
 billion rows of `cubic`. With 5 billion rows, 70 rounds instead of 51 gain 0.17%, for a projected $0.03 and 30 s. They are the cheapest further margin.
+
+A second full-size job, on 28 × 54, then kept 99.49%, just under the bar. So **the default is now `12 + 11 √K`.** [Its run](sampled-full-size-runs.md)
+had the same streams, which therefore do not test it independently.
 
 ## What is still missed
 
