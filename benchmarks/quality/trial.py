@@ -20,9 +20,10 @@ from msgspec.structs import replace
 
 import scatterfit
 from benchmarks.quality.truths import SOURCES, Holdout, Source, compute_sigmoid
-from scatterfit.config.data import DataConfig
+from scatterfit.config.data import DataConfig, EventsConfig
 from scatterfit.config.job import load_job
 from scatterfit.core.grid import create_grid, get_max_one_level_shard_count
+from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.schedule import get_shard_interval
 from scatterfit.core.set_aside import plan_set_aside
@@ -48,6 +49,8 @@ ROWS_PER_PARAMETER = 5
 MIN_PARAMETER_COUNT = 50_000_000
 SAMPLES_IN_READER = "rate_model" in InputSummary.__struct_fields__
 """False for releases before kernel version 8."""
+TRAINS_OPEN_ROWS = "open_fractions" in InputSummary.__struct_fields__
+WINDOW_SECONDS = 604_800
 MAX_REPLICA_PARAMETER_COUNT = 100_000_000
 """Working sets give the same bits in less memory."""
 RATE_NAMES = ("linear", "factor", "dense")
@@ -86,7 +89,28 @@ def apply_conditions(batch: RowBatch, data: DataConfig) -> RowBatch:
 
 
 def read_rows(source: Source, data: DataConfig, start: int, end: int) -> RowBatch:
-    return apply_conditions(source.read_rows(start, end, len(data.label_names)), data)
+    rows = source.read_rows(start, end, len(data.label_names))
+    if TRAINS_OPEN_ROWS and rows.label_flags is not None:
+        rows = add_intervals(source, data, rows, start)
+    return apply_conditions(rows, data)
+
+
+def add_intervals(source: Source, data: DataConfig, rows: RowBatch, start: int) -> RowBatch:
+    """Like the join, with the cutoff at the time 0."""
+    from scatterfit.data.labels.intervals import add_label_intervals
+
+    def read_delays(indices):
+        return 1e6 * WINDOW_SECONDS * source.draw_delays(start + indices, rows.hashes[indices])
+
+    clicked = np.flatnonzero(rows.labels)
+    times = np.zeros(rows.row_count)
+    times[clicked] = -1e6 * WINDOW_SECONDS * source.compute_ages(start + clicked)
+    events = EventsConfig(input=(), key="id", time="time", window_seconds=(0, WINDOW_SECONDS))
+    config = replace(data, events={"converted": events})
+    timed_rows = dataclasses.replace(rows, times=times)
+    file = InputFile("", 0)
+    timed_rows = add_label_intervals(timed_rows, config, "converted", file, (0, ()), read_delays)
+    return dataclasses.replace(timed_rows, times=rows.times)
 
 
 def summarize_source(source: Source, data: DataConfig, has_row_rates: bool):
@@ -105,6 +129,10 @@ def summarize_source(source: Source, data: DataConfig, has_row_rates: bool):
         return summary
     from scatterfit.data.negatives.rate_fitting import fit_rate_model
 
+    if TRAINS_OPEN_ROWS and summary.heads:
+        from scatterfit.data.sampling.summary import measure_open_fraction
+
+        summary = replace(summary, open_fractions={1: measure_open_fraction([sample], 1)})
     rate_model = fit_rate_model([rows], range(summary.field_count)) if has_row_rates else None
     return replace(summary, has_version_8_merges=True, rate_model=rate_model)
 

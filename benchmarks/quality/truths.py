@@ -21,7 +21,7 @@ from scatterfit.synthetic import rows as criteo_rows
 from scatterfit.synthetic.streams import row_kernels
 from scatterfit.synthetic.streams.tables import list_holdout_indices
 from scatterfit.synthetic.streams.timeline import compute_times
-from scatterfit.synthetic.streams.workload import FIRST_DAY, StreamWorkload
+from scatterfit.synthetic.streams.workload import DAY_MS, FIRST_DAY, StreamWorkload
 from scatterfit.synthetic.workload import Workload
 
 HOLDOUT_ROW_COUNT = 1_000_000
@@ -32,6 +32,8 @@ SURFACE_RATES = (0.0005, 0.003, 0.01, 0.025, 0.06, 0.15, 0.3)
 SURFACE_SHARES = (0.43, 0.18, 0.14, 0.12, 0.08, 0.035, 0.015)
 NULL_USER_SHARE = 0.4
 RARE_ID_DEVIATION = 0.6
+MEAN_DELAYS = (0.035, 0.35)
+"""Of truncated exponential distributions: 6 hours and 2.5 days of a week."""
 
 
 class Holdout(NamedTuple):
@@ -80,6 +82,15 @@ class Source:
             flags[max(self.row_count // 2 - start, 0) :, 1] |= OPEN
         return RowBatch(np.float32(bits & 1), self.draw_hashes(start, end), label_flags=flags)
 
+    def compute_ages(self, indices: np.ndarray) -> np.ndarray:
+        """Return the time from each row to the cutoff, in conversion windows."""
+        return 2 - 2 * indices / self.row_count
+
+    def draw_delays(self, indices: np.ndarray, hashes: np.ndarray) -> np.ndarray:
+        """Return the delays of converted rows, in windows. They depend on the third field."""
+        means = np.where(hashes[:, 2] >> 8 & 1, MEAN_DELAYS[0], MEAN_DELAYS[1])
+        return -means * np.log1p(_draw_fractions(indices) * np.expm1(-1 / means))
+
     def create_job_holdout(self, label_count: int) -> RowBatch | None:
         """Return the labelled rows of `data.holdout`, if the job has one. None are scored."""
         return None
@@ -112,6 +123,12 @@ class StreamSource(Source):
     def read_rows(self, start: int, end: int, label_count: int) -> RowBatch:
         times = FIRST_DAY.timestamp() * 1e6 + 1e3 * compute_times(self._workload, np.r_[start:end])
         return replace(super().read_rows(start, end, label_count), times=times)
+
+    def compute_ages(self, indices: np.ndarray) -> np.ndarray:
+        return 2 - compute_times(self._workload, indices) / (7 * DAY_MS)
+
+    def draw_delays(self, indices: np.ndarray, hashes: np.ndarray) -> np.ndarray:
+        return _draw_fractions(indices) ** 3
 
     def create_job_holdout(self, label_count: int) -> RowBatch:
         indices = 1 + list_holdout_indices(self._workload, HOLDOUT_ROW_COUNT)[:-1]
@@ -234,6 +251,10 @@ SOURCES = {
     "segments": SegmentSource,
     "calder": CalderSource,
 }
+
+
+def _draw_fractions(indices: np.ndarray) -> np.ndarray:
+    return indices * 0.6180339887498949 % 1
 
 
 def solve_bias(logits, rate: float) -> float:

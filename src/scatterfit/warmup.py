@@ -22,6 +22,7 @@ def _compile_all_kernels() -> None:
     """Numba compiles under a global lock, so each group of kernels gets a process."""
     from concurrent.futures import ProcessPoolExecutor
 
+    from scatterfit.models.evaluation.open_holdout import compile_open_holdout_kernels
     from scatterfit.models.serving.request_predictor import compile_request_kernels
     from scatterfit.preparation.join.warmup import compile_join_kernels
 
@@ -33,6 +34,7 @@ def _compile_all_kernels() -> None:
         *(partial(factory.compile_kernels, model) for model in models),
         warmup.compile_kernels,
         compile_join_kernels,
+        compile_open_holdout_kernels,
         compile_request_kernels,
         search.compile_kernels,
     ]

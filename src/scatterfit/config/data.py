@@ -40,6 +40,9 @@ class EventsConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True)
     """The events' column or derived column with each event's time."""
     window_seconds: tuple[WindowBound, WindowBound]
     """The least and the greatest value of the event's time minus the row's, both included."""
+    trains_open_rows: bool = True
+    """Whether the head of a conditional label also trains on rows whose window is open, with the
+    events that they have so far. Set it to false if events arrive long after their `time`."""
     filter: str | None = None
     """A SQL expression, which may have `{date}`. Only events for which it is true are used."""
     derived: dict[str, str] = msgspec.field(default_factory=dict)
@@ -237,7 +240,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     def create_stream_config(self, name: str) -> "DataConfig":
         """Return the table that reads `events[name]`: as `train`, with the key as `row_id`."""
         keys = msgspec.structs.asdict(self.events[name])
-        del keys["window_seconds"]
+        del keys["window_seconds"], keys["trains_open_rows"]
         keys["table_schemas"] = self.table_schemas
         keys["optional_columns"] = tuple({keys["key"]}.intersection(self.optional_columns))
         return DataConfig(train=keys.pop("input"), row_id=keys.pop("key"), **keys)

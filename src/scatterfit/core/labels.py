@@ -10,17 +10,27 @@ from scatterfit.core.level_history import LevelHistory
 from scatterfit.core.metrics import Metrics, ReliabilityBin
 
 POSITIVE = 1
-"""A bit of `RowBatch.label_flags`. A head trains on and scores only rows with no other bit."""
+"""A bit of `RowBatch.label_flags`. A head counts and scores only rows with no other bit."""
 UNMET = 2
 """The label's condition is 0, or its window is open."""
 OPEN = 4
-"""The label's window ends after the cutoff."""
+"""The label's window ends after the cutoff. See also `RowBatch.label_intervals`."""
 TRAINED = 8
 """An earlier run of the chain has trained the label's head on this row."""
 UNSAMPLED = 16
 """Negative sampling has dropped this row for the label's head, and kept it for another one."""
+DELAY_BIN_COUNT = 8
+"""The delays of a label's events are counted in this many parts of its window."""
 
 _BINARY_METRIC_NAMES = ("log_loss", "normalized_entropy", "auc", "calibration")
+
+
+class TrainedCutoff(NamedTuple):
+    """A chain has trained a head on the events up to `cutoff` of the rows between two times."""
+
+    start_time: float
+    end_time: float
+    cutoff: int
 
 
 class LabelCounts(NamedTuple):
@@ -46,6 +56,8 @@ class HeadEvaluation(msgspec.Struct, frozen=True):
     reliability: tuple[ReliabilityBin, ...] = ()
     intercept: InterceptFit | None = None
     level_history: LevelHistory | None = None
+    open_metrics: Metrics | msgspec.UnsetType = msgspec.UNSET
+    """Only if a delayed label has no closed holdout row: those of the open ones."""
 
 
 class LabelResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,6 +71,9 @@ class LabelResult(msgspec.Struct, frozen=True, kw_only=True):
     """The records of `data.events` that label no row."""
     metrics: Metrics
     """The quality of the final model on the holdout rows that are not immature."""
+    has_open_metrics: bool = False
+    """Whether all holdout rows are immature, so that `metrics` compares the events that they have
+    so far with the model's probability of an event by the cutoff."""
 
 
 def tabulate_labels(labels: Mapping[str, LabelResult] | None) -> list[list[str]]:
@@ -71,5 +86,6 @@ def tabulate_labels(labels: Mapping[str, LabelResult] | None) -> list[list[str]]
         counts = (label.positive_count, label.immature_row_count, label.unmatched_event_count)
         values = (getattr(label.metrics, name) for name in _BINARY_METRIC_NAMES)
         cells = ["-" if value is None else f"{value:.5f}" for value in values]
-        table.append([name, *(f"{count:,}" for count in counts), *cells])
+        title = f"{name} (so far)" if label.has_open_metrics else name
+        table.append([title, *(f"{count:,}" for count in counts), *cells])
     return table

@@ -39,9 +39,11 @@ def list_trained_fractions(training: ResolvedTraining, summary: InputSummary) ->
     """Return for each label the expected share of all rows on which its head trains."""
     fractions = []
     heads = _list_head_summaries(summary)
-    for rows, rate in zip(heads, list_negative_rates(training, summary), strict=True):
+    for index, rate in enumerate(list_negative_rates(training, summary)):
+        rows = heads[index]
         positive_rate = compute_unweighted_rate(rows)
-        head_fraction = rows.row_count / summary.row_count if summary.row_count else 1.0
+        row_count = rows.row_count + summary.count_open_rows(index)
+        head_fraction = min(row_count / summary.row_count, 1) if summary.row_count else 1.0
         fractions.append(head_fraction * (1 - (1 - positive_rate) * (1 - rate)))
     return fractions
 

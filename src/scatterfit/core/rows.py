@@ -90,6 +90,11 @@ class InputSummary(msgspec.Struct, frozen=True):
     """False in a run of kernel version 7 or earlier, whose merges must keep their rule."""
     rate_model: RateModel | None = None
     """Of the first label. Only a large input has one, if its sample has enough positive rows."""
+    open_fractions: dict[int, float] = {}
+    """By the index of each of `LabelJoin.delayed_labels`, the share of all rows that its head
+    trains on while they are open. `heads` describes only closed rows."""
+    base_delayed_indices: tuple[int, ...] = ()
+    """The keys of `open_fractions` in a warm start's base."""
 
     @property
     def total_field_count(self) -> int:
@@ -106,9 +111,21 @@ class InputSummary(msgspec.Struct, frozen=True):
         """The number of unweighted rows that carry as much information as the input."""
         return self.row_count * self.mean_weight / self.unit_weight
 
+    def count_resliced_shards(self, shard_count: int) -> int:
+        """Return the shards of a warm start's base if its slices differ from the run's, or 0."""
+        has_same_arrays = set(self.open_fractions) == set(self.base_delayed_indices)
+        is_same = has_same_arrays and self.base_shard_count == shard_count
+        return 0 if is_same else self.base_shard_count or 0
+
+    def count_open_rows(self, label_index: int) -> int:
+        """Return the rows that one head trains on besides those of `select_head`."""
+        return math.ceil(self.row_count * self.open_fractions.get(label_index, 0))
+
     def select_head(self, label_index: int) -> "InputSummary":
         """Return the summary of one head's rows. If the sample had none, it assumes all rows."""
-        summary = msgspec.structs.replace(self, heads=(), conditional_label_indices=())
+        summary = msgspec.structs.replace(
+            self, heads=(), conditional_label_indices=(), open_fractions={}, base_delayed_indices=()
+        )
         if not self.heads or (label_index, self.heads[0].row_fraction) == (0, 1):
             return summary
         values = msgspec.structs.asdict(self.heads[label_index])
@@ -263,6 +280,9 @@ class RowBatch:
     """Whether each row has a value in each of `FeatureSpec.cross_only_names`, if there are any."""
     label_flags: "NDArray[np.uint8] | None" = None
     """Shape (row_count, label_count), C order, for several labels: the bits of `core/labels.py`."""
+    label_intervals: "NDArray[np.uint32] | None" = None
+    """The same shape, from a join with delayed labels: the part of the row's window that the head
+    trains on, also if that window is open. See `data/labels/intervals.py`."""
     label_index: int = 0
     """The label that `labels` has, in a result of `select_head`."""
     positions: "NDArray[np.int64] | None" = None

@@ -16,6 +16,7 @@ RowSelection = slice | NDArray[np.integer[Any]] | NDArray[np.bool_]
 _ROW_ARRAY_NAMES = (
     "labels",
     "label_flags",
+    "label_intervals",
     "hashes",
     "numeric_values",
     "weights",

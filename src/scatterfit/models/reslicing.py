@@ -84,8 +84,15 @@ class ReslicedBase:
         assert summary.base_shard_count is not None
         self.slice_count = training.shard_count
         self._base = base
-        self._base_model = _create_model(model, training, summary, summary.base_shard_count)
+        base_summary = replace(
+            summary, open_fractions=dict.fromkeys(summary.base_delayed_indices, 0)
+        )
+        self._base_model = _create_model(model, training, base_summary, summary.base_shard_count)
         self._model = _create_model(model, training, summary, self.slice_count)
+        self._exchange_count = len(self._model.exchanges)
+        if set(summary.open_fractions) != set(summary.base_delayed_indices):
+            self._exchange_count -= len(summary.open_fractions)
+        """The first arrays, which the base has too. The others are delay counts, and start at 0."""
         self._reads: WeakValueDictionary[int, _SharedRead] = WeakValueDictionary()
         self._lock = threading.Lock()
 
@@ -116,16 +123,17 @@ class ReslicedBase:
         iterate_sections: Callable[[list[int]], Iterator[Buffer]],
         select_rows: RowSelector,
     ) -> Buffer:
-        exchanges = list(zip(self._base_model.exchanges, self._model.exchanges, strict=True))
+        shared_exchanges = self._model.exchanges[: self._exchange_count]
+        exchanges = list(zip(self._base_model.exchanges, shared_exchanges, strict=False))
 
         # The first payload is the largest. It grows in place, after the sizes of `join_payloads`.
-        sizes = np.zeros(len(exchanges) - 1, np.uint64)
+        sizes = np.zeros(len(self._model.exchanges) - 1, np.uint64)
         joined = bytearray(sizes.nbytes)
         outputs = [joined, *(bytearray() for _ in sizes)]
 
         def append_parts(base_index: int, section: Buffer) -> None:
-            payloads = split_payloads(section, len(exchanges))
-            for pair, payload, output in zip(exchanges, payloads, outputs, strict=True):
+            payloads = split_payloads(section, len(self._base_model.exchanges))
+            for pair, payload, output in zip(exchanges, payloads, outputs, strict=False):
                 base_rows = _get_slices(pair[0])[base_index]
                 rows = _get_slices(pair[1])[slice_index]
                 part = slice(*(max(row - base_rows.start, 0) for row in (rows.start, rows.stop)))
@@ -142,6 +150,11 @@ class ReslicedBase:
         sections = iterate_sections(indices)
         for index in indices:
             append_parts(index, next(sections))
+        if select_rows is _select_values:
+            for index in range(len(exchanges), len(outputs)):
+                outputs[index] += bytes(
+                    4 * len(_get_slices(self._model.exchanges[index])[slice_index])
+                )
         sizes[:] = [len(joined) - sizes.nbytes, *map(len, outputs[1:])][:-1]
         joined[: sizes.nbytes] = sizes.tobytes()
         for output in outputs[1:]:
@@ -153,7 +166,7 @@ def reslice_base(
     base: StoredBase | None, model: ModelConfig, training: ResolvedTraining, summary: InputSummary
 ) -> BaseVersion | None:
     """Return `base` with the slices of `training.shard_count`."""
-    if base is None or summary.base_shard_count in (None, training.shard_count):
+    if base is None or not summary.count_resliced_shards(training.shard_count):
         return base
     return ReslicedBase(base, model, training, summary)
 

@@ -20,6 +20,7 @@ from scatterfit.config.job import Job
 from scatterfit.config.sql.program import list_steps
 from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant, parse_time_range
 from scatterfit.core.input_files import InputFile, TimeKind
+from scatterfit.core.labels import TrainedCutoff
 from scatterfit.core.row_counts import RowCounts
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
@@ -33,6 +34,7 @@ from scatterfit.data.order.intervals import (
 from scatterfit.data.order.path_times import assign_path_times
 from scatterfit.data.order.times import merge_intervals
 from scatterfit.nightly.chain_counts import ChainCounts
+from scatterfit.nightly.trained_cutoffs import add_trained_cutoffs
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 
@@ -105,6 +107,8 @@ class Chain(msgspec.Struct, frozen=True):
     counts: ChainCounts = msgspec.field(default_factory=ChainCounts)
     copy_patterns: tuple[str, ...] = ()
     """The paths, on any date, that have had exact copies of rows whose files were not listed."""
+    trained_cutoffs: dict[int, tuple[TrainedCutoff, ...]] = {}
+    """By label index and in time order, how far a head has trained on rows that were open."""
 
 
 def add_run(
@@ -117,7 +121,8 @@ def add_run(
     """Return the record of a run, given its base's, and what its tasks and its join have found."""
     inputs = msgspec.json.decode(spec.inputs, type=Inputs)
     train = inputs.train
-    closed_times = list_closed_times(train.config, cutoffs or inputs.estimated_cutoffs)
+    cutoffs = cutoffs or inputs.estimated_cutoffs
+    closed_times = list_closed_times(train.config, cutoffs)
     config = train.config
     files = [file for file in train.files if file.size]
     if not any(file.time_kind for file in files):  # As in the specs of earlier releases.
@@ -164,6 +169,7 @@ def add_run(
         intervals=chain.intervals | (intervals if is_finished else {}),
         counts=chain_counts.add_counts(counts, unite_instants(added) if is_finished else ()),
         copy_patterns=chain.copy_patterns,
+        trained_cutoffs=add_trained_cutoffs(chain.trained_cutoffs, inputs, cutoffs, times),
     )
 
 

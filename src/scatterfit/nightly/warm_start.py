@@ -187,6 +187,7 @@ def adopt_base(
         ),
         is_warm_start=True,
         base_shard_count=base.spec.shard_count,
+        base_delayed_indices=tuple(base_summary.open_fractions),
     )
     return job, replace(inputs, train=replace(inputs.train, summary=summary))
 

@@ -293,7 +293,7 @@ class _RunModel:
         )
         set_aside_bytes = max(self._set_aside.task_size, self._sample_bytes / fleet.shard_count)
         peak_bytes += SET_ASIDE_COPY_COUNT * set_aside_bytes
-        if (base_count := self._inputs.summary.base_shard_count or 0) not in (0, fleet.shard_count):
+        if base_count := self._inputs.summary.count_resliced_shards(fleet.shard_count):
             merge_count = min(fleet.worker_shard_count, self._budget.merge_count)
             peak_bytes += merge_count * self._max_payloads.state_bytes / base_count
         if not load_family(self._job.model).has_known_size:

@@ -188,12 +188,14 @@ def add_labels(
     counts = open_rows.labels or (LabelCounts(open_rows.row_count, positive_count),)
     join = revision.join if revision else None
     joined = join.labels if join else {}
+    heads = (HeadEvaluation(result.metrics), *further_heads)
     labels = {
         name: LabelResult(
             positive_count=counts[index].positive_count,
             immature_row_count=counts[index].open_count,
             unmatched_event_count=joined[name].unmatched_event_count if name in joined else 0,
-            metrics=further_heads[index - 1].metrics if index else result.metrics,
+            metrics=heads[index].open_metrics or heads[index].metrics,
+            has_open_metrics=bool(heads[index].open_metrics),
         )
         for index, name in enumerate(names)
     }

@@ -11,6 +11,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.labels import OPEN, POSITIVE, TRAINED, UNMET, LabelCounts, OpenRows
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
+from scatterfit.data.labels.intervals import select_open_rows
 from scatterfit.data.order.intervals import Intervals, select_times
 
 Flags = NDArray[np.uint8]
@@ -38,7 +39,8 @@ def mark_trained_rows(batch: RowBatch, intervals: Sequence[Intervals]) -> RowBat
 def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -> RowBatch:
     """Apply the conditions, and leave out the rows that are `OPEN` or `TRAINED` for every label.
 
-    Label columns are open from the time `open_start` on, and in a row without a time.
+    Label columns are open from the time `open_start` on, and in a row without a time. A row stays
+    if it has one of `RowBatch.label_intervals`, and that label's condition is closed.
     """
     names = config.label_names
     flags = _copy_flags(batch, len(names))
@@ -52,31 +54,40 @@ def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -
         flags[:, index] = column | np.uint8(UNMET) * (condition & (POSITIVE | OPEN) != POSITIVE)
     is_conditional = names[0] in config.conditional_labels
     batch = _replace_flags(batch, flags) if is_conditional else replace(batch, label_flags=flags)
-    batch = _drop_unused_rows(batch, flags)
+    batch = _drop_unused_rows(batch, flags, config)
     return batch if len(names) > 1 else replace(batch, label_flags=None)
 
 
 def split_heads(batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
-    """Yield the rows of each head of each batch, unless there are none."""
+    """Yield the rows that each head trains on in each batch, unless there are none."""
     for batch in batches:
         count = 1 if batch.label_flags is None else batch.label_flags.shape[1]
-        heads = (select_head(batch, index) for index in range(count))
+        heads = (select_head(batch, index, has_open_rows=True) for index in range(count))
         yield from (rows for rows in heads if rows.row_count)
 
 
-def select_head(batch: RowBatch, label_index: int) -> RowBatch:
-    """Return the rows of one head as a batch with a single label."""
+def select_head(batch: RowBatch, label_index: int, has_open_rows: bool = False) -> RowBatch:
+    """Return the closed rows of one head as a batch with a single label.
+
+    With `has_open_rows`, it also has the others that the head trains on, and `label_intervals`.
+    """
     if (flags := batch.label_flags) is None:
         return batch
     column = flags[:, label_index].copy()  # NumPy vectorizes only contiguous operands.
+    if not has_open_rows:
+        batch = replace(batch, label_intervals=None)
     if column.max(initial=0) > POSITIVE:
-        rows = np.flatnonzero(column <= POSITIVE)
+        is_selected = column <= POSITIVE
+        is_selected[select_open_rows(batch, label_index, column)] = True
+        rows = np.flatnonzero(is_selected)
         batch = select_rows(batch, rows)
         column = column.take(rows)
     if batch.negative_rates is not None and batch.row_indices is not None:
         rates = batch.negative_rates[:, label_index, None].copy()
         indices = batch.row_indices[:, label_index, None].copy()
         batch = replace(batch, negative_rates=rates, row_indices=indices)
+    if batch.label_intervals is not None:
+        batch = replace(batch, label_intervals=batch.label_intervals[:, label_index, None])
     return replace(batch, labels=_convert_labels(column), label_flags=None, label_index=label_index)
 
 
@@ -94,10 +105,14 @@ def count_labels(flags: Flags) -> tuple[LabelCounts, ...]:
     return tuple(LabelCounts(count_bit(c, OPEN), count_bit(c, POSITIVE)) for c in flags.T.copy())
 
 
-def _drop_unused_rows(batch: RowBatch, flags: Flags) -> RowBatch:
+def _drop_unused_rows(batch: RowBatch, flags: Flags, config: DataConfig) -> RowBatch:
     lowest_flags = flags.T.copy().min(axis=0)  # A reduction along the short axis is far slower.
     if (is_kept := lowest_flags < OPEN).all():
         return batch
+    if (intervals := batch.label_intervals) is not None:
+        for pair in config.conditional_labels.items():
+            index, condition_index = map(config.label_names.index, pair)
+            is_kept |= (intervals[:, index] != 0) & (flags[:, condition_index] & OPEN == 0)
     open_flags = flags[~is_kept & (lowest_flags < TRAINED)]
     counts = count_labels(open_flags)
     open_rows = OpenRows(len(open_flags), counts[0].positive_count, counts * (len(counts) > 1))

@@ -23,6 +23,15 @@ def list_closed_times(config: DataConfig, cutoffs: Mapping[str, int]) -> list[In
     ]
 
 
+def list_delayed_labels(config: DataConfig) -> list[str]:
+    """Return the labels whose heads can train on open rows, since the join knows their delays."""
+    return [
+        name
+        for name, events in config.events.items()
+        if name in config.conditional_labels and events.window_microseconds[1] > 0
+    ]
+
+
 def get_open_start(config: DataConfig) -> int | None:
     """Return the first time whose window is open, or None. Inspection sets the default cutoff."""
     if config.label_cutoff is None or config.label_delay_seconds is None:

@@ -18,12 +18,15 @@ from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import HEAD_SCALE, LOSS_SCALE, HeadSums, Statistics, sum_statistics
 from scatterfit.data.batches import assemble_hashes, count_dropped_rows, select_rows
 from scatterfit.data.labels.flags import Flags, get_head_flags
+from scatterfit.data.labels.intervals import decode_intervals, select_open_rows
 from scatterfit.data.negatives.rates import compute_negative_rates
 from scatterfit.data.position_draws import draw_integers
 from scatterfit.data.row_weights import compute_relative_weights, count_rows, scale_weights
 from scatterfit.kernels.arrays import Indices
 
 Integers = NDArray[np.int64]
+
+_NO_ROWS = np.empty(0, np.int64)
 
 
 class NegativeSampler:
@@ -62,17 +65,26 @@ class NegativeSampler:
         rates = compute_negative_rates(self._training, self._summary, batch)
         heads = [get_head_flags(batch, index) for index in range(len(rates))]
         is_kept = np.zeros(batch.row_count, np.bool_)
-        for flags, head_rates in zip(heads, rates, strict=True):
+        open_rows = []
+        for index, (flags, head_rates) in enumerate(zip(heads, rates, strict=True)):
+            is_delayed = index in self._summary.open_fractions
+            open_rows.append(select_open_rows(batch, index, flags) if is_delayed else _NO_ROWS)
+            sampled_rows = open_rows[index]
             if head_rates.min() < 1:
-                is_unsampled = (flags == 0) & (draws >= head_rates * np.float32(2**32))
-                flags |= np.uint8(UNSAMPLED) * is_unsampled
+                is_dropped = draws >= head_rates * np.float32(2**32)
+                flags |= np.uint8(UNSAMPLED) * ((flags == 0) & is_dropped)
+                sampled_rows = _sample_open_rows(batch, index, flags, sampled_rows, is_dropped)
             is_kept |= flags <= POSITIVE
+            is_kept[sampled_rows] = True
         kept_rows = np.flatnonzero(is_kept)
         self._count_unsampled_rows(batch, heads, kept_rows)
         rows = select_rows(dataclasses.replace(batch, positions=None, label_flags=None), kept_rows)
         kept_flags = np.column_stack([flags.take(kept_rows) for flags in heads])
         kept_rates = [head_rates.take(kept_rows, mode="clip") for head_rates in rates]
-        row_indices = [self._index_rows(*head, kept_rows) for head in enumerate(heads)]
+        row_indices = [
+            self._index_rows(index, flags, open_rows[index], kept_rows)
+            for index, flags in enumerate(heads)
+        ]
         return dataclasses.replace(
             count_dropped_rows(assemble_hashes(rows), batch),
             label_flags=None if batch.label_flags is None else kept_flags,
@@ -88,9 +100,12 @@ class NegativeSampler:
         weights = (round(weight * HEAD_SCALE / LOSS_SCALE) for weight in self._unsampled_weights)
         return replace(totals, heads=tuple(HeadSums(weight, 0, 0) for weight in weights))
 
-    def _index_rows(self, label_index: int, flags: Flags, kept_rows: Integers) -> Indices:
+    def _index_rows(
+        self, label_index: int, flags: Flags, open_rows: Integers, kept_rows: Integers
+    ) -> Indices:
         """Return how many rows of one head precede each of `kept_rows` in the task."""
         is_used = flags & ~np.uint8(POSITIVE | UNSAMPLED) == 0
+        is_used[open_rows] = True
         used_count = int(np.count_nonzero(is_used))
         indices = kept_rows.astype(np.uint32)
         if used_count < len(flags):
@@ -125,3 +140,18 @@ class NegativeSampler:
             else:
                 weight = int(scale_weights(weights[is_unsampled]).sum())
             self._unsampled_weights[label_index] += weight
+
+
+def _sample_open_rows(
+    batch: RowBatch, label_index: int, flags: Flags, rows: Integers, is_dropped: NDArray[np.bool_]
+) -> Integers:
+    """Return which of one head's open `rows` are kept, and mark the others in its `flags`.
+
+    Such a row is negative unless its interval has the event.
+    """
+    if batch.label_intervals is None:
+        return rows
+    has_events = decode_intervals(batch.label_intervals[rows, label_index]).has_events
+    is_unsampled = is_dropped[rows] & ~has_events
+    flags[rows[is_unsampled]] |= np.uint8(UNSAMPLED)
+    return np.asarray(rows[~is_unsampled])

@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 from scatterfit.core.rows import Columns, HeadSummary, InputSummary, RowBatch
 from scatterfit.data.features.profiles import list_field_hashes
-from scatterfit.data.labels.flags import select_head
+from scatterfit.data.labels.flags import get_head_flags, select_head
+from scatterfit.data.labels.intervals import select_open_rows
 from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.sampling.weights import WeightProfile, profile_weights
 from scatterfit.data.skew import FieldSkew, Skew
@@ -45,6 +46,15 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
         heads=tuple(_summarize_head(samples, columns, index, weight_sum) for index in head_indices),
         **profile._asdict(),
     )
+
+
+def measure_open_fraction(samples: Sequence[RowSample], label_index: int) -> float:
+    """Return the share of the rows that one head trains on while they are open."""
+    open_count = math.fsum(
+        s.scale * len(select_open_rows(s.rows, label_index, get_head_flags(s.rows, label_index)))
+        for s in samples
+    )
+    return open_count / (math.fsum(s.scale * s.rows.row_count for s in samples) or 1)
 
 
 def _summarize_head(

@@ -24,6 +24,7 @@ from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.labels.maturity import has_window
 from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.errors import InvalidInputError, ModelError
+from scatterfit.models.evaluation.open_holdout import derive_open_metrics
 from scatterfit.models.evaluation.constant_comparison import (
     check_all_rounds,
     check_holdout_loss,
@@ -125,9 +126,13 @@ class HeadEvaluator:
             return self._evaluate_head(model, shards, sums, profile)
         try:
             self._check_classes()
-            return self._evaluate_head(model, shards, sums, profile)
+            head = self._evaluate_head(model, shards, sums, profile)
         except (InvalidInputError, ModelError) as error:
             raise type(error)(f"label {self._data.label_names[self._index]!r}: {error}") from None
+        if head.metrics.log_loss is None and head.intercept:
+            metrics = derive_open_metrics(holdout_sums, self._index, head.intercept.offset)
+            return replace(head, open_metrics=metrics) if metrics else head
+        return head
 
     def _evaluate_head(
         self,

@@ -13,6 +13,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.order.revision import InputRevision
 from scatterfit.preparation.join.counting import count_results
+from scatterfit.preparation.join.delays import split_delays_by_file
 from scatterfit.preparation.join.entries import FLAG_BIT_COUNT
 from scatterfit.preparation.join.frequent_keys import count_retained_events
 from scatterfit.preparation.join.integer_codes import Integers, decode_integers
@@ -53,7 +54,7 @@ class JoinTasks:
     def combine_replies(
         self, source_index: int, retained: Buffer, replies: Sequence[Buffer]
     ) -> Answer:
-        """The answer maps the index of each file to its encoded entries."""
+        """The answer maps the index of each file to its encoded entries, and has any delays."""
         decoded = list(map(_REPLY_DECODER.decode, replies))
         duplicates, events = astuple(msgspec.msgpack.decode(retained, type=RetainedRecords))
         summary = msgspec.msgpack.decode(decoded[source_index].summary, type=OwnerSummary)
@@ -63,7 +64,8 @@ class JoinTasks:
             count_retained_events(summary.labels[name], blocks, row_times, window)
         entries = decode_integers([*duplicates, *(part for r in decoded for part in r.entries)])
         entries.sort()
-        content = msgspec.msgpack.encode(self._split_by_file(entries))
+        delays = split_delays_by_file([p for r in decoded for p in r.delays], self._join.file_shift)
+        content = msgspec.msgpack.encode(self._split_by_file(entries) | delays)
         return Answer(msgspec.msgpack.encode(summary), content)
 
     def _split_by_file(self, entries: Integers) -> dict[int, memoryview]:

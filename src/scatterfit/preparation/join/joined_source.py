@@ -1,9 +1,9 @@
 """Applies the answers of the join to every cursor of its rows. Imports no kernel."""
 
-import dataclasses
 import threading
 from collections.abc import Callable
 from copy import copy
+from dataclasses import replace
 from functools import lru_cache
 from itertools import accumulate, pairwise
 from typing import TYPE_CHECKING
@@ -83,14 +83,18 @@ class JoinedSource(LabellingSource):
         if start < file.size:
             self._read_answer(offset * len(self._locks) // self._offsets[-1])
         read_entries = lru_cache(2)(lambda index: self.read_entries(index, file_index))
+        read_delays = lru_cache(2)(lambda index: self._read_delays(index, file_index))
 
         def apply_answers(batch: RowBatch) -> RowBatch:
             if batch.row_count:
                 flags = self._look_up_flags(batch, file_index, read_entries)
-                batch = self._apply_flags(batch, flags, request.config, has_times)
+                batch = self._add_labels(batch, flags, request.config)
+                for name in request.config.events.keys() & self._join.delayed_labels.keys():
+                    batch = self._add_intervals(batch, request.config, name, file, read_delays)
+                batch = _drop_duplicates(batch if has_times else replace(batch, times=None), flags)
             times = batch.times if has_times else None
             positions = batch.positions if request.is_sampled else None
-            return dataclasses.replace(batch, positions=positions, times=times)
+            return replace(batch, positions=positions, times=times)
 
         return MappedCursor(cursor, apply_answers)
 
@@ -127,14 +131,11 @@ class JoinedSource(LabellingSource):
                 look_up_flags(read_entries(source_index), positions, flags[start:end])
         return flags
 
-    def _apply_flags(
-        self, batch: RowBatch, flags: "Bytes", config: DataConfig, keeps_times: bool
-    ) -> RowBatch:
+    def _add_labels(self, batch: RowBatch, flags: "Bytes", config: DataConfig) -> RowBatch:
         """`config` may have only some of the job's labels."""
         import numpy as np
 
         from scatterfit.core.labels import OPEN, POSITIVE
-        from scatterfit.data.batches import count_dropped_rows, select_rows
         from scatterfit.data.labels.flags import add_label_flags
 
         names = config.label_names
@@ -147,8 +148,48 @@ class JoinedSource(LabellingSource):
                     is_closed = batch.times <= self.counts.labels[name].cutoff - window_end
                     values |= np.uint8(OPEN) * ~is_closed
                 batch = add_label_flags(batch, len(names), index, values)
-        batch = dataclasses.replace(batch, times=batch.times if keeps_times else None)
-        kept_rows = np.flatnonzero(flags & DUPLICATE_FLAG == 0)
-        if len(kept_rows) == batch.row_count:
-            return batch
-        return count_dropped_rows(select_rows(batch, kept_rows), batch)
+        return batch
+
+    def _read_delays(self, source_index: int, file_index: int) -> "Integers":
+        from scatterfit.preparation.join.delays import decode_delays
+
+        return decode_delays([self._read_answer(source_index).get(~file_index, b"")])
+
+    def _add_intervals(
+        self,
+        batch: RowBatch,
+        config: DataConfig,
+        name: str,
+        file: InputFile,
+        read_records: Callable[[int], "Integers"],
+    ) -> RowBatch:
+        import numpy as np
+
+        from scatterfit.data.labels.intervals import add_label_intervals
+        from scatterfit.preparation.join.delays import look_up_delays
+
+        def read_delays(rows: "Integers") -> "Integers":
+            assert batch.positions is not None
+            positions = batch.positions[rows]
+            delays = np.zeros(len(rows), np.int64)
+            if len(rows):
+                start = self._file_indices[file.name] << self._join.file_shift
+                bounds = start + int(positions.min()), start + int(positions.max())
+                label_index = self._config.label_names.index(name)
+                for source_index in self.counts.list_sources(bounds):
+                    look_up_delays(read_records(source_index), positions, label_index, delays)
+            return delays
+
+        cutoffs = self.counts.labels[name].cutoff, self._join.delayed_labels[name]
+        return add_label_intervals(batch, config, name, file, cutoffs, read_delays)
+
+
+def _drop_duplicates(batch: RowBatch, flags: "Bytes") -> RowBatch:
+    import numpy as np
+
+    from scatterfit.data.batches import count_dropped_rows, select_rows
+
+    kept_rows = np.flatnonzero(flags & DUPLICATE_FLAG == 0)
+    if len(kept_rows) == batch.row_count:
+        return batch
+    return count_dropped_rows(select_rows(batch, kept_rows), batch)

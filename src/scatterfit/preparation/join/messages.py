@@ -151,6 +151,8 @@ class Reply(msgspec.Struct, array_like=True):
     that its events can label."""
     summary: memoryview
     """An encoded `OwnerSummary`, only for the source with the owner's index."""
+    delays: list[memoryview] = []
+    """Results of `encode_delays`."""
 
 
 class HourCounts(NamedTuple):

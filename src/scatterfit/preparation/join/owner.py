@@ -14,6 +14,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.buffers import Buffer
 from scatterfit.kernels.arrays import Bytes, view_read_only
 from scatterfit.preparation.join import owner_kernels
+from scatterfit.preparation.join.delays import encode_delays, measure_delays
 from scatterfit.preparation.join.entries import DUPLICATE_FLAG, FLAG_BIT_COUNT, TRAINING_FLAG
 from scatterfit.preparation.join.integer_codes import encode_integers
 from scatterfit.preparation.join.label_matcher import LabelMatcher
@@ -69,8 +70,12 @@ class Owner:
             name: LabelMatcher(config, name, sum_hour_counts(counts))
             for name, counts in zip(join.events, hour_counts, strict=True)
         }
+        self._delayed_indices = {
+            self._matchers[name]: config.label_names.index(name) for name in join.delayed_labels
+        }
         self._source_ends = [0] * len(parts)
         self._entries: list[list[memoryview]] = [[] for _ in parts]
+        self._delays: list[list[memoryview]] = [[] for _ in parts]
         self._row_times = [[bytearray() for _ in join.events] for _ in parts]
         """The fields of each source's `Reply`."""
         self._training_count = 0
@@ -94,6 +99,7 @@ class Owner:
                     entries,
                     [memoryview(times) for times in self._row_times[index]],
                     memoryview(summary if index == owner_index else b""),
+                    self._delays[index],
                 )
             )
             for index, entries in enumerate(self._entries)
@@ -152,6 +158,8 @@ class Owner:
         for stream_index, matcher in sorted(matchers, key=lambda m: m[1].rule.event_condition):
             matcher.match_candidates(candidates, self._iterate_records(stream_index))
             self._add_row_times(candidates, stream_index, matcher)
+            if matcher in self._delayed_indices:
+                self._add_delays(candidates, stream_index, matcher)
         self._add_entries(rows, duplicates)
 
     def _find_duplicates(
@@ -221,6 +229,15 @@ class Owner:
             rows = candidates.rows[indices[indices >= 0]]
             pairs = np.stack([keys.indices[indices >= 0], rows[:, TIME]], axis=1)
             row_times[stream_index - 1] += pairs[matcher.meets_condition(rows)].tobytes()
+
+    def _add_delays(self, candidates: Candidates, stream_index: int, matcher: LabelMatcher) -> None:
+        """Give each source the delays of its positive rows."""
+        rows, delays = measure_delays(candidates, matcher.rule, self._iterate_records(stream_index))
+        positions = candidates.rows[rows, ENTRY] >> self._sent_flag_count
+        ends = np.maximum.accumulate(np.array(self._source_ends[:-1], np.int64))
+        parts = encode_delays(positions, self._delayed_indices[matcher], delays, ends)
+        for encoded, part in zip(self._delays, parts, strict=True):
+            encoded.append(part)
 
     def _add_entries(self, rows: Integers, duplicates: Integers) -> None:
         """Give each source its entries that have any flag."""

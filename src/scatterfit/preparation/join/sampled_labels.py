@@ -17,6 +17,7 @@ from scatterfit.data.formats.interface import Cursor, RowRequest
 from scatterfit.data.formats.mapped_cursor import MappedCursor
 from scatterfit.data.labels.cursors import OpenCursor
 from scatterfit.data.labels.flags import add_label_flags
+from scatterfit.data.labels.intervals import add_label_intervals
 from scatterfit.data.labels.labelling_source import LabellingSource
 from scatterfit.data.order.times import MAX_TIME
 from scatterfit.data.sources.reading import map_ahead
@@ -62,6 +63,7 @@ class SampledLabelSource(LabellingSource):
             join.events.values(),
         )
         self._streams = dict(zip(join.events, streams, strict=True))
+        self._delayed_labels = join.delayed_labels
         self.cutoffs = {name: stream.cutoff for name, stream in self._streams.items()}
         self.has_real_labels = all(stream.rate is None for stream in self._streams.values())
 
@@ -78,6 +80,9 @@ class SampledLabelSource(LabellingSource):
                 flags = POSITIVE * stream.mark_positive_rows(batch, events.window_microseconds)
                 flags |= OPEN * ~(batch.times <= stream.cutoff - events.window_microseconds[1])
                 batch = add_label_flags(batch, len(names), names.index(name), flags)
+            for name in config.events.keys() & self._delayed_labels.keys():
+                cutoffs = self.cutoffs[name], self._delayed_labels[name]
+                batch = add_label_intervals(batch, config, name, file, cutoffs, np.zeros_like)
             return dataclasses.replace(
                 batch,
                 times=batch.times if request.columns.has_times else None,

@@ -8,6 +8,7 @@ import msgspec
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileRange, InputFile
+from scatterfit.core.labels import TrainedCutoff
 from scatterfit.data.formats.interface import Layout
 from scatterfit.data.order.intervals import Intervals
 from scatterfit.data.order.plan import Stream
@@ -67,6 +68,8 @@ class LabelJoin(msgspec.Struct, frozen=True):
     arrival_times: dict[int, int] = {}
     """By the index of one of the trained files, the `trained_end_time` of the join in which it was
     new. Of two records in such files, the one that the chain has trained on first supersedes."""
+    delayed_labels: dict[str, tuple[TrainedCutoff, ...]] = {}
+    """The `events` whose delays the answers have, each with its `Chain.trained_cutoffs`."""
 
     def list_inputs(self) -> list[KeyInput]:
         """Return the streams by their index, of which 0 is the rows."""

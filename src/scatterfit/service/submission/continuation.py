@@ -264,7 +264,9 @@ class Continuation:
                 files.append(unseen)
         if not any(file.size for file in files):
             raise NoUnseenRowsError("its chain has trained on all times that the job selects")
-        self._selection = self._selection._replace(train=files)
+        self._selection = self._selection._replace(
+            train=files, trained_cutoffs=self._chain.trained_cutoffs
+        )
         self._matches = select_matches(self._config, files, matches)
 
     def _is_trained_without_instants(self, file: InputFile, match: FileMatch) -> bool:

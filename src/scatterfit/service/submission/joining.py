@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import FileSource, InputFile, TailSource
+from scatterfit.data.labels.maturity import list_delayed_labels
 from scatterfit.preparation.join.spec import LabelJoin
 from scatterfit.service.submission.selection import Selection
 
@@ -48,6 +49,10 @@ def prepare_labels(
         trained_end_time=selection.trained_end_time,
         late_times=dict(selection.late_times),
         arrival_times=dict(selection.arrival_times),
+        delayed_labels={
+            name: selection.trained_cutoffs.get(config.label_names.index(name), ())
+            for name in list_delayed_labels(config)
+        },
     )
     size = sum(stream.size * stream.layout.read_fraction for stream in join.list_inputs())
     record_count = sum(stream.row_count for stream in join.list_inputs())

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
+from scatterfit.core.labels import TrainedCutoff
 from scatterfit.data.order.intervals import Intervals, intersect_intervals
 
 
@@ -24,6 +25,8 @@ class Selection(NamedTuple):
     """All listed files of `data.train`, if a job with `data.events` has a range or a filter."""
     arrival_times: Mapping[int, int] = {}
     """See `LabelJoin`."""
+    trained_cutoffs: Mapping[int, tuple[TrainedCutoff, ...]] = {}
+    """See `Chain`."""
 
 
 def unite_ranges(listing: Iterable[InputFile], selected: Iterable[InputFile]) -> list[InputFile]:

@@ -49,10 +49,13 @@ class Records(NamedTuple):
 
 
 @lru_cache(maxsize=12)
-def create_schedule(seed: int, stream: str) -> Schedule:
+def create_schedule(seed: int, stream: str, speedup: int = 1) -> Schedule:
+    """`speedup` divides the positive delays within the window, which changes no complete label."""
     generator = np.random.default_rng([seed, STREAM_NAMES.index(stream)])
     is_event = stream in WINDOW_SECONDS
     delays = _draw_delays(generator, stream) if is_event else np.zeros(RESIDUE_COUNT, np.int64)
+    if speedup > 1:
+        delays[(delays > 0) & (delays <= 1000 * WINDOW_SECONDS[stream][1])] //= speedup
     duplicates = generator.choice(RESIDUE_COUNT, round(DUPLICATE_FRACTION * RESIDUE_COUNT))
     unmatched = np.flatnonzero(generator.random(RESIDUE_COUNT) < UNMATCHED_FRACTION * is_event)
     residues = np.concatenate([unmatched, np.arange(RESIDUE_COUNT), duplicates])
@@ -64,9 +67,15 @@ def create_schedule(seed: int, stream: str) -> Schedule:
     return Schedule(delays, residues, delays[residues].clip(0) + lateness, is_unmatched)
 
 
-def list_records(workload: StreamWorkload, stream: str, start_time: int, end_time: int) -> Records:
+def list_speedups(workload: StreamWorkload, stream: str) -> list[int]:
+    """Return the `speedup` of each schedule. An advertiser's id modulo their number selects one."""
+    has_two = stream == "conversions" and workload.conversion_speedup > 1
+    return [workload.conversion_speedup, 1] if has_two else [1]
+
+
+def list_records(workload: StreamWorkload, stream: str, start_time: int, end_time: int, speedup: int = 1) -> Records:
     """Return the records that arrive from `start_time` until just before `end_time`."""
-    schedule = create_schedule(workload.seed, stream)
+    schedule = create_schedule(workload.seed, stream, speedup)
     starts, ends = (_count_arrivals(workload, schedule, time) for time in (start_time, end_time))
     deliveries = np.repeat(np.arange(len(starts)), ends - starts)
     quotients = np.arange(len(deliveries)) + (ends - np.cumsum(ends - starts))[deliveries]
@@ -78,8 +87,9 @@ def list_records(workload: StreamWorkload, stream: str, start_time: int, end_tim
 
 
 def count_records(workload: StreamWorkload, stream: str, end_time: int) -> int:
-    """Return the number of records that `list_records` has before `end_time`."""
-    return int(_count_arrivals(workload, create_schedule(workload.seed, stream), end_time).sum())
+    """Return the number of records that `list_records` has before `end_time` in all schedules."""
+    schedules = (create_schedule(workload.seed, stream, s) for s in list_speedups(workload, stream))
+    return sum(int(_count_arrivals(workload, schedule, end_time).sum()) for schedule in schedules)
 
 
 def is_in_window(workload: StreamWorkload, stream: str, indices: Integers) -> NDArray[np.bool_]:

@@ -7,7 +7,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from scatterfit.synthetic.streams import row_kernels
-from scatterfit.synthetic.streams.deliveries import is_in_window, list_records
+from scatterfit.synthetic.streams.deliveries import Records, is_in_window, list_records, list_speedups
 from scatterfit.synthetic.streams.timeline import Integers, compute_times, count_earlier_rows
 from scatterfit.synthetic.streams.workload import DAY_MS, FIRST_DAY, WINDOW_SECONDS, StreamWorkload
 
@@ -24,12 +24,22 @@ def generate_stream_table(
     workload: StreamWorkload, stream: str, start_time: int, end_time: int
 ) -> pa.Table:
     """Return the records of `stream` that arrive from `start_time` until just before `end_time`."""
-    records = list_records(workload, stream, start_time, end_time)
+    speedups = list_speedups(workload, stream)
+    schedules = (list_records(workload, stream, start_time, end_time, s) for s in speedups)
+    return pa.concat_tables(
+        _create_records(workload, stream, records, index) for index, records in enumerate(schedules)
+    )
+
+
+def _create_records(
+    workload: StreamWorkload, stream: str, records: Records, schedule_index: int
+) -> pa.Table:
     times, values = _sample_impressions(workload, records.indices)
     if stream not in WINDOW_SECONDS:
         return pa.table(_create_keys(workload, records.indices, times) | _create_features(values))
     has_events = row_kernels.sample_outcomes(workload.seed, records.indices, times, values)[1]
     exists = has_events[list(WINDOW_SECONDS).index(stream)]
+    exists &= values[:, row_kernels.ADVERTISER] % len(list_speedups(workload, stream)) == schedule_index
     keys = np.where(records.is_unmatched, -1 - records.indices, records.indices)
     return pa.table(_create_keys(workload, keys[exists], records.times[exists]))
 

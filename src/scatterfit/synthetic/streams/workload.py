@@ -23,8 +23,11 @@ class StreamWorkload(ConfigSection, frozen=True, kw_only=True):
     """The days with impressions. The holdout is from the day after them."""
     seed: int = 0
     """Selects the true model and the rows."""
+    conversion_speedup: int = 1
+    """Advertisers with an even id get their conversions this many times sooner than the others."""
 
     def __post_init__(self) -> None:
         check_range("day_count", self.day_count, 1, 365)
         check_range("row_count", self.row_count, self.day_count, 10**11)
         check_range("seed", self.seed, 0, 2**32 - 1)
+        check_range("conversion_speedup", self.conversion_speedup, 1, 1000)

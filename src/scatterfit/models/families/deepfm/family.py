@@ -12,6 +12,7 @@ from scatterfit.core.negative_sampling import list_trained_fractions
 from scatterfit.core.rows import InputSummary
 from scatterfit.errors import InvalidJobError
 from scatterfit.exchange.columns import EncodingSettings
+from scatterfit.models.delays.shape import create_delay_shape
 from scatterfit.models.families.deepfm.settings import (
     DeepFmKeys,
     apply_network_defaults,
@@ -73,6 +74,8 @@ class DeepFmFamily(ModelFamily):
         pass_count = sum(head.row_fraction or 1 for head in summary.heads) or 1
         fractions = list_trained_fractions(training, summary)
         trained_pass_count = sum(fractions) / (max(fractions) or 1)
+        hash_bucket_count = self.estimate_sizes(model, training).hash_bucket_count
+        delay_shape = create_delay_shape(summary.field_count, hash_bucket_count)
         return dataclasses.replace(
             table,
             has_sparse_merge=True,
@@ -82,7 +85,8 @@ class DeepFmFamily(ModelFamily):
             train_seconds_per_row=trained_pass_count * (table.train_seconds_per_row + row_seconds),
             evaluation_seconds_per_row=pass_count
             * (table.evaluation_seconds_per_row + weight_count * EVALUATION_SECONDS_PER_WEIGHT),
-            dense_bytes=8 * weight_count * (len(summary.heads) or 1),
+            dense_bytes=8 * weight_count * (len(summary.heads) or 1)
+            + 4 * delay_shape.value_count * len(summary.open_fractions),
         )
 
     def estimate_retained_gain(self, training: ResolvedTraining) -> float:

@@ -15,6 +15,7 @@ from scatterfit.core.statistics import HEAD_SCALE, HeadSums, Statistics, sum_sta
 from scatterfit.data.row_weights import get_row_indices
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats
+from scatterfit.models.delays.counts import DelayEstimator, DelayExchange
 from scatterfit.models.families.deepfm.dense_step import create_dense_state, store_layers
 from scatterfit.models.families.deepfm.layers import Network, copy_aligned
 from scatterfit.models.families.deepfm.training import train_batch
@@ -34,13 +35,16 @@ LATE_LABEL_RATE_RATIO = 0.25
 class HeadSpec:
     step_settings: StepSettings
     embedding_width: int
-    has_all_rows: bool
+    is_spread: bool
+    """Whether every round has its share of this head's rows."""
     plans: Sequence[RoundPlan]
     """Those of a model that has only this head's rows. They end with the head's last epoch."""
     parameter_exchange: DenseExchange
     moment_exchange: DenseExchange
     summary: InputSummary
-    """That of this head's rows."""
+    """That of this head's closed rows."""
+    delay_exchange: DelayExchange | None = None
+    """Only for a delayed label."""
 
 
 class Head:
@@ -50,6 +54,12 @@ class Head:
         self.spec = spec
         self.network = initial_network._replace(parameters=copy_aligned(initial_network.parameters))
         self.second_moments = np.zeros_like(initial_network.parameters)
+        exchange = spec.delay_exchange
+        self.delay_counts = np.zeros(exchange.shape.value_count if exchange else 0, np.float32)
+
+    def create_estimator(self) -> DelayEstimator | None:
+        exchange = self.spec.delay_exchange
+        return DelayEstimator(exchange.shape, self.delay_counts) if exchange else None
 
 
 class HeadTask:
@@ -65,15 +75,24 @@ class HeadTask:
         self._step_settings = step_settings
         batch_size = head.spec.plans[0].batch_size
         self._dense = create_dense_state(head.network, head.second_moments, batch_size)
+        self._delays = head.create_estimator()
+        self._row_count = 0
         self.totals = Statistics()
+        """Of the closed rows."""
 
     def train_rows(self, table: Floats, batch: RowBatch, log: UndoLog) -> Statistics:
         if self._plan is None:
             return Statistics()
-        steps, row_index = self._step_settings, self.totals.row_count
+        steps, row_index = self._step_settings, self._row_count
         width = self._head.spec.embedding_width
         plan = self._plan._replace(negative_target=self._choose_negative_target(batch))
-        part = train_batch(self._dense, steps, plan, table, batch, row_index, log, width)
+        exposures = None
+        if self._delays and batch.label_intervals is not None:
+            if plan.dense_step_size:  # Later epochs would count each delay again.
+                self._delays.count_rows(batch)
+            exposures = self._delays.compute_exposures(batch)
+        part = train_batch(self._dense, steps, plan, table, batch, row_index, log, width, exposures)
+        self._row_count += batch.row_count
         self.totals = sum_statistics((self.totals, part))
         return part
 
@@ -84,7 +103,7 @@ class HeadTask:
         """
         summary = self._head.spec.summary
         totals = sum_statistics((self._earlier_totals, self.totals))
-        task_row_count = int(get_row_indices(batch, self.totals.row_count)[-1]) + 1
+        task_row_count = int(get_row_indices(batch, self._row_count)[-1]) + 1
         row_count = self._earlier_totals.row_count + task_row_count
         expected_count = row_count * compute_unweighted_rate(summary)
         is_late = expected_count >= MIN_MISSING_POSITIVE_COUNT and not totals.positive_weight_sum
@@ -106,6 +125,13 @@ class HeadTask:
                 head.second_moments, dense.second_moments, row_count
             ),
         ]
+
+    def encode_delays(self) -> list[list[Buffer]]:
+        """Return the sections of the delay counts, if the head has any."""
+        exchange = self._head.spec.delay_exchange
+        if exchange is None or self._delays is None:
+            return []
+        return [exchange.encode_sections(self._head.delay_counts, self._delays.values, 1)]
 
     def compute_sums(self, unit_weight: float) -> HeadSums:
         """Return `totals` for weights in units of `unit_weight`, with a single rounding."""
@@ -133,7 +159,7 @@ def plan_head_round(spec: HeadSpec, history: Sequence[Statistics]) -> RoundPlan 
     if len(history) >= len(spec.plans):
         return None
     plan = spec.plans[len(history)]
-    if spec.has_all_rows:
+    if spec.is_spread:
         return plan
     counts = [totals.row_count / plan.batch_size for totals in history]
     earlier_counts = (count / p.shard_count for count, p in zip(counts, spec.plans, strict=False))

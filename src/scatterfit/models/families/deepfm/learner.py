@@ -19,6 +19,7 @@ from scatterfit.data.row_weights import (
     count_rows,
 )
 from scatterfit.kernels.arrays import Floats
+from scatterfit.models.evaluation.open_holdout import split_open_rows
 from scatterfit.models.embeddings.head_rows import (
     get_tensor_prefix,
     iterate_table_batches,
@@ -69,7 +70,8 @@ class DeepFmLearner:
     @property
     def arrays(self) -> list[Floats]:
         dense = ((head.network.parameters, head.second_moments) for head in self._heads)
-        return [self._table.get_rows(), *chain.from_iterable(dense)]
+        delays = (head.delay_counts for head in self._heads if head.spec.delay_exchange)
+        return [self._table.get_rows(), *chain.from_iterable(dense), *delays]
 
     def train_shard(
         self, batches: Iterable[RowBatch], shard_index: int, history: Sequence[Statistics]
@@ -99,11 +101,22 @@ class DeepFmLearner:
             other_count = totals.row_count - tasks[0].totals.row_count
             totals = msgspec.structs.replace(totals, heads=heads, untrained_row_count=other_count)
         totals = sum_statistics([totals, *unsampled])
-        dense_sections = (task.encode_sections(totals.row_count) for task in tasks)
+        dense_sections = [task.encode_sections(totals.row_count) for task in tasks]
+        dense_sections += map(HeadTask.encode_delays, tasks)
         return [table_sections, *chain.from_iterable(dense_sections)], totals
 
     def evaluate_shard(self, batches: Iterable[RowBatch]) -> Buffer:
-        return evaluate_logits((self.compute_logits(rows), rows) for rows in split_heads(batches))
+        """Open rows have sums of their own, for `derive_open_metrics`."""
+        estimators = [head.create_estimator() for head in self._heads]
+
+        def score_rows(rows: RowBatch) -> Iterator[tuple[Floats, RowBatch]]:
+            logits = self.compute_logits(rows)
+            if (delays := estimators[rows.label_index]) and rows.label_intervals is not None:
+                yield from split_open_rows(logits, rows, delays.compute_exposures(rows))
+            else:
+                yield logits, rows
+
+        return evaluate_logits(chain.from_iterable(map(score_rows, split_heads(batches))))
 
     def compute_logits(self, batch: RowBatch) -> Floats:
         head = self._heads[batch.label_index]

@@ -14,6 +14,8 @@ from scatterfit.core.schedule import count_rounds
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.exchange.sparse_table import SparseTableExchange
+from scatterfit.models.delays.counts import DelayExchange
+from scatterfit.models.delays.shape import create_delay_shape
 from scatterfit.models.embeddings.head_rows import iterate_table_batches
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.metrics import combine_evaluations, compute_reliability
@@ -65,23 +67,31 @@ def create_deepfm_model(
         LayerExchange(network.parameters, _list_matrices(network), plans, grid),
         DenseExchange("RMSProp's second moments", moments, OuterStep(), grid),
     )
+    delay_exchange = None
+    if summary.open_fractions:
+        delay_exchange = DelayExchange(
+            create_delay_shape(summary.field_count, hash_bucket_count), grid
+        )
     heads = []
     for index, rows in enumerate(map(summary.select_head, range(len(summary.heads) or 1))):
         head_training = select_head_training(job_training, summary, index)
         head_training = _lower_factor_rate(head_training) if is_large else head_training
-        has_all_rows = rows.row_count == summary.row_count
-        head_plans = _list_plans(head_training, rows)
+        open_count = summary.count_open_rows(index)
+        is_spread = rows.row_count == summary.row_count or open_count > 0
+        trained_rows = replace(rows, row_count=min(rows.row_count + open_count, summary.row_count))
+        head_plans = _list_plans(head_training, trained_rows if open_count else rows)
         # The owners know only the run's schedule, so a head that may end earlier decays locally.
-        if has_owner_decay and has_all_rows and len(head_plans) == len(plans):
+        if has_owner_decay and is_spread and len(head_plans) == len(plans):
             head_plans = move_decay_to_owners(head_plans)
         heads.append(
             HeadSpec(
                 derive_head_settings(head_training, summary, index),
                 shape.parameter_count,
-                has_all_rows,
+                is_spread,
                 head_plans,
                 *dense_exchanges,
                 rows,
+                delay_exchange if index in summary.open_fractions else None,
             )
         )
     spec = DeepFmSpec(
@@ -97,7 +107,11 @@ def create_deepfm_model(
         unit_weight=summary.unit_weight,
     )
     return _HeadsModel(
-        exchanges=[spec.table.exchange, *dense_exchanges * len(heads)],
+        exchanges=[
+            spec.table.exchange,
+            *dense_exchanges * len(heads),
+            *(head.delay_exchange for head in heads if head.delay_exchange),
+        ],
         create_learner=lambda: DeepFmLearner(spec),
         combine_evaluations=combine_evaluations,
         combine_bins=compute_reliability,

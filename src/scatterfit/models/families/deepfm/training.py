@@ -20,6 +20,7 @@ from scatterfit.data.row_weights import (
 from scatterfit.kernels.arithmetic import compute_probability, prefetch_row
 from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts, kernel_without_refcounts
+from scatterfit.models.delays.counts import MIN_PROBABILITY, Exposures
 from scatterfit.models.families.deepfm.any_rank import shrink_row, update_row
 from scatterfit.models.families.deepfm.dense_step import (
     INPUT_BLOCK_ROW_COUNT,
@@ -81,6 +82,9 @@ class _Sample(NamedTuple):
     rows: FlatRows
     row_indices: NDArray[np.int64]
     """The index of each row in the task, before sampling."""
+    start_shares: Floats
+    end_shares: Floats
+    """Those of `Exposures`, or empty if each row is trained on its whole window."""
 
 
 def train_batch(
@@ -92,14 +96,15 @@ def train_batch(
     first_row_index: int,
     log: UndoLog,
     width: int = FM_WIDTH,
+    exposures: Exposures | None = None,
 ) -> Statistics:
     """Take one step per `plan.batch_size` rows, and one for the remainder.
 
     `first_row_index` counts the task's earlier rows. `log` records each changed hash bucket.
+    With `exposures`, the result describes only the closed rows, with their complete labels.
     """
     labels = view_read_only(batch.labels)
     weights = compute_relative_weights(batch, settings.unit_weight)
-    counts = count_rows(labels, None if batch.weights is None else weights)
     rows, lists = flatten_rows(batch, len(table))
     minibatch = allocate_minibatch(dense.network, rows, plan.batch_size, width)
     workspace = _Workspace(
@@ -112,11 +117,19 @@ def train_batch(
     )
     negative_rates = view_read_only(get_negative_rates(batch))
     row_indices = get_row_indices(batch, first_row_index)
-    sample = _Sample(labels, weights, negative_rates, rows, row_indices)
+    targets = labels if exposures is None else view_read_only(exposures.labels)
+    shares = np.empty((2, 0), np.float32) if exposures is None else exposures[:2]
+    sample = _Sample(targets, weights, negative_rates, rows, row_indices, shares[0], shares[1])
     kernel_width = get_kernel_width(width)
     if not _train_rows(table, kernel_width, dense, settings, plan, sample, lists, log, workspace):
         raise create_divergence_error()
-    return add_progressive_sums(counts, labels, weights, negative_rates, workspace.predictions)
+    predictions = workspace.predictions
+    if exposures is not None:
+        labels = view_read_only(labels[exposures.is_closed])
+        negative_rates = view_read_only(negative_rates[exposures.is_closed])
+        weights, predictions = weights[exposures.is_closed], predictions[exposures.is_closed]
+    counts = count_rows(labels, None if batch.weights is None else weights)
+    return add_progressive_sums(counts, labels, weights, negative_rates, predictions)
 
 
 @kernel_without_refcounts
@@ -145,7 +158,40 @@ def _fill_errors(
         errors[row] = weight * (probability - (label if label else negative_target))
         workspace.curvatures[row] = weight * compute_curvatures(probability, label, settings)[0]
     errors[len(labels) :] = 0
+    if len(sample.end_shares):
+        _fill_interval_errors(settings, negative_target, sample, start, end, workspace)
     return is_finite
+
+
+@kernel_without_refcounts
+def _fill_interval_errors(
+    settings: StepSettings,
+    negative_target: float,
+    sample: _Sample,
+    start: int,
+    end: int,
+    workspace: _Workspace,
+) -> None:
+    """Replace the errors and curvatures by those of an event within each row's interval.
+
+    A row without an earlier event has one in it with the odds `p (end - start) / (1 - p end)`. The
+    likelihoods of a row's consecutive intervals multiply to that of its whole window.
+    """
+    for row in range(start, end):
+        label, weight, prediction = (
+            sample.labels[row],
+            sample.weights[row],
+            workspace.predictions[row],
+        )
+        share = np.float64(sample.end_shares[row] - sample.start_shares[row])
+        remainder = max(1 - prediction * sample.end_shares[row], MIN_PROBABILITY)
+        mass = prediction * share
+        probability = mass / (mass + remainder * sample.negative_rates[row])
+        slope = max(1 - prediction, MIN_PROBABILITY) / remainder  # Of those log odds by the logit.
+        error = probability - (label if label else negative_target * share)
+        curvature = compute_curvatures(probability, label, settings)[0]
+        workspace.errors[0, row - start] = weight * slope * error
+        workspace.curvatures[row - start] = weight * slope * slope * curvature
 
 
 @kernel_without_refcounts

@@ -1,0 +1,124 @@
+"""Sets and reads `RowBatch.label_intervals`. See journal/open-rows.md.
+
+A row's *interval* is the part of its window that a run trains on: from the cutoff at which its
+chain last trained on it, or from its start, to the run's cutoff, or to its end. The age of a row
+at either bound is stored as a *level*: the square root of its share of the window, times
+`MAX_LEVEL`. That resolves short delays finely.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.input_files import InputFile
+from scatterfit.core.labels import DELAY_BIN_COUNT, OPEN, POSITIVE, TrainedCutoff
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.order.intervals import select_times
+from scatterfit.kernels.arrays import Indices
+
+MAX_LEVEL = 4096
+BIN_LEVEL_COUNT = MAX_LEVEL // DELAY_BIN_COUNT
+MIN_AGE_FRACTION = 1 / DELAY_BIN_COUNT**2
+"""A younger row is not trained yet, because no bin resolves which share of its events has come."""
+
+_LEVEL_MASK = 2 * MAX_LEVEL - 1
+_END_SHIFT, _BIN_SHIFT, _EVENT_SHIFT, _PRESENCE_SHIFT = 13, 26, 30, 31
+
+Rows = NDArray[np.int64]
+Levels = NDArray[np.integer[Any]]
+
+
+class LabelIntervals(NamedTuple):
+    """The fields of one label's column, which is 0 for a row without an interval."""
+
+    start_levels: Levels
+    end_levels: Levels
+    """`MAX_LEVEL` if and only if the window is closed."""
+    delay_bins: Levels
+    """Of a positive row's event."""
+    has_events: NDArray[np.bool_]
+    """Whether that event is within the interval."""
+
+
+def decode_intervals(column: Indices) -> LabelIntervals:
+    return LabelIntervals(
+        column & _LEVEL_MASK,
+        column >> _END_SHIFT & _LEVEL_MASK,
+        column >> _BIN_SHIFT & DELAY_BIN_COUNT - 1,
+        column >> _EVENT_SHIFT & 1 != 0,
+    )
+
+
+def select_open_rows(batch: RowBatch, label_index: int, flags: NDArray[np.uint8]) -> Rows:
+    """Return the rows that one head, which has these `flags`, trains on before they are closed."""
+    if batch.label_intervals is None:
+        return np.empty(0, np.int64)
+    rows = np.flatnonzero(flags | POSITIVE == OPEN | POSITIVE)
+    return np.asarray(rows[batch.label_intervals[rows, label_index] != 0])
+
+
+def add_label_intervals(
+    batch: RowBatch,
+    config: DataConfig,
+    name: str,
+    file: InputFile,
+    cutoffs: tuple[int, Sequence[TrainedCutoff]],
+    read_delays: Callable[[Rows], NDArray[Any]],
+) -> RowBatch:
+    """Return `batch` with the intervals of the label `name`, given the flags of all its events.
+
+    `cutoffs` has that of the run and those of its chain. `read_delays` takes positive rows.
+    """
+    names, condition = config.label_names, config.conditional_labels.get(name)
+    if batch.label_flags is None or batch.times is None or condition not in names:
+        return batch
+    index, condition_index = names.index(name), names.index(condition)
+    cutoff, trained_cutoffs = cutoffs
+    window = config.events[name].window_microseconds[1]
+    if len(file.trained_intervals) == len(names):
+        # Rows that miss the condition get an interval too, and so stay in the batch. The others
+        # alone would look like logs that are sorted by their label.
+        rows = np.flatnonzero(~select_times(batch, file.trained_intervals[index]))
+        # The run that trains the condition's head on a row also trains its first interval.
+        is_known = select_times(batch, file.trained_intervals[condition_index])[rows]
+        start_ages = _measure_trained_ages(batch.times[rows], trained_cutoffs) * is_known
+    else:
+        rows = np.flatnonzero(batch.label_flags[:, condition_index] & POSITIVE != 0)
+        start_ages = np.zeros(len(rows))
+    flags = batch.label_flags[rows, index]
+    is_closed = flags & OPEN == 0
+    end_ages = np.nan_to_num(cutoff - batch.times[rows]) * config.events[name].trains_open_rows
+    for ages in (start_ages, end_ages):
+        ages[ages < MIN_AGE_FRACTION * window] = 0
+    end_ages[is_closed] = window
+    end_levels = np.minimum(_convert_ages(end_ages, window), MAX_LEVEL - 1) + is_closed
+    values = np.minimum(_convert_ages(start_ages, window), end_levels) | end_levels << _END_SHIFT
+    positives = np.flatnonzero(flags & POSITIVE != 0)
+    delays = read_delays(rows[positives])
+    is_new = (delays > start_ages[positives]) | (start_ages[positives] == 0)
+    values[positives] |= (is_new & (delays <= end_ages[positives])) << _EVENT_SHIFT
+    delay_levels = np.minimum(_convert_ages(delays, window), MAX_LEVEL - 1)
+    values[positives] |= delay_levels // BIN_LEVEL_COUNT << _BIN_SHIFT
+    intervals = batch.label_intervals
+    intervals = np.zeros(batch.label_flags.shape, np.uint32) if intervals is None else intervals
+    intervals[rows, index] = (values | 1 << _PRESENCE_SHIFT) * (is_closed | (end_ages > start_ages))
+    return replace(batch, label_intervals=intervals)
+
+
+def _measure_trained_ages(
+    times: NDArray[np.float64], trained_cutoffs: Sequence[TrainedCutoff]
+) -> NDArray[np.float64]:
+    """Return the age of each row at its one of the sorted `trained_cutoffs`, or 0."""
+    if not trained_cutoffs:
+        return np.zeros(len(times))
+    starts, ends, cutoffs = np.array(trained_cutoffs, np.float64).T
+    indices = starts.searchsorted(times, "right") - 1
+    return np.where((indices >= 0) & (times < ends[indices]), cutoffs[indices] - times, 0)
+
+
+def _convert_ages(ages: NDArray[Any], window: int) -> NDArray[np.int64]:
+    return np.asarray(MAX_LEVEL * np.sqrt((ages / window).clip(0, 1))).astype(np.int64)
