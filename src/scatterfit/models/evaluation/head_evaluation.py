@@ -24,7 +24,6 @@ from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.labels.maturity import has_window
 from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.errors import InvalidInputError, ModelError
-from scatterfit.models.evaluation.open_holdout import derive_open_metrics
 from scatterfit.models.evaluation.constant_comparison import (
     check_all_rounds,
     check_holdout_loss,
@@ -36,6 +35,7 @@ from scatterfit.models.evaluation.final_divergence import check_final_model
 from scatterfit.models.evaluation.intercept import LogFacts, fit_intercept
 from scatterfit.models.evaluation.logit_sums import LogitTotals, select_head_sums, sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics, derive_reliability
+from scatterfit.models.evaluation.open_holdout import derive_open_metrics
 from scatterfit.models.evaluation.sample_loss import (
     SampleLoss,
     find_first_checked_round,

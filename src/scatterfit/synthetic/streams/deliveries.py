@@ -73,7 +73,9 @@ def list_speedups(workload: StreamWorkload, stream: str) -> list[int]:
     return [workload.conversion_speedup, 1] if has_two else [1]
 
 
-def list_records(workload: StreamWorkload, stream: str, start_time: int, end_time: int, speedup: int = 1) -> Records:
+def list_records(
+    workload: StreamWorkload, stream: str, start_time: int, end_time: int, speedup: int = 1
+) -> Records:
     """Return the records that arrive from `start_time` until just before `end_time`."""
     schedule = create_schedule(workload.seed, stream, speedup)
     starts, ends = (_count_arrivals(workload, schedule, time) for time in (start_time, end_time))

@@ -7,7 +7,12 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from scatterfit.synthetic.streams import row_kernels
-from scatterfit.synthetic.streams.deliveries import Records, is_in_window, list_records, list_speedups
+from scatterfit.synthetic.streams.deliveries import (
+    Records,
+    is_in_window,
+    list_records,
+    list_speedups,
+)
 from scatterfit.synthetic.streams.timeline import Integers, compute_times, count_earlier_rows
 from scatterfit.synthetic.streams.workload import DAY_MS, FIRST_DAY, WINDOW_SECONDS, StreamWorkload
 
@@ -39,7 +44,9 @@ def _create_records(
         return pa.table(_create_keys(workload, records.indices, times) | _create_features(values))
     has_events = row_kernels.sample_outcomes(workload.seed, records.indices, times, values)[1]
     exists = has_events[list(WINDOW_SECONDS).index(stream)]
-    exists &= values[:, row_kernels.ADVERTISER] % len(list_speedups(workload, stream)) == schedule_index
+    exists &= (
+        values[:, row_kernels.ADVERTISER] % len(list_speedups(workload, stream)) == schedule_index
+    )
     keys = np.where(records.is_unmatched, -1 - records.indices, records.indices)
     return pa.table(_create_keys(workload, keys[exists], records.times[exists]))
 

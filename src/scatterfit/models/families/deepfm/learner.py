@@ -19,7 +19,6 @@ from scatterfit.data.row_weights import (
     count_rows,
 )
 from scatterfit.kernels.arrays import Floats
-from scatterfit.models.evaluation.open_holdout import split_open_rows
 from scatterfit.models.embeddings.head_rows import (
     get_tensor_prefix,
     iterate_table_batches,
@@ -27,6 +26,7 @@ from scatterfit.models.embeddings.head_rows import (
 )
 from scatterfit.models.evaluation.divergence import check_progressive_loss
 from scatterfit.models.evaluation.metrics import evaluate_logits
+from scatterfit.models.evaluation.open_holdout import split_open_rows
 from scatterfit.models.families.deepfm.heads import Head, HeadSpec, HeadTask
 from scatterfit.models.families.deepfm.layers import Network, export_layers
 from scatterfit.models.families.deepfm.logits import DeepFmPredictor
