@@ -89,9 +89,14 @@ def _draw_join(random: Random, model_type: str, input_prefix: str) -> Table:
         data |= draw_optional_keys(random, conditional_labels=[{names[1]: names[0]}])
     holdouts = [{}, {"holdout_fraction": 0.2}, {"holdout_range": ["2026-03-03", "2026-03-04"]}]
     data |= random.choice(holdouts)
-    return data | draw_optional_keys(
+    data |= draw_optional_keys(
         random, shuffle=[True, False], filter=["serial % 7 > 0"], serving_values=[{"site": 1}]
     )
+    if "conditional_labels" in data:
+        # The default cutoff is a day after the last row, which leaves hardly any row open.
+        data |= draw_optional_keys(random, label_cutoff=["2026-03-04"])
+        data["events"]["converted"] |= draw_optional_keys(random, trains_open_rows=[True, False])
+    return data
 
 
 def _add_network(model: Table, training: Table) -> None:

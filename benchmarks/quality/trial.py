@@ -130,9 +130,9 @@ def summarize_source(source: Source, data: DataConfig, has_row_rates: bool):
     from scatterfit.data.negatives.rate_fitting import fit_rate_model
 
     if TRAINS_OPEN_ROWS and summary.heads:
-        from scatterfit.data.sampling.summary import measure_open_fraction
+        from scatterfit.data.sampling.summary import add_open_rows
 
-        summary = replace(summary, open_fractions={1: measure_open_fraction([sample], 1)})
+        summary = add_open_rows(summary, [sample], [1])
     rate_model = fit_rate_model([rows], range(summary.field_count)) if has_row_rates else None
     return replace(summary, has_version_8_merges=True, rate_model=rate_model)
 

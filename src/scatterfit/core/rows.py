@@ -90,11 +90,12 @@ class InputSummary(msgspec.Struct, frozen=True):
     """False in a run of kernel version 7 or earlier, whose merges must keep their rule."""
     rate_model: RateModel | None = None
     """Of the first label. Only a large input has one, if its sample has enough positive rows."""
-    open_fractions: dict[int, float] = {}
-    """By the index of each of `LabelJoin.delayed_labels`, the share of all rows that its head
-    trains on while they are open. `heads` describes only closed rows."""
+    delayed_indices: tuple[int, ...] = ()
+    """The labels that are `LabelJoin.delayed_labels`, in ascending order."""
+    open_fractions: tuple[float, ...] = ()
+    """For each of those, the share of all rows that its head trains on while they are open."""
     base_delayed_indices: tuple[int, ...] = ()
-    """The keys of `open_fractions` in a warm start's base."""
+    """The `delayed_indices` of a warm start's base."""
 
     @property
     def total_field_count(self) -> int:
@@ -113,18 +114,19 @@ class InputSummary(msgspec.Struct, frozen=True):
 
     def count_resliced_shards(self, shard_count: int) -> int:
         """Return the shards of a warm start's base if its slices differ from the run's, or 0."""
-        has_same_arrays = set(self.open_fractions) == set(self.base_delayed_indices)
+        has_same_arrays = self.delayed_indices == self.base_delayed_indices
         is_same = has_same_arrays and self.base_shard_count == shard_count
         return 0 if is_same else self.base_shard_count or 0
 
     def count_open_rows(self, label_index: int) -> int:
         """Return the rows that one head trains on besides those of `select_head`."""
-        return math.ceil(self.row_count * self.open_fractions.get(label_index, 0))
+        fractions = dict(zip(self.delayed_indices, self.open_fractions, strict=True))
+        return math.ceil(self.row_count * fractions.get(label_index, 0))
 
     def select_head(self, label_index: int) -> "InputSummary":
         """Return the summary of one head's rows. If the sample had none, it assumes all rows."""
         summary = msgspec.structs.replace(
-            self, heads=(), conditional_label_indices=(), open_fractions={}, base_delayed_indices=()
+            self, heads=(), conditional_label_indices=(), delayed_indices=(), open_fractions=()
         )
         if not self.heads or (label_index, self.heads[0].row_fraction) == (0, 1):
             return summary

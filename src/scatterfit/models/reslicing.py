@@ -84,14 +84,13 @@ class ReslicedBase:
         assert summary.base_shard_count is not None
         self.slice_count = training.shard_count
         self._base = base
-        base_summary = replace(
-            summary, open_fractions=dict.fromkeys(summary.base_delayed_indices, 0)
-        )
+        indices = summary.base_delayed_indices
+        base_summary = replace(summary, delayed_indices=indices, open_fractions=(0,) * len(indices))
         self._base_model = _create_model(model, training, base_summary, summary.base_shard_count)
         self._model = _create_model(model, training, summary, self.slice_count)
         self._exchange_count = len(self._model.exchanges)
-        if set(summary.open_fractions) != set(summary.base_delayed_indices):
-            self._exchange_count -= len(summary.open_fractions)
+        if summary.delayed_indices != indices:
+            self._exchange_count -= len(summary.delayed_indices)
         """The first arrays, which the base has too. The others are delay counts, and start at 0."""
         self._reads: WeakValueDictionary[int, _SharedRead] = WeakValueDictionary()
         self._lock = threading.Lock()

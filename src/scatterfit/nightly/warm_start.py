@@ -187,7 +187,7 @@ def adopt_base(
         ),
         is_warm_start=True,
         base_shard_count=base.spec.shard_count,
-        base_delayed_indices=tuple(base_summary.open_fractions),
+        base_delayed_indices=base_summary.delayed_indices,
     )
     return job, replace(inputs, train=replace(inputs.train, summary=summary))
 

@@ -20,7 +20,8 @@ from scatterfit.protocol.sections import PayloadSizes
 _ADDED_FIELDS = {
     "summary": (
         *("conditional_label_indices", "has_gate", "overlap", "has_version_7_evaluation"),
-        *("has_version_8_merges", "rate_model", "open_fractions", "base_delayed_indices"),
+        *("has_version_8_merges", "rate_model", "delayed_indices", "open_fractions"),
+        "base_delayed_indices",
     ),
     "order": ("interleaves_further_labels",),
 }

@@ -67,7 +67,7 @@ class NegativeSampler:
         is_kept = np.zeros(batch.row_count, np.bool_)
         open_rows = []
         for index, (flags, head_rates) in enumerate(zip(heads, rates, strict=True)):
-            is_delayed = index in self._summary.open_fractions
+            is_delayed = index in self._summary.delayed_indices
             open_rows.append(select_open_rows(batch, index, flags) if is_delayed else _NO_ROWS)
             sampled_rows = open_rows[index]
             if head_rates.min() < 1:

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.core.rows import Columns, HeadSummary, InputSummary, RowBatch
@@ -48,8 +49,15 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
     )
 
 
-def measure_open_fraction(samples: Sequence[RowSample], label_index: int) -> float:
-    """Return the share of the rows that one head trains on while they are open."""
+def add_open_rows(
+    summary: InputSummary, samples: Sequence[RowSample], delayed_indices: Sequence[int]
+) -> InputSummary:
+    """Return `summary` with those labels, and with their `open_fractions`."""
+    fractions = tuple(_measure_open_fraction(samples, index) for index in delayed_indices)
+    return replace(summary, delayed_indices=tuple(delayed_indices), open_fractions=fractions)
+
+
+def _measure_open_fraction(samples: Sequence[RowSample], label_index: int) -> float:
     open_count = math.fsum(
         s.scale * len(select_open_rows(s.rows, label_index, get_head_flags(s.rows, label_index)))
         for s in samples

@@ -124,7 +124,7 @@ def _inspect_selection(
     from scatterfit.data.inspection.row_ids import check_undeclared_ids
     from scatterfit.data.inspection.training_layout import describe_training_columns
     from scatterfit.data.sampling.sampler import Sampler
-    from scatterfit.data.sampling.summary import measure_open_fraction
+    from scatterfit.data.sampling.summary import add_open_rows
     from scatterfit.data.times.fit_times import request_times
     from scatterfit.service.submission.joining import Labelling, prepare_labels
     from scatterfit.service.submission.rate_models import add_rate_model
@@ -148,8 +148,7 @@ def _inspect_selection(
     train, rows = inspection[:2]
     if labelling.join:
         indices = sorted(map(config.label_names.index, labelling.join.delayed_labels))
-        fractions = {index: measure_open_fraction(inspection.samples, index) for index in indices}
-        train = replace(train, summary=replace(train.summary, open_fractions=fractions))
+        train = replace(train, summary=add_open_rows(train.summary, inspection.samples, indices))
         features = get_features(train.config)
         if typed := adopt_join_types(features, get_features(labelling.join.rows.config)):
             train = replace(train, config=replace(train.config, features=typed))

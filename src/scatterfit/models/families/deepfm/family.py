@@ -86,7 +86,7 @@ class DeepFmFamily(ModelFamily):
             evaluation_seconds_per_row=pass_count
             * (table.evaluation_seconds_per_row + weight_count * EVALUATION_SECONDS_PER_WEIGHT),
             dense_bytes=8 * weight_count * (len(summary.heads) or 1)
-            + 4 * delay_shape.value_count * len(summary.open_fractions),
+            + 4 * delay_shape.value_count * len(summary.delayed_indices),
         )
 
     def estimate_retained_gain(self, training: ResolvedTraining) -> float:

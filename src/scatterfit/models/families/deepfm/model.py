@@ -68,7 +68,7 @@ def create_deepfm_model(
         DenseExchange("RMSProp's second moments", moments, OuterStep(), grid),
     )
     delay_exchange = None
-    if summary.open_fractions:
+    if summary.delayed_indices:
         delay_exchange = DelayExchange(
             create_delay_shape(summary.field_count, hash_bucket_count), grid
         )
@@ -91,7 +91,7 @@ def create_deepfm_model(
                 head_plans,
                 *dense_exchanges,
                 rows,
-                delay_exchange if index in summary.open_fractions else None,
+                delay_exchange if index in summary.delayed_indices else None,
             )
         )
     spec = DeepFmSpec(

@@ -1,0 +1,1 @@
+# Training conversions on open rows
