@@ -128,3 +128,9 @@ had lifetimes of 240 s, and gave the digest of a fault-free run at its commit.
 
 On one machine of 32 cores (AMD EPYC, Zen 3), a fifth of the impressions took 273, 276 and 280 s and cost $0.27, with 24 workers of 1,769 MB and 29 rounds. That was
 measured at commit 22f6b05c with `python -m benchmarks.timeline`. The hardware's limit is 42 s, and [the journal](where-the-time-goes.md) has the commands and each phase.
+
+## The test machines' own limit
+
+The owners of the join waited 25 s for 345 MB each, which their links carry in 4.4 s. All 68 GB came from ten machines, whose traffic passes through tunnels
+on their own cores. **Question for six machines:** how many bytes a second can one of them send, and does that depend on its cores? If it is near 300 MB/s, those
+runs measured the test machines, which S3 does not resemble, and the next run needs its buckets on more of them.
