@@ -134,3 +134,7 @@ measured at commit 22f6b05c with `python -m benchmarks.timeline`. The hardware's
 The owners of the join waited 25 s for 345 MB each, which their links carry in 4.4 s. All 68 GB came from ten machines, whose traffic passes through tunnels
 on their own cores. **Question for six machines:** how many bytes a second can one of them send, and does that depend on its cores? If it is near 300 MB/s, those
 runs measured the test machines, which S3 does not resemble, and the next run needs its buckets on more of them.
+
+Measured with plain TCP streams, at almost no steal time: a machine of 4 or 8 cores sends and receives about **800 MB/s in all**, and one of 2 cores about 500.
+One thread of the tunnel is the limit. So the replies needed at least 9 s, and twice that from a machine that lost half of its time. A worker machine moved 17.6 GB during the
+keys, or 22 s, where its workers' links need 13 s. Both phases were partly limited by the test machines. Later runs use twice as many machines with half the cores.
