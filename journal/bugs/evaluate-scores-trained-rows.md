@@ -14,4 +14,7 @@ export depend on the format.
 **Limit:** It misses a small part of the training input, the earlier nights of a chain, inputs with few distinct rows,
 and large event streams whose sample has no real labels.
 
+The first version also gave the note for new rows that were all positive, or whose features decided their label. Neither kind of input gets it now.
+Nor does a log in which most repeated features are exact copies of a row.
+
 **Test:** `tests/service/serving/test_evaluation_notes.py`.

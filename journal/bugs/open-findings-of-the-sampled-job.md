@@ -4,9 +4,6 @@ Models that tested the sampled job, and its full-size runs, left these findings.
 
 | Finding | State |
 | --- | --- |
-| `evaluate` gave its [note about training rows](evaluate-scores-trained-rows.md) for an input without them | Seen by a tester. The metrics are unaffected |
-| The outermost ranges of a numeric segment have infinite bounds, as in `-inf to 0` | `_choose_ranges` formats them so |
-| `status` misreports `trained_row_count` for a sampled run of an earlier release | Seen by a tester |
 | The bill of a run that is cancelled in its join has too little storage | Seen by a tester, and in [the join's benchmark](../label-join.md) |
 | After a rollback, a chain of an earlier release trained one row more than expected | Seen once, and not confirmed |
 | A join worker of 1,024 MB ran out of memory after takeovers | Seen in [a full-size run](../sampled-full-size-runs.md), which continued on larger workers. The cause is not confirmed |

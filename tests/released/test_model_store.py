@@ -31,3 +31,12 @@ def test_versions_between_checkpoints_have_the_released_bytes(tmp_path):
         }
     assert len(hashes) == 3
     assert hashes == EXPECTED["version_hashes"]
+
+
+def test_sampled_run_reports_no_trained_row_count(tmp_path):
+    with open_released_store(tmp_path / "emulator", RELEASE) as platform:
+        results = [scatterfit.get_status(r, platform=platform) for r in EXPECTED["version_hashes"]]
+    assert len(results) == 3
+    for result in results:
+        is_sampled = result.settings["training"]["negative_sampling_rate"] < 1
+        assert result.trained_row_count == (None if is_sampled else result.row_count)

@@ -246,6 +246,9 @@ def describe_run(run: Run, control: Control, now: float) -> RunResult:
             (control.time if has_ended_early else end_time) - run.spec.submit_time, 3
         ),
     )
+    if run.spec.kernel_version < 8 and run.spec.job.training.negative_sampling_rate < 1:
+        # Those kernels sampled the rows themselves, and did not count them.
+        result = msgspec.structs.replace(result, trained_row_count=None)
     if manifest is None or evaluation is None:
         return result
     if run.spec.scoring is not None:

@@ -21,6 +21,20 @@ def test_training_rows_get_a_note_unlike_new_rows_with_equal_features(caplog):
     assert 40 <= int(note.partition("about ")[2].partition("%")[0]) <= 60
 
 
+def test_new_positive_rows_get_no_note(caplog):
+    rows = generate_rows(100_000, seed=1)
+    scatterfit.evaluate(export_model("model"), rows[rows.label == 1])
+    assert not list_notes(caplog, "overstate")
+
+
+def test_new_rows_get_no_note_if_their_features_decide_the_label(caplog):
+    train, rows = (generate_rows(20_000, seed) for seed in (0, 1))
+    for frame in (train, rows):
+        frame["label"] = (frame.price < 25).astype(int)
+    scatterfit.evaluate(export_model("model", {"train": train}), rows)
+    assert not list_notes(caplog, "overstate")
+
+
 @pytest.mark.parametrize("is_weighted", [False, True])
 def test_downsampled_logs_get_a_note_unless_they_have_weights(caplog, is_weighted):
     rows, holdout = (generate_rows(20_000, seed).assign(weight=1) for seed in (0, 1))

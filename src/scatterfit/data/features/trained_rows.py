@@ -24,10 +24,14 @@ def sample_positive_rows(sample: RowBatch, features: FeatureSpec) -> bytes:
     is_positive = sample.labels > 0
     if 2 * np.count_nonzero(is_positive) > sample.row_count:  # New rows would be positive too.
         return b""
-    values, rows, counts = np.unique(
-        _hash_rows(sample, features), return_index=True, return_counts=True
+    values, groups, counts = np.unique(
+        _hash_rows(sample, features), return_inverse=True, return_counts=True
     )
-    chosen = values[(counts == 1) & is_positive[rows]][:MAX_FINGERPRINT_COUNT]
+    positive_counts = np.bincount(groups[is_positive], minlength=len(values))
+    # If the features decide the label, new rows with those of a positive row are positive too.
+    if 2 * (positive_counts @ (positive_counts - 1)) > positive_counts @ (counts - 1):
+        return b""
+    chosen = values[(counts == 1) & (positive_counts == 1)][:MAX_FINGERPRINT_COUNT]
     return bytes(chosen.astype("<u8").tobytes())
 
 
@@ -36,6 +40,7 @@ def note_trained_rows(batches: Iterable[RowBatch], features: FeatureSpec) -> Ite
     known = np.frombuffer(features.positive_fingerprints, "<u8")
     match_count = 0
     positive_count = 0
+    negative_excess = 0
     found: set[int] = set()
     for batch in batches:
         if len(known) and batch.row_count:
@@ -43,8 +48,11 @@ def note_trained_rows(batches: Iterable[RowBatch], features: FeatureSpec) -> Ite
             is_match = known.take(known.searchsorted(hashes), mode="clip") == hashes
             match_count += int(np.count_nonzero(is_match))
             positive_count += int(np.count_nonzero(batch.labels[is_match] > 0))
+            negative_excess += batch.row_count - 2 * int(np.count_nonzero(batch.labels > 0))
             found.update(hashes[is_match].tolist())
         yield batch
+    if negative_excess < 0:  # In an input of mostly positive rows, chance matches are positive too.
+        return
     if len(found) >= MIN_MATCH_COUNT and positive_count >= MIN_POSITIVE_SHARE * match_count:
         log_note(
             f"the input has about {len(found) / len(known):.0%} of the rows of the model's "
