@@ -45,3 +45,9 @@ A `deepfm` of a billion parameters in 16 slices, whose export has 1.9 GB. The co
 | **And several slices are decoded at once, each only once** | 13.3, 8.8, 8.9 | 3.0 GB |
 
 The first version decoded every slice twice, for its rows and for its checksum, and did nothing else meanwhile.
+
+## What stands in the way
+
+On a quiet client, the full-size inspection takes 14 s. With 60M rows and no tuning, `plan` takes 9 s: imports 1.2, listing and footers 1.0, the join's samples 1.1,
+the rows' samples 3.2, the holdout 0.9, the rate model 1.2 and the planner 0.3 (one run, at a load of 30). No function has over an eighth of the profile. Each step needs the
+result of the one before it, except that the holdout and the rate model could overlap, for 0.9 s. That was not built.
