@@ -22,6 +22,8 @@ if TYPE_CHECKING:
     from scatterfit.service.api.training import train as train
     from scatterfit.service.api.training import train_reference as train_reference
     from scatterfit.service.doctor.results import Diagnosis as Diagnosis
+    from scatterfit.service.experiments.comparison import ComparisonResult as ComparisonResult
+    from scatterfit.service.experiments.comparison import compare as compare
     from scatterfit.service.first_job.initialization import init as init
     from scatterfit.service.operations import cancel as cancel
     from scatterfit.service.operations import export as export
@@ -61,6 +63,7 @@ _NAMES_BY_MODULE = {
     "errors": ["InvalidInputError", "InvalidJobError", "ScatterfitError"],
     "models.serving.exact_metrics": ["EvaluationResult"],
     "service.serving.evaluation": ["evaluate"],
+    "service.experiments.comparison": ["ComparisonResult", "compare"],
     "service.serving.loading": ["load_model"],
     "service.serving.scoring": ["score"],
     "service.serving.server": ["serve"],

@@ -2,6 +2,7 @@
 
 from scatterfit.cli import (
     deployment,
+    experiments,
     initialization,
     local,
     nightly,
@@ -21,6 +22,7 @@ _HELP_ORDER = [
         initialization,
         training,
         serving,
+        experiments,
         plan,
         runs,
         report,

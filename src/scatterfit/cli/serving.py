@@ -37,6 +37,25 @@ TrustOption = Annotated[
 QuotingOption = Annotated[
     Quoting | None, typer.Option(help="The quoting of CSV and TSV files, as in `data.quoting`.")
 ]
+SegmentsOption = Annotated[
+    list[str] | None,
+    typer.Option("--segment", metavar="NAME", help="Replaces `data.segments`. Repeatable."),
+]
+StreamsOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--events", metavar="LABEL=INPUT", help="Join a label's event stream. Repeatable."
+    ),
+]
+CutoffOption = Annotated[
+    str | None, typer.Option(metavar="TIME", help="The instant up to which labels are known.")
+]
+NoFilterOption = Annotated[
+    bool,
+    typer.Option(
+        "--no-filter", help="Ignore `data.filter`, and the conditions on events with `{date}`."
+    ),
+]
 
 
 @app.command("predict")
@@ -64,25 +83,10 @@ def evaluate_model(
     model_path: ModelArgument,
     patterns: InputArgument,
     is_json: JsonOption = False,
-    segments: Annotated[
-        list[str] | None,
-        typer.Option("--segment", metavar="NAME", help="Replaces `data.segments`. Repeatable."),
-    ] = None,
-    streams: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--events", metavar="LABEL=INPUT", help="Join a label's event stream. Repeatable."
-        ),
-    ] = None,
-    label_cutoff: Annotated[
-        str | None, typer.Option(metavar="TIME", help="The instant up to which labels are known.")
-    ] = None,
-    skips_filter: Annotated[
-        bool,
-        typer.Option(
-            "--no-filter", help="Ignore `data.filter`, and the conditions on events with `{date}`."
-        ),
-    ] = False,
+    segments: SegmentsOption = None,
+    streams: StreamsOption = None,
+    label_cutoff: CutoffOption = None,
+    skips_filter: NoFilterOption = False,
     trust_code: TrustOption = False,
     quoting: QuotingOption = None,
     platform: PlatformOption = None,

@@ -28,9 +28,7 @@ class SegmentMetrics(msgspec.Struct, frozen=True, kw_only=True):
 
     def format_value(self) -> str:
         """Return the value for a table."""
-        if self.value is None:
-            return "(other values)" if self.is_other else "(missing)"
-        return self.value
+        return format_segment_value(self.value, self.is_other)
 
 
 class SegmentSums(msgspec.Struct, frozen=True, array_like=True):
@@ -41,6 +39,12 @@ class SegmentSums(msgspec.Struct, frozen=True, array_like=True):
     row_count: int
     sums: bytes
     """An input of `Model.compute_metrics`."""
+
+
+def format_segment_value(value: str | None, is_other: bool) -> str:
+    if value is None:
+        return "(other values)" if is_other else "(missing)"
+    return value
 
 
 def attach_segment_sums(totals: bytes, segments: Sequence[SegmentSums]) -> bytes:

@@ -1,5 +1,6 @@
 """The metrics of an export's predictions. Unlike those of a run, they use no histogram."""
 
+import dataclasses
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -8,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.config.features import SegmentColumn
+from scatterfit.config.features import Field
 from scatterfit.core.labels import OPEN, POSITIVE, OpenRows
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.rows import RowBatch
@@ -56,15 +57,15 @@ class EvaluationResult(msgspec.Struct, frozen=True, kw_only=True):
     """`metrics` for the 20 most frequent values of each segment column, and the rest."""
 
 
-class _ScoredRows(NamedTuple):
+class ScoredRows(NamedTuple):
     predictions: Doubles
     labels: Floats
     weights: Floats
 
-    def select_rows(self, rows: slice | NDArray[Any]) -> "_ScoredRows":
-        return _ScoredRows(self.predictions[rows], self.labels[rows], self.weights[rows])
+    def select_rows(self, rows: slice | NDArray[Any]) -> "ScoredRows":
+        return ScoredRows(self.predictions[rows], self.labels[rows], self.weights[rows])
 
-    def iterate_blocks(self) -> Iterator["_ScoredRows"]:
+    def iterate_blocks(self) -> Iterator["ScoredRows"]:
         for start in range(0, len(self.labels), BLOCK_ROW_COUNT):
             yield self.select_rows(slice(start, start + BLOCK_ROW_COUNT))
 
@@ -75,10 +76,59 @@ class _ScoredRows(NamedTuple):
         return rows.predictions[order], rows.weights[order].astype(np.float64)
 
 
-def evaluate_rows(
+class SegmentRows(NamedTuple):
+    column: str
+    value: str | None
+    is_other: bool
+    is_selected: NDArray[np.bool_]
+    """For each row of an input."""
+
+
+class PredictedRows(NamedTuple):
+    """The labelled rows of an input, and one model's predictions for them."""
+
+    rows: RowBatch
+    """Its only fields are `fields`."""
+    predictions: Doubles
+    fields: list[Field]
+    """The numeric fields that are segment columns."""
+
+    def select_head(self, label_index: int) -> tuple[ScoredRows, NDArray[np.bool_]]:
+        """Return one head's values for all rows, and which of the rows count for its metrics."""
+        rows = self.rows
+        weights = np.broadcast_to(np.float32(1), rows.row_count)
+        weights = weights if rows.weights is None else rows.weights
+        if rows.label_flags is None:
+            return ScoredRows(self.predictions, rows.labels, weights), np.ones(len(weights), bool)
+        flags = rows.label_flags[:, label_index]
+        head = ScoredRows(self.predictions[:, label_index], flags.astype(np.float32), weights)
+        return head, flags <= POSITIVE
+
+    def iterate_segments(
+        self, names: Sequence[str], is_used: NDArray[np.bool_]
+    ) -> Iterator[SegmentRows]:
+        """Divide the rows of `is_used` by each of `names`, which are the first segment columns."""
+        if not names or self.rows.segment_hashes is None:
+            return
+        hashes = self.rows.segment_hashes[:, : len(names)]
+        rows = dataclasses.replace(self.rows, segment_hashes=hashes)
+        columns = choose_segments(names, [rows], self.fields)
+        all_indices = next(assign_segments([rows], columns)).segment_indices
+        assert all_indices is not None
+        for column, indices in zip(columns, all_indices.T, strict=True):
+            other_index = len(column.values)
+            counts = np.bincount(indices[is_used], minlength=other_index + 1)
+            for index in [*np.argsort(-counts[:-1], kind="stable").tolist(), other_index]:
+                if counts[index]:
+                    value = (*column.values, None)[index]
+                    is_selected = is_used & (indices == index)
+                    yield SegmentRows(column.name, value, index == other_index, is_selected)
+
+
+def predict_labelled_rows(
     model: TrainedModel, batches: Iterable[RowBatch], segment_names: Sequence[str]
-) -> EvaluationResult:
-    """Return the metrics of `model` on one or more labelled batches."""
+) -> PredictedRows:
+    """`batches` has at least one batch."""
     parts: list[RowBatch] = []
     all_fields = enumerate(get_features(model.description.data).fields)
     fields = {i: f for i, f in all_fields if f.kind == "numeric" and f.name in segment_names}
@@ -90,18 +140,20 @@ def evaluate_rows(
                 yield batch
 
     predictions = predict_batches(model, record_labels())
-    rows = concatenate_batches(parts)
-    parts.clear()
+    return PredictedRows(concatenate_batches(parts), predictions, list(fields.values()))
+
+
+def evaluate_heads(model: TrainedModel, predicted: PredictedRows) -> EvaluationResult:
+    """Return a result without `segment_metrics`."""
+    rows = predicted.rows
     description = model.description
     task = description.model.task
     labels = {}
     for index, name in enumerate(description.data.label_names):
-        head, is_used = _select_head(rows, predictions, index)
+        head, is_used = predicted.select_head(index)
+        head = head if is_used.all() else head.select_rows(is_used)
         positive_count = int(np.count_nonzero(head.labels > 0))
-        labels[name] = LabelMetrics(len(head.labels), positive_count, _compute_metrics(head, task))
-        if index == 0:
-            columns = choose_segments(segment_names, [rows], list(fields.values()))
-            segments = tuple(_iterate_segments(rows, columns, head, is_used, task))
+        labels[name] = LabelMetrics(len(head.labels), positive_count, compute_metrics(head, task))
     open_count = sum(item.row_count for item in rows.observations if isinstance(item, OpenRows))
     flagged_count = 0 if rows.label_flags is None else (rows.label_flags[:, 0] & OPEN > 0).sum()
     return EvaluationResult(
@@ -111,7 +163,23 @@ def evaluate_rows(
         skipped_row_count=rows.skipped_row_count,
         immature_row_count=open_count + int(flagged_count),
         labels=labels,
-        segment_metrics=segments,
+        segment_metrics=(),
+    )
+
+
+def evaluate_segments(
+    predicted: PredictedRows, names: Sequence[str], task: str
+) -> tuple[SegmentMetrics, ...]:
+    head, is_used = predicted.select_head(0)
+    return tuple(
+        SegmentMetrics(
+            column=segment.column,
+            value=segment.value,
+            is_other=segment.is_other,
+            row_count=int(np.count_nonzero(segment.is_selected)),
+            metrics=compute_metrics(head.select_rows(segment.is_selected), task),
+        )
+        for segment in predicted.iterate_segments(names, is_used)
     )
 
 
@@ -124,53 +192,17 @@ def _remove_features(batch: RowBatch, kept_indices: list[int]) -> RowBatch:
         weights=batch.weights,
         segment_hashes=batch.segment_hashes,
         label_flags=batch.label_flags,
+        positions=batch.positions,
         segment_names=batch.segment_names,
         observations=tuple(item for item in batch.observations if isinstance(item, OpenRows)),
     )
 
 
-def _select_head(
-    rows: RowBatch, predictions: Doubles, label_index: int
-) -> tuple[_ScoredRows, slice | NDArray[np.bool_]]:
-    """Return the rows of one head, and which of `rows` they are."""
-    weights = np.broadcast_to(np.float32(1), rows.row_count)
-    weights = weights if rows.weights is None else rows.weights
-    if rows.label_flags is None:
-        return _ScoredRows(predictions, rows.labels, weights), slice(None)
-    flags = rows.label_flags[:, label_index]
-    head = _ScoredRows(predictions[:, label_index], flags.astype(np.float32), weights)
-    return head.select_rows(flags <= POSITIVE), flags <= POSITIVE
-
-
-def _iterate_segments(
-    rows: RowBatch,
-    columns: Sequence[SegmentColumn],
-    head: _ScoredRows,
-    is_used: slice | NDArray[np.bool_],
-    task: str,
-) -> Iterator[SegmentMetrics]:
-    all_indices = next(assign_segments([rows], columns)).segment_indices
-    if all_indices is None:
-        return
-    for column, indices in zip(columns, all_indices[is_used].T, strict=True):
-        other_index = len(column.values)
-        counts = np.bincount(indices, minlength=other_index + 1)
-        for index in [*np.argsort(-counts[:-1], kind="stable").tolist(), other_index]:
-            if counts[index]:
-                yield SegmentMetrics(
-                    column=column.name,
-                    value=(*column.values, None)[index],
-                    is_other=index == other_index,
-                    row_count=int(counts[index]),
-                    metrics=_compute_metrics(head.select_rows(indices == index), task),
-                )
-
-
-def _compute_metrics(rows: _ScoredRows, task: str) -> Metrics:
+def compute_metrics(rows: ScoredRows, task: str) -> Metrics:
     if task == "binary":
         return _compute_binary_metrics(rows)
 
-    def convert_block(block: _ScoredRows) -> tuple[Floats, RowBatch]:
+    def convert_block(block: ScoredRows) -> tuple[Floats, RowBatch]:
         outputs = block.predictions
         outputs = np.log(outputs.clip(MIN_PROBABILITY)) if task == "multiclass" else outputs
         batch = RowBatch(block.labels, np.empty((0, 0), np.uint32), weights=block.weights)
@@ -180,7 +212,7 @@ def _compute_metrics(rows: _ScoredRows, task: str) -> Metrics:
     return TASKS[task].combine_evaluations([sums])
 
 
-def _compute_binary_metrics(rows: _ScoredRows) -> Metrics:
+def _compute_binary_metrics(rows: ScoredRows) -> Metrics:
     """A positive and a negative row with equal predictions count as half an ordered pair."""
     positives, weights = rows.sort_class(is_positive=True)
     higher_weights = np.append(weights[::-1].cumsum()[::-1], 0)

@@ -5,6 +5,7 @@ import tempfile
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import chain, groupby, starmap
+from typing import NamedTuple
 
 import pyarrow.parquet as pq
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import MAX_SEGMENT_COLUMN_COUNT, DataConfig, Quoting
 from scatterfit.config.job import Job, list_input_patterns
 from scatterfit.config.times import format_time, parse_instant
-from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.dataset import create_empty_input_error, describe_files
@@ -31,7 +32,13 @@ from scatterfit.data.times.percentile import TimeSample, find_percentile
 from scatterfit.data.times.values import has_column, has_time_column
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.interface.family import get_row_options
-from scatterfit.models.serving.exact_metrics import EvaluationResult, evaluate_rows
+from scatterfit.models.serving.exact_metrics import (
+    EvaluationResult,
+    PredictedRows,
+    evaluate_heads,
+    evaluate_segments,
+    predict_labelled_rows,
+)
 from scatterfit.models.serving.export import TrainedModel
 from scatterfit.models.serving.serving_input import (
     PathLike,
@@ -50,6 +57,29 @@ from scatterfit.service.serving.loading import load_model
 from scatterfit.service.serving.store_access import StoreAccess, open_store_access
 from scatterfit.service.submission.inputs import select_inputs
 from scatterfit.service.submission.selection import Selection
+
+
+class EvaluationOptions(NamedTuple):
+    """How the rows are read. `evaluate` describes the first six."""
+
+    segments: Sequence[str] | None = None
+    events: Mapping[str, PathLike | Sequence[PathLike]] | None = None
+    label_cutoff: str | datetime.date | None = None
+    apply_filter: bool = True
+    quoting: Quoting | None = None
+    platform: PlatformSource = None
+    group: str | None = None
+    """A column that is hashed as a further segment column, after the others."""
+    has_positions: bool = False
+    """Whether the rows have `positions`, which identify them within the whole input."""
+
+
+class EvaluatedInput(NamedTuple):
+    result: EvaluationResult
+    """Without `segment_metrics`."""
+    predicted: PredictedRows
+    segment_names: tuple[str, ...]
+    """The columns of `RowBatch.segment_hashes`."""
 
 
 def evaluate(
@@ -73,17 +103,26 @@ def evaluate(
     """
     if not isinstance(model, TrainedModel):
         model = load_model(model, trust_code=trust_code, platform=platform)
-    config = _select_labels(model.description.data, events or {}, label_cutoff)
-    config = _select_segments(apply_quoting(config, quoting), segments)
-    config = config if apply_filter else _remove_filters(config)
+    options = EvaluationOptions(segments, events, label_cutoff, apply_filter, quoting, platform)
+    result, predicted, names = evaluate_input(model, source, options)
+    task = model.description.model.task
+    return replace(result, segment_metrics=evaluate_segments(predicted, names, task))
+
+
+def evaluate_input(
+    model: TrainedModel, source: PredictionInput, options: EvaluationOptions
+) -> EvaluatedInput:
+    config = _select_labels(model.description.data, options.events or {}, options.label_cutoff)
+    config = _select_segments(apply_quoting(config, options.quoting), options)
+    config = config if options.apply_filter else _remove_filters(config)
     with tempfile.TemporaryDirectory(prefix="scatterfit-table-") as directory:
         if is_table(source := convert_rows(source, config, has_label=True)):
             path = f"{directory}/table"
             _write_table(source, path, config, get_row_options(model.description.model))
             source = path
         config = replace(config, train=tuple(resolve_patterns(source)))
-        with open_store_access(platform, list_input_patterns(config)) as access:
-            return _evaluate_files(model, config, access)
+        with open_store_access(options.platform, list_input_patterns(config)) as access:
+            return _evaluate_files(model, config, access, options.has_positions)
 
 
 def _write_table(table: object, path: str, config: DataConfig, options: RowOptions) -> None:
@@ -147,23 +186,24 @@ def _remove_filters(config: DataConfig) -> DataConfig:
     return replace(config, filter=None, events=events, undated_event_filters={})
 
 
-def _select_segments(config: DataConfig, segments: Sequence[str] | None) -> DataConfig:
+def _select_segments(config: DataConfig, options: EvaluationOptions) -> DataConfig:
     features = replace(get_features(config), has_spelled_segments=True)
-    if segments is None:
-        return replace(config, features=features)
+    segments = config.segments if options.segments is None else options.segments
     names = (segments,) if isinstance(segments, str) else tuple(dict.fromkeys(segments))
     if len(names) > MAX_SEGMENT_COLUMN_COUNT:
         raise InvalidJobError(
             f"segments has {len(names)} columns, more than the limit of {MAX_SEGMENT_COLUMN_COUNT}"
         )
+    if options.group is not None and options.group not in names:
+        names += (options.group,)
     kept_names = {*config.list_feature_columns(), *names}
     spellings = {name: value for name, value in config.spellings.items() if name in kept_names}
     return replace(config, segments=names, spellings=spellings, features=features)
 
 
 def _evaluate_files(
-    model: TrainedModel, config: DataConfig, access: StoreAccess
-) -> EvaluationResult:
+    model: TrainedModel, config: DataConfig, access: StoreAccess, has_positions: bool
+) -> EvaluatedInput:
     if config.time and not config.events:  # Like a holdout, rows without a time are all used.
         files, table_schemas, _ = access.list_files(config.train)
         listed = replace(config, table_schemas=table_schemas)
@@ -199,8 +239,9 @@ def _evaluate_files(
     else:
         labelled = config
     source, duplicate_count = _join_events(config, selection, access.source)
-    batches = _iterate_batches(labelled, options, selection.train, source)
-    result = evaluate_rows(model, batches, config.segments)
+    batches = _iterate_batches(labelled, options, selection.train, source, has_positions)
+    predicted = predict_labelled_rows(model, batches, config.segments)
+    result = evaluate_heads(model, predicted)
     result = replace(result, filtered_row_count=result.filtered_row_count + duplicate_count)
     check_skipped_row_count(result.skipped_row_count, config)
     if result.immature_row_count and not result.row_count:
@@ -210,7 +251,7 @@ def _evaluate_files(
         )
     if not any(label.row_count for label in result.labels.values()):
         raise create_empty_input_error(selection.train, config)
-    return result
+    return EvaluatedInput(result, predicted, config.segments)
 
 
 def _check_instants(files: Sequence[InputFile], config: DataConfig) -> None:
@@ -247,17 +288,24 @@ def _join_events(
 
 
 def _iterate_batches(
-    config: DataConfig, options: RowOptions, files: Sequence[InputFile], source: FileSource
+    config: DataConfig,
+    options: RowOptions,
+    files: Sequence[InputFile],
+    source: FileSource,
+    has_positions: bool,
 ) -> Iterator[RowBatch]:
-    def read_files(values: dict[str, str], group: Iterable[InputFile]) -> Iterator[RowBatch]:
+    def read_files(values: dict[str, str], group: Iterable[FileRange]) -> Iterator[RowBatch]:
         served = replace(config, features=replace(get_features(config), default_values=values))
-        request = RowRequest(served, get_columns(served, options)._replace(has_segment_names=True))
-        group = list(group)
-        ranges = [part for part in list_whole_ranges(group) if part.size]
-        return chain.from_iterable(RangeReader(group, request, source).iterate_ranges(ranges, {}))
+        columns = get_columns(served, options)
+        columns = columns._replace(has_segment_names=True, has_positions=has_positions)
+        # As for negative sampling, the positions follow the join and differ between files.
+        request = RowRequest(served, columns, is_sampled=has_positions)
+        ranges = [part for part in group if part.size]
+        return chain.from_iterable(RangeReader(files, request, source).iterate_ranges(ranges, {}))
 
     yield create_empty_batch(get_columns(config, options))
-    groups = groupby(files, partial(_select_serving_values, config, source))
+    select_values = partial(_select_serving_values, config, source)
+    groups = groupby(list_whole_ranges(files), lambda part: select_values(files[part.file_index]))
     batches = chain.from_iterable(starmap(read_files, groups))
     features = get_features(config)
     yield from ShiftDetector(features).observe_batches(note_trained_rows(batches, features))
