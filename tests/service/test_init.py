@@ -230,6 +230,20 @@ def test_id_that_rows_may_share_is_not_trusted_beyond_the_sample(name, monkeypat
     assert "row_id" not in tomllib.loads(scatterfit.init("rows", "clicked"))["data"]
 
 
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize("kind", ["counter", "text counter", "random", "random text"])
+def test_counter_is_not_trusted_beyond_the_sample(kind, suffix, monkeypatch):
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 1000)
+    rows = generate_rows()
+    ids = np.random.default_rng(0).integers(2**62, size=len(rows))
+    ids = rows.index if "counter" in kind else ids
+    rows["impression_id"] = [f"imp-{value:08x}" for value in ids] if "text" in kind else ids
+    getattr(rows, f"to_{suffix}")("rows", index=False)
+    data = tomllib.loads(scatterfit.init("rows", "clicked"))["data"]
+    assert data.get("row_id") == (None if "counter" in kind else "impression_id")
+    assert "derived" not in data
+
+
 def test_counts_are_numeric_and_outcomes_are_left_out():
     rows = generate_rows()
     counts = dict.fromkeys(["user_clicks_7d", "itemViews", "days_since_visit"], rows.adId)

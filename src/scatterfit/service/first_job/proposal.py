@@ -36,6 +36,8 @@ NO_ROW_ID_COMMENT = (
     "# Without data.row_id, holdout_fraction holds out other rows whenever the features\n"
     "# change. To compare variants of this job, set data.row_id or data.holdout.\n"
 )
+ID_PREFIX_NAME = "prefix of the row id"
+COUNTER_DIGIT_COUNT = 3
 CLICK_WINDOW_SECONDS = (-300, 3600)
 OTHER_WINDOW_SECONDS = (-300, 86_400)
 
@@ -161,13 +163,23 @@ def _choose_row_id(
     """Return `data` with a `row_id`, by which all variants of the job hold out the same rows.
 
     Training keeps one row of each id. So the name must declare a row's id, and the sample must not
-    contradict it. Most names allow shared ids, which only all rows can rule out.
+    contradict it. Most names allow shared ids, and a counter may restart in another file or on
+    another day. Only all rows can rule that out.
     """
     features = _describe_features(roles, rows)
+
+    def may_be_counter(name: str) -> bool:
+        """The values of a counter's nearby rows differ only in their last digits."""
+        column = '"{}"'.format(name.replace('"', '""'))
+        derived = {ID_PREFIX_NAME: f"left(CAST({column} AS VARCHAR), -{COUNTER_DIGIT_COUNT})"}
+        findings = inspect_table(data | features | {"row_id": ID_PREFIX_NAME, "derived": derived})
+        return findings is None or findings.has_shared_ids
+
     for name in () if "row_id" in data else list_row_ids(rows.get_fields()):
         findings = inspect_table(data | features | {"row_id": name})
-        is_plausible = findings and (findings.is_exact or not may_span_rows(name))
-        if findings and is_plausible and not findings.has_shared_ids:
+        if findings is None or findings.has_shared_ids:
+            continue
+        if findings.is_exact or not (may_span_rows(name) or may_be_counter(name)):
             return findings, data | {"row_id": name}
     return inspect_table(data | features), data
 
