@@ -79,8 +79,9 @@ def format_section(title, section):
         item = getattr(options[0], "item_type", None)
         if isinstance(options[0], types.StructType):
             subsections.append(format_section(f"`[{field.name}]`", options[0]))
-        elif field.name == "events":
-            subsections.append(format_section("`[data.events.NAME]`", options[0].value_type))
+        elif field.name in ("events", "lookups"):
+            heading = f"`[data.{field.name}.NAME]`"
+            subsections.append(format_section(heading, options[0].value_type))
         elif isinstance(item, types.StructType):
             subsections.append(format_section(f"`[[{title.strip('`[]')}.{field.name}]]`", item))
         else:

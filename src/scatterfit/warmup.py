@@ -24,6 +24,7 @@ def _compile_all_kernels() -> None:
 
     from scatterfit.models.serving.request_predictor import compile_request_kernels
     from scatterfit.preparation.join.warmup import compile_join_kernels
+    from scatterfit.preparation.lookups.table import compile_lookup_kernels
 
     types = ["deepfm", "fm", "linear", *["dcn"] * bool(find_spec("torch"))]
     models = [*(ModelConfig(type=name) for name in types), ModelConfig(rank=1)]
@@ -33,6 +34,7 @@ def _compile_all_kernels() -> None:
         *(partial(factory.compile_kernels, model) for model in models),
         warmup.compile_kernels,
         compile_join_kernels,
+        compile_lookup_kernels,
         compile_request_kernels,
         search.compile_kernels,
     ]

@@ -27,6 +27,7 @@ EXCLUDED_KEYS = {
     "data.weight_kind": "it selects defaults before a run starts",
     "data.max_search_mb": "it applies only to larger inputs, and before a run starts",
     "data.spellings": "it selects value rules before a run starts",
+    "data.lookups": "workers do not read the tables yet",
     "data.features": "inspection sets it",
     "data.is_holdout": "inspection sets it",
     "data.undelayed_labels": "inspection sets it",
@@ -44,7 +45,8 @@ UNSIMULATED_KEYS = {
 def list_keys(table_type, prefix=""):
     keys = []
     for field in msgspec.structs.fields(table_type):
-        types = [field.type, *get_args(field.type)] if field.name not in ("rules", "events") else []
+        is_collection = field.name in ("rules", "events", "lookups")
+        types = [] if is_collection else [field.type, *get_args(field.type)]
         tables = [t for t in types if isinstance(t, type) and issubclass(t, ConfigSection)]
         key = prefix + field.name
         keys += list_keys(tables[0], f"{key}.") if tables else [key]

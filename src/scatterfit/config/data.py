@@ -12,6 +12,7 @@ from scatterfit.config.section import ConfigSection
 
 MAX_FIELD_COUNT = 500
 MAX_LABEL_COUNT = 4
+MAX_LOOKUP_COUNT = 8
 MAX_SEGMENT_COLUMN_COUNT = 8
 CRITEO_FIELD_COUNTS = (13, 26)
 
@@ -67,6 +68,39 @@ class EventsConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True)
         return round(self.window_seconds[0] * 1e6), round(self.window_seconds[1] * 1e6)
 
 
+class LookupConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True):
+    """A table that is joined to the rows by a key. Its columns are `NAME.COLUMN`."""
+
+    input: str | tuple[str, ...]
+    """The table, in the notation and any format of `data.train`."""
+    keys: Annotated[dict[ColumnName, ColumnName], msgspec.Meta(min_length=1)]
+    """By column or derived column of the rows, the table's column that must equal it."""
+    time: ColumnName | None = None
+    """The table's column with the time of each version. A row gets the latest version at or before
+    its `data.time`. Without it, no key may be repeated."""
+    delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e8)] = 0.0
+    """A version counts only this long after its `time`, such as the time until serving has it."""
+    min_match_rate: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
+    """The least share of the rows with a key that must find a table row. The default is 0.01, or 0
+    if `data.filter` reads the table."""
+    derived: dict[str, str] = msgspec.field(default_factory=dict)
+    """Like `data.derived`, on one row of the table."""
+    column_types: dict[str, ColumnType] = msgspec.field(default_factory=dict)
+    """Like `data.column_types`, for the table's `derived`."""
+    format: Format | None = None
+    """Like `data.format`, for the table."""
+    column_names: tuple[str, ...] = ()
+    """Like `data.column_names`, for the table."""
+    delimiter: str | None = None
+    """Like `data.delimiter`, for the table."""
+    quoting: Quoting | None = None
+    """Like `data.quoting`, for the table."""
+
+    def __post_init__(self) -> None:
+        if self.delay_seconds and self.time is None:
+            raise ValueError(f"delay_seconds is {self.delay_seconds}, but time is not set")
+
+
 class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """The input files and their format."""
 
@@ -96,6 +130,10 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     """The name of the label, or a list of up to four. Each is a column or a table of `events`."""
     events: dict[str, EventsConfig] = msgspec.field(default_factory=dict)
     """By label, the stream of events that is joined with the rows on `row_id`."""
+    lookups: Annotated[dict[str, LookupConfig], msgspec.Meta(max_length=MAX_LOOKUP_COUNT)] = (
+        msgspec.field(default_factory=dict)
+    )
+    """By name, a table whose columns the rows get by their keys."""
     conditional_labels: dict[str, str] = msgspec.field(default_factory=dict)
     """By label, its condition: another label, without which it is 0. Its head predicts the
     probability among the rows whose condition is 1."""
@@ -150,7 +188,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     features: FeatureSpec | None = None
     """Set by inspection, never by a job file. None in what release 0.1.0 stored."""
     is_holdout: bool = False
-    """Without effect, and never set by a job file. Stored specs have this key."""
+    """Set by inspection, never by a job file. Whether rows may have the columns of `lookups`."""
     undelayed_labels: tuple[str, ...] = ()
     """Set by inspection, never by a job file. The labels of `events`, to which
     `label_delay_seconds` does not apply even in an input that has them as columns."""
@@ -242,12 +280,32 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         keys["optional_columns"] = tuple({keys["key"]}.intersection(self.optional_columns))
         return DataConfig(train=keys.pop("input"), row_id=keys.pop("key"), **keys)
 
+    def create_lookup_config(self, name: str) -> "DataConfig":
+        """Return the table that reads `lookups[name]` as `train`. Its features are the keys."""
+        lookup = self.lookups[name]
+        prefix = f"{name}."
+        optional_names = (key for key in self.optional_columns if key.startswith(prefix))
+        return DataConfig(
+            train=lookup.input,
+            label="the absent label",
+            categorical=tuple(dict.fromkeys(lookup.keys.values())),
+            optional_columns=tuple(key.removeprefix(prefix) for key in optional_names),
+            derived=lookup.derived,
+            column_types=lookup.column_types,
+            format=lookup.format,
+            column_names=lookup.column_names,
+            delimiter=lookup.delimiter,
+            quoting=lookup.quoting,
+            table_schemas=self.table_schemas,
+        )
+
     @property
     def has_only_plain_columns(self) -> bool:
         """Whether a row is just its label and one column per feature."""
         has_expressions = self.filter is not None or self.derived
         has_other_columns = has_expressions or self.weight or self.crosses or self.segments
-        return not (has_other_columns or self.events or len(self.label_names) > 1)
+        has_other_inputs = self.events or self.lookups
+        return not (has_other_columns or has_other_inputs or len(self.label_names) > 1)
 
     @property
     def has_holdout(self) -> bool:

@@ -94,6 +94,8 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Whether no sample of a numeric field has had two values yet. The next one chooses bins."""
     members: tuple[str, ...] = ()
     """For a cross, the names of the columns that it combines."""
+    is_looked_up: bool = False
+    """Whether it depends on `data.lookups`, so that it is no part of a row's identity."""
 
     def get_bin_indices(self) -> tuple[int, ...] | range:
         """Return what is hashed for the bin before each boundary, and for the last bin."""
@@ -236,6 +238,11 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     def list_fields(self) -> tuple[Field, ...]:
         """The fields of the columns of `RowBatch.list_lengths`."""
         return tuple(field for field in self.fields if field.is_list)
+
+    @property
+    def logged_hash_keys(self) -> frozenset[int]:
+        """Those of the fields whose values no update of a lookup table changes."""
+        return frozenset(field.hash_key for field in self.fields if not field.is_looked_up)
 
     @property
     def cross_only_names(self) -> tuple[str, ...]:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.local_paths import expand_local_path
+from scatterfit.config.lookups import check_lookups
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig, TunedSettings
 from scatterfit.config.model_types import (
     BUILT_IN_TYPES,
@@ -380,6 +381,7 @@ def load_job_template(
     try:
         data = expand_value_dates(job.data, _choose_date(job, date))
         check_new_job(data)
+        check_lookups(data)
         for step in list_steps(data, data.list_feature_columns(), has_filter=False):
             if has_date_template(job.data.derived[str(step.name)]):
                 raise ValueError(f"{step.key}: a feature must not depend on {{date}}")
@@ -389,7 +391,7 @@ def load_job_template(
     def resolve_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
         if "" in list_patterns(patterns):
             raise InvalidJobError(
-                "data.train, data.holdout and events must not contain an empty path"
+                "data.train, data.holdout, events and lookups must not contain an empty path"
             )
         for pattern in filter(OTHER_URL.match, list_patterns(patterns)):
             raise InvalidJobError(
@@ -412,6 +414,12 @@ def load_job_template(
     }
     if labels := [label for label, table in events.items() if not table.input]:
         raise InvalidJobError(f"data.events.{labels[0]}.input must name at least one path")
+    lookups = {
+        key: replace(table, input=resolve_patterns(table.input))
+        for key, table in job.data.lookups.items()
+    }
+    if keys := [key for key, table in lookups.items() if not table.input]:
+        raise InvalidJobError(f"data.lookups.{keys[0]}.input must name at least one path")
     model = load_model_type(job.model.type).prepare_model_table(job.model, directory)
-    data = replace(job.data, train=train, holdout=holdout, events=events)
+    data = replace(job.data, train=train, holdout=holdout, events=events, lookups=lookups)
     return replace(job, model=model, data=data)

@@ -26,7 +26,8 @@ def uses_date(config: DataConfig) -> bool:
     """Return whether `config`, whose paths are tuples, has a `{date}` template."""
     texts = [*config.train, *config.holdout, config.filter, *config.derived.values()]
     texts += [*(config.train_range or ()), *(config.holdout_range or ()), config.label_cutoff]
-    streams = map(config.create_stream_config, config.events)
+    streams = [*map(config.create_stream_config, config.events)]
+    streams += map(config.create_lookup_config, config.lookups)
     return any(map(has_date_template, filter(None, texts))) or any(map(uses_date, streams))
 
 
@@ -49,6 +50,10 @@ def expand_dates(config: DataConfig, date: datetime.date) -> DataConfig:
         events={
             name: replace(events, input=expand_date_ranges(events.input, date))
             for name, events in config.events.items()
+        },
+        lookups={
+            name: replace(lookup, input=expand_date_ranges(lookup.input, date))
+            for name, lookup in config.lookups.items()
         },
         train=expand_date_ranges(config.train, date),
         holdout=expand_date_ranges(config.holdout, date),

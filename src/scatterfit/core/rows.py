@@ -5,7 +5,7 @@ has every operation that must handle all columns.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
@@ -13,6 +13,7 @@ import msgspec
 
 from scatterfit.config.features import FeatureSpec, create_released_spec
 from scatterfit.core.input_files import TimeInterval, TimeKind
+from scatterfit.core.lookups import LookupRows
 from scatterfit.core.rate_model import RateModel
 
 if TYPE_CHECKING:
@@ -162,6 +163,10 @@ class Columns(NamedTuple):
     """Whether the JSON key of the time may disappear, because the job's filter is not applied."""
     file_starts: tuple[tuple[int, str], ...] = ()
     """If one batch has several files, the index of the first record and the name of each."""
+    lookup_tables: Mapping[str, LookupRows] = {}
+    """By name of `data.lookups`, the table for rows that do not have its columns."""
+    has_lookup_keys: bool = False
+    """Whether batches have `lookup_keys`."""
 
     @property
     def features(self) -> FeatureSpec:
@@ -277,6 +282,10 @@ class RowBatch:
     """Shape (row_count, 2), if requested: the hash of `data.row_id`, or 0 if that is missing."""
     time_ranks: "NDArray[np.int64] | None" = None
     """Shape (row_count,), if requested: integers in the order of `times` before their rounding."""
+    lookup_flags: "NDArray[np.uint8] | None" = None
+    """Shape (row_count, lookup_count), only for training rows: the bits of `core/lookups.py`."""
+    lookup_keys: "NDArray[np.int64] | None" = None
+    """Shape (row_count, lookup_count, 3), if requested: the `Keys` of `data/lookups/keys.py`."""
     hash_columns: tuple[HashColumn, ...] | None = None
     """Only within a reader that has set `RowRequest.accepts_hash_columns`: the scalar fields of
     these and other rows. `hashes` then has no columns: see `assemble_hashes`."""

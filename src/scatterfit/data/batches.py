@@ -31,6 +31,8 @@ _ROW_ARRAY_NAMES = (
     "row_indices",
     "row_keys",
     "time_ranks",
+    "lookup_flags",
+    "lookup_keys",
     "column_indices",
 )
 """The arrays of a batch whose first axis is the row."""

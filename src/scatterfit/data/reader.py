@@ -17,6 +17,7 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import Interval
 from scatterfit.data.dataset import Dataset, describe_files
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
+from scatterfit.data.formats.lookup_source import add_lookup_source
 from scatterfit.data.formats.mapped_cursor import MappedCursor
 from scatterfit.data.formats.positions import get_file_position, shift_positions
 from scatterfit.data.holdout.split_cursor import hash_as_one_sequence, open_split_cursor
@@ -75,7 +76,7 @@ class RangeReader:
     ) -> None:
         """`layout` affects only the requests."""
         self._files = files
-        self._request = request
+        self._request = add_lookup_source(request, source)
         self._source = source
         self._layout = layout or Layout()
         self._read_cached_head = lru_cache(CACHED_HEAD_COUNT)(partial(read_head, source=source))

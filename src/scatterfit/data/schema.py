@@ -8,6 +8,13 @@ import msgspec
 
 from scatterfit.config.data import DataConfig, Format, Quoting
 from scatterfit.config.features import FeatureSpec
+from scatterfit.config.lookups import (
+    find_lookup,
+    group_by_lookup,
+    list_key_names,
+    list_read_lookups,
+    resolve_input_names,
+)
 from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.errors import InvalidInputError
 
@@ -69,13 +76,20 @@ def create_criteo_schema(field_count: int, has_label: bool = True) -> Schema:
     )
 
 
+def list_stored_fields(config: DataConfig) -> list[str]:
+    """Return the features that are columns of the rows, as those of the Criteo layout are."""
+    names = [name for name in config.list_field_names() if name not in config.derived]
+    return [name for name in names if not find_lookup(config, name)]
+
+
 def name_criteo_columns(config: DataConfig) -> DataConfig:
     """Return a table that finds `data.time` and `data.row_id` even if its features are replaced.
 
     In the Criteo layout, the labels and the features define the positions of the columns.
     """
-    fields = [name for name in config.list_field_names() if name not in config.derived]
+    fields = list_stored_fields(config)
     keys = [name for name in (config.time, config.row_id) if name]
+    keys += list_key_names(config, config.lookups)
     sources = keys + list_input_names(list_steps(config, keys, has_filter=False))
     is_default = config.format is None and not config.has_column_names
     if config.column_names or not (
@@ -125,9 +139,19 @@ class ColumnFinder:
 
 
 def list_source_names(config: DataConfig, has_label: bool) -> list[str]:
-    """Return the columns that a job reads. Without the label, it applies no filter."""
-    names = [name for name in _list_used_names(config, has_label) if name not in config.derived]
-    return list(dict.fromkeys(names + list_input_names(list_job_steps(config, has_label))))
+    """Return the columns that a job reads of its rows. Without the label, it applies no filter."""
+    names = list_job_inputs(config, has_label)
+    return [name for name in names if not find_lookup(config, name)] if config.lookups else names
+
+
+def list_lookup_columns(config: DataConfig, has_label: bool) -> dict[str, list[str]]:
+    """Like `list_source_names`, the columns that it reads of each table of `data.lookups`."""
+    return group_by_lookup(config, list_job_inputs(config, has_label)) if config.lookups else {}
+
+
+def list_job_inputs(config: DataConfig, has_label: bool) -> list[str]:
+    """Return the columns of `list_source_names`, and the looked-up ones such as `item.price`."""
+    return resolve_input_names(config, _list_used_names(config, has_label), has_filter=has_label)
 
 
 def list_job_steps(config: DataConfig, has_label: bool) -> list[Step]:
@@ -153,6 +177,7 @@ def _list_used_names(config: DataConfig, has_label: bool) -> list[str]:
             *filter(None, [config.weight, config.time, config.row_id]),
             *config.segments,
         ]
+    names += list_key_names(config, list_read_lookups(config, names, has_filter=has_label))
     return list(dict.fromkeys(names))
 
 

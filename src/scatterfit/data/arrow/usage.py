@@ -1,6 +1,7 @@
 """Which columns are read through Arrow. Importing this module does not load it."""
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.lookups import find_lookup, list_key_names
 from scatterfit.config.sql.program import list_input_names
 from scatterfit.core.rows import Columns
 from scatterfit.data.schema import list_job_steps
@@ -26,6 +27,8 @@ def list_plain_names(config: DataConfig, columns: Columns, has_label: bool) -> l
         *features.kept_names,
         *features.fractions,
         *list_input_names(list_job_steps(config, has_label)),
+        *list_key_names(config, config.lookups),
+        *(field.name for field in features.fields if find_lookup(config, field.name)),
         *_list_zoned_names(columns),
         *(name for field in features.fields for name in field.members),
         *(field.name for field in features.fields[: columns.value_count]),

@@ -234,12 +234,18 @@ def create_evaluator(
     context: HashingContext,
     sources: Mapping[str, object],
     file_format: Format,
+    lookup_formats: Mapping[str, Format] | None = None,
 ) -> Evaluator:
-    """`sources` has a string for each column that a partition directory gives."""
-    origin = _ORIGINS.get(file_format, "text")
+    """`sources` has a string for each column that a partition directory gives.
+
+    `lookup_formats` has the format of each looked-up column's table.
+    """
     names = list_input_names(steps)
     origins: dict[str, Origin] = {
-        name: "partition" if isinstance(sources[name], str) else origin for name in names
+        name: "partition"
+        if isinstance(sources.get(name), str)
+        else _ORIGINS.get((lookup_formats or {}).get(name, file_format), "text")
+        for name in names
     }
     optional_names = [name for name in names if is_optional(name, context.config)]
     return Evaluator(

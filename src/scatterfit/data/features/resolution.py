@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, Field, create_column_fields
+from scatterfit.config.lookups import list_read_lookups
 from scatterfit.config.sql.program import list_steps
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.notations import get_categorical_rules
@@ -50,7 +51,9 @@ def create_feature_spec(
             name in list_names for name in field.members or [field.name]
         )
         is_list = origin.is_list or has_lists
-        fields.append(replace(origin, name=field.name, members=field.members, is_list=is_list))
+        is_looked_up = bool(list_read_lookups(config, field.members or [field.name]))
+        origin = replace(origin, is_list=is_list, is_looked_up=is_looked_up)
+        fields.append(replace(origin, name=field.name, members=field.members))
     fields.sort(key=lambda field: field.is_list)
     features = FeatureSpec(
         fields=tuple(fields), hash_key_count=key_count, has_spelled_segments=bool(config.segments)

@@ -12,8 +12,10 @@ import msgspec
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.lookups import list_key_names
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.rows import Columns, RowBatch
+from scatterfit.data.schema import list_lookup_columns
 from scatterfit.data.sources.content import Content, PlainContent
 
 FORMATS = {
@@ -108,6 +110,8 @@ class RowRequest(NamedTuple):
     """Whether a columnar format may yield `RowBatch.hash_columns` instead of `hashes`."""
     kept_fraction: float = 1
     """The expected share of those rows that will be assembled. Batches can then have more rows."""
+    open_with_tables: "Callable[..., Cursor] | None" = None
+    """`LookupSource.open_cursor`, which `add_lookup_source` sets."""
 
 
 class Cursor(Protocol):
@@ -138,6 +142,9 @@ def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> 
     module_name = next(name for name, signature in FORMATS.items() if signature.match(head))
 
     def open_format(file_request: RowRequest) -> Cursor:
+        if (open_with_tables := file_request.open_with_tables) and config.lookups:
+            file_request = file_request._replace(open_with_tables=None)
+            return open_with_tables(content.file, range(start, end), file_request, open_format)
         cursor: Cursor = import_module(module_name).open_cursor(content, file_request, start, end)
         return cursor
 
@@ -165,7 +172,9 @@ def _open_timed_cursor(
         )
         return open_format(request._replace(columns=columns))
     # Inspection chooses the types of a derived time, which other files may need.
-    if config.time and not (columns.features.is_provisional and config.time in config.derived):
+    is_inspected = columns.features.is_provisional and config.time in config.derived
+    key_names = list_key_names(config, list_lookup_columns(config, not request.is_prediction))
+    if config.time and not is_inspected and config.time not in key_names:
         config = replace(config, time=None)
     cursor = open_format(request._replace(config=config, columns=columns._replace(has_times=False)))
     return _ConstantTimeCursor(cursor, lower) if columns.has_times else cursor

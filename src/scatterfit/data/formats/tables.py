@@ -4,14 +4,15 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from dataclasses import replace
 from functools import partial
 from itertools import starmap
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig, Format
-from scatterfit.config.sql.program import list_input_names, list_steps
+from scatterfit.config.lookups import list_key_names, list_read_lookups
+from scatterfit.config.sql.program import Step, list_input_names, list_steps
 from scatterfit.core.rows import Columns, HashColumn, RowBatch
 from scatterfit.data.arrow.column_selection import ColumnSelector
 from scatterfit.data.arrow.columns import ColumnTypeError, replace_views
@@ -54,19 +55,26 @@ from scatterfit.data.features.spelling_codes import Codes
 from scatterfit.data.features.spellings import SpellingObserver
 from scatterfit.data.formats.frames.conversion import (
     TABLE_NAME,
+    list_frame_names,
     read_frame,
     translate_conversion_errors,
 )
 from scatterfit.data.formats.frames.lossy_types import check_lossy_types
 from scatterfit.data.formats.frames.readings import check_readings, has_readings
+from scatterfit.data.lookups.binding import accepts_supplied_columns, bind_lookups
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import (
     ColumnFinder,
     list_job_steps,
+    list_lookup_columns,
     list_source_names,
     list_time_sources,
 )
 from scatterfit.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from scatterfit.data.expressions.evaluation import EvaluatedRows
+    from scatterfit.data.lookups.attachment import Attachment
 
 BATCH_VALUE_COUNT = 1 << 20
 
@@ -126,12 +134,23 @@ class TableConverter:
             config, columns, features, has_label, name, self.selector.describe_column, cache
         )
         self._spellings = SpellingObserver(features, name, hashed_names)
+        self._attacher = None
+        if lookup_names := list_lookup_columns(config, has_label):
+            from scatterfit.data.lookups.attachment import LookupAttacher
+
+            constants = [
+                key for key, path in self.selector.sources.items() if isinstance(path, str)
+            ]
+            tables = columns.lookup_tables
+            self._attacher = LookupAttacher(config, tables, has_label, name, constants)
+        self._key_names = list_key_names(config, lookup_names)
         self._evaluator = None
         if steps := list_job_steps(config, has_label):
             from scatterfit.data.expressions.evaluation import create_evaluator
 
             sources = self.selector.sources
-            self._evaluator = create_evaluator(steps, self._context, sources, file_format)
+            formats = self._attacher.formats if self._attacher else {}
+            self._evaluator = create_evaluator(steps, self._context, sources, file_format, formats)
         self.column_names = self.selector.column_names
         """The top-level columns that `convert_batches` needs."""
         self.batch_row_count = BATCH_VALUE_COUNT // (1 + len(features.fields))
@@ -167,10 +186,11 @@ class TableConverter:
         """Like `convert_batch`, in parts that each account for consecutive rows of `batch`."""
         features = self._context.features
         observed: list[object] = []
-        stored = self.selector.select_columns(batch)
+        stored, attachment = self._select_and_attach(batch)
         self.check_flattened_rows(batch, self.selector.iterate_flattened_rows(batch, stored))
         if self._context.has_label:
             observed += observe_columns(batch, features, bool(self._evaluator), self._format)
+            observed += self._observe_attachment(attachment) if attachment else ()
             observed += observe_inputs(stored, features)
             observed += observe_parents(self.selector.iterate_tracked_paths(batch))
         offset = 0
@@ -183,7 +203,7 @@ class TableConverter:
             for rows in split_rows(arrays, row_count, self._context.features):
                 indices = source_rows[rows]
                 part = {name: array[rows] for name, array in arrays.items()}
-                converted, invalid = self._hash_rows(part, indices, plain, observed)
+                converted, invalid = self._hash_rows(part, indices, plain, attachment, observed)
                 failures += (failure._replace(rows=indices[failure.rows]) for failure in invalid)
                 end = int(source_rows[rows.stop])
                 skipped_count = _count_malformed_rows(failures, offset, end, max_skipped_count)
@@ -219,10 +239,51 @@ class TableConverter:
 
     def list_selected_rows(self, batch: pa.RecordBatch) -> Indices:
         """Return the indices of the rows that the filter and the time ranges keep."""
-        arrays = self.selector.select_columns(batch)
+        arrays = self._select_and_attach(batch)[0]
         if self._evaluator is None:
             return self._apply_time_ranges(arrays, np.arange(len(batch) + 1))[1][:-1]
         steps = list_steps(self._config, filter(None, [self._config.time]), has_filter=True)
+        parts = self._evaluate_steps(batch, arrays, steps)
+        kept = [self._apply_time_ranges(part.arrays, part.row_indices)[1][:-1] for part in parts]
+        return np.concatenate(kept)
+
+    def _select_and_attach(self, batch: pa.RecordBatch) -> tuple[Arrays, "Attachment | None"]:
+        """Return the stored and the looked-up columns that the job reads."""
+        arrays = self.selector.select_columns(batch)
+        if self._attacher is None:
+            return arrays, None
+        attachment = self._attacher.look_up_rows(arrays | self._derive_keys(batch, arrays))
+        return arrays | attachment.arrays, attachment
+
+    def _derive_keys(self, batch: pa.RecordBatch, arrays: Arrays) -> dict[str, pa.Array]:
+        """Return the derived keys and time of the lookups, which are null in a dropped row."""
+        config = self._config
+        if not (names := [name for name in self._key_names if name in config.derived]):
+            return {}
+        # The filter may drop the rows on which such an expression fails.
+        has_filter = self._context.has_label and not list_read_lookups(config, (), has_filter=True)
+        parts = self._evaluate_steps(batch, arrays, list_steps(config, names, has_filter))
+        rows = np.concatenate([part.row_indices[:-1] for part in parts])
+        ranks = np.full(len(batch), -1)
+        ranks[rows] = np.arange(len(rows))
+        indices = pa.array(ranks, mask=ranks < 0)
+        columns = {name: pa.concat_arrays([part.arrays[name] for part in parts]) for name in names}
+        return {name: array.take(indices) for name, array in columns.items()}
+
+    def _observe_attachment(self, attachment: "Attachment") -> Iterator[object]:
+        assert self._attacher is not None
+        for name, array in attachment.arrays.items() if self._evaluator else ():
+            file_format = self._attacher.formats[name]
+            # A dotted name of JSON would stand for an object in the rows.
+            file_format = "parquet" if file_format == "jsonl" else file_format
+            batch = pa.record_batch({name: array})
+            yield from observe_columns(batch, self._context.features, True, file_format)
+
+    def _evaluate_steps(
+        self, batch: pa.RecordBatch, arrays: Arrays, steps: Sequence[Step]
+    ) -> list["EvaluatedRows"]:
+        """Evaluate only some of the job's steps."""
+        assert self._evaluator is not None
         input_names = list_input_names(steps)
         evaluator = replace(
             self._evaluator,
@@ -231,13 +292,11 @@ class TableConverter:
             added_names=list_added_names(batch, arrays),
         )
         try:
-            parts = list(evaluator.evaluate_rows(arrays, range(len(batch))))
+            return list(evaluator.evaluate_rows(arrays, range(len(batch))))
         except ExpressionError as error:  # Inference needs a sample of each input of the job.
             nulls = pa.nulls(max((len(array) for array, _ in error.sample.values()), default=1))
             sample = {name: (nulls, origin) for name, origin in evaluator.origins.items()}
             raise ExpressionError(str(error), sample | dict(error.sample)) from None
-        kept = [self._apply_time_ranges(part.arrays, part.row_indices)[1][:-1] for part in parts]
-        return np.concatenate(kept)
 
     def _may_keep_rows(self, batch: pa.RecordBatch, indices: Indices, name: str) -> bool:
         """Return whether the job may select one of the rows `indices` with another `name`."""
@@ -271,14 +330,14 @@ class TableConverter:
         """See `Evaluator.list_filter_outcomes`."""
         if self._evaluator is None:
             return {True}
-        arrays = self.selector.select_columns(batch)
+        arrays = self._select_and_attach(batch)[0]
         return self._evaluator.list_filter_outcomes(arrays, len(batch), absences)
 
     def measure_missing_times(self, batch: pa.RecordBatch) -> float:
         """Return the share of the rows that the filter keeps of `batch` which have no time."""
         kind = self._context.columns.time_kind
         assert kind is not None
-        parts = self._select_rows(batch, self.selector.select_columns(batch), [])
+        parts = self._select_rows(batch, self._select_and_attach(batch)[0], [])
         times = np.concatenate(
             [convert_times(p[str(self._config.time)], kind)[0] for p, _ in parts]
         )
@@ -318,7 +377,12 @@ class TableConverter:
         return arrays, source_rows
 
     def _hash_rows(
-        self, arrays: Arrays, indices: Indices, plain: Plain, observed: list[object]
+        self,
+        arrays: Arrays,
+        indices: Indices,
+        plain: Plain,
+        attachment: "Attachment | None",
+        observed: list[object],
     ) -> tuple[RowBatch, list[RowFailure]]:
         """Return the valid rows, and the malformed ones. `observed` gets the plain spellings."""
         row_count = len(indices)
@@ -338,6 +402,11 @@ class TableConverter:
             batch = _add_hash_columns(batch, plain, rows)
         if self._context.columns.has_positions:
             batch = replace(batch, positions=indices)
+        if attachment and not accepts_supplied_columns(self._config, not self._context.has_label):
+            batch = replace(batch, lookup_flags=attachment.flags.take(indices, axis=0))
+        if attachment and self._context.columns.has_lookup_keys:
+            keys = np.stack([keys.take(indices, axis=0) for keys in attachment.keys], axis=1)
+            batch = replace(batch, lookup_keys=keys)
         if self._context.columns.has_row_keys:
             batch = self._add_row_keys(batch, arrays, str(self._config.row_id))
         if self._context.columns.has_time_ranks and batch.times is not None:
@@ -436,6 +505,9 @@ def iterate_table_batches(
 ) -> Iterator[RowBatch]:
     """Yield every row of a data frame, an Arrow stream or a mapping of columns, without labels."""
     with translate_conversion_errors(TABLE_NAME):
+        if config.lookups:
+            table, names = list_frame_names(table)
+            config = bind_lookups(config, names, columns, TABLE_NAME, True)
         batches = read_frame(table, TABLE_NAME, config, has_label=False)
         names = batches.schema.names
         converter = TableConverter(

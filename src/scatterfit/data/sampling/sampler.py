@@ -20,6 +20,7 @@ from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.data.dataset import describe_files, name_row_selection, scale_file_sizes
 from scatterfit.data.features.columns import get_columns, remove_fields
 from scatterfit.data.formats.interface import Layout, RowRequest, open_cursor
+from scatterfit.data.formats.lookup_source import add_lookup_source
 from scatterfit.data.order.plan import split_range
 from scatterfit.data.reader import list_whole_ranges, mark_small_files
 from scatterfit.data.sampling.file_scales import estimate_file_scales
@@ -178,7 +179,7 @@ class Sampler:
         def describe_file(file_index: int) -> Layout:
             if file_index not in self._file_layouts:
                 content = open_content(read_head(self.files[file_index], self.source))
-                cursor = open_cursor(content, request, 0, 0)
+                cursor = open_cursor(content, add_lookup_source(request, self.source), 0, 0)
                 self._file_layouts[file_index] = cursor.describe_layout()
             return self._file_layouts[file_index]
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, create_column_fields
+from scatterfit.config.lookups import list_read_lookups
 from scatterfit.config.sql.program import list_steps
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
 from scatterfit.core.rows import RowBatch
@@ -209,6 +210,8 @@ def _evaluate_partitions(
 
 def isolate_time(config: DataConfig, row_filter: str | None) -> DataConfig:
     """Return the table of a job whose only column is the time of `config`."""
+    if list_read_lookups(replace(config, filter=row_filter), (), has_filter=True):
+        row_filter = None  # The times select the files before any table is loaded.
     names = (str(config.time),)
     features = FeatureSpec(fields=tuple(create_column_fields(names, 0)))
     return DataConfig(

@@ -294,6 +294,10 @@ def describe_model(
             name: msgspec.structs.replace(events, input=())
             for name, events in data_config.events.items()
         },
+        lookups={
+            name: msgspec.structs.replace(lookup, input=())
+            for name, lookup in data_config.lookups.items()
+        },
         table_schemas={},
         path_templates={},
     )

@@ -78,6 +78,18 @@ def translate_conversion_errors(name: str) -> Iterator[None]:
         raise InvalidInputError(f"{name} cannot be converted to Arrow: {error}") from None
 
 
+def list_frame_names(frame: Any) -> tuple[Any, list[str]]:
+    """Return `frame`, or a reader that replaces an Arrow stream, and the names of its columns."""
+    if is_data_frame(frame, "polars"):
+        return frame, list(frame.columns)
+    if is_data_frame(frame, "pandas"):
+        return frame, [str(name) for name in [*frame, *filter(None, frame.index.names)]]
+    if isinstance(frame, Mapping):
+        return frame, list(map(str, frame))
+    reader = frame if isinstance(frame, pa.Table) else pa.RecordBatchReader.from_stream(frame)
+    return reader, reader.schema.names
+
+
 def read_frame(frame: Any, name: str, config: DataConfig, has_label: bool) -> pa.RecordBatchReader:
     """Return the job's columns of a data frame, an Arrow stream or a mapping of columns."""
 

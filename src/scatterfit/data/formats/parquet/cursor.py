@@ -40,6 +40,7 @@ from scatterfit.data.formats.parquet.pages import PlainField, get_byte_range
 from scatterfit.data.formats.parquet.time_statistics import select_row_groups
 from scatterfit.data.formats.positions import shift_positions
 from scatterfit.data.formats.tables import TableConverter
+from scatterfit.data.lookups.binding import bind_lookups
 from scatterfit.data.malformed_rows import MalformedRowError, create_row_error
 from scatterfit.data.schema import accepts_any_format
 from scatterfit.data.sources.content import (
@@ -117,6 +118,9 @@ class ParquetCursor:
             self._projection = create_projection(self._footer.schema, self._reader.file, config)
             schema = self._projection.schema
             names = schema.names
+            if config.lookups:
+                config = bind_lookups(config, names, request.columns, name, request.is_prediction)
+                request = request._replace(config=config)
             arguments = (names, name, config, request.columns, not request.is_prediction)
             self._get_converter = cache(partial(TableConverter, *arguments))
             converter = self._get_converter(hashed_names=())

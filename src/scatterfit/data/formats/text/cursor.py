@@ -9,6 +9,8 @@ from functools import partial
 from itertools import chain
 from weakref import WeakKeyDictionary
 
+from msgspec.structs import replace
+
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.usage import needs_arrow
 from scatterfit.data.batches import create_empty_batch
@@ -17,8 +19,9 @@ from scatterfit.data.formats.delimited.quoting import check_inherited_quoting
 from scatterfit.data.formats.delimited.text_kernels import MIN_ZERO_FILL_SIZE
 from scatterfit.data.formats.interface import Cursor, Layout, RowRequest
 from scatterfit.data.formats.positions import shift_positions
-from scatterfit.data.formats.text.detection import read_schema
+from scatterfit.data.formats.text.detection import read_schema, read_stored_names
 from scatterfit.data.formats.text.factory import create_parser
+from scatterfit.data.lookups.binding import bind_lookups
 from scatterfit.data.malformed_rows import MalformedRowError, OverlongRowError, create_row_error
 from scatterfit.data.schema import Schema
 from scatterfit.data.sources.content import (
@@ -230,10 +233,19 @@ def _read_cached_schema(content: Content, request: RowRequest) -> Schema:
     return schema
 
 
+def _bind_lookups(content: Content, request: RowRequest) -> RowRequest:
+    config = request.config
+    if (names := read_stored_names(content, config, request.is_prediction)) is None:
+        return request._replace(config=replace(config, lookups={}))
+    config = bind_lookups(config, names, request.columns, content.name, request.is_prediction)
+    return request._replace(config=config)
+
+
 def open_cursor(content: Content, request: RowRequest, start: int, end: int) -> Cursor:
     """See `formats.interface.open_cursor`."""
     file_groups = request.file_groups
     request = request if file_groups is None else request._replace(file_groups=None)
+    request = _bind_lookups(content, request) if request.config.lookups else request
     schema = _read_cached_schema(content, request)
     open_alone = partial(TextCursor, content, schema, request, start, end)
     if file_groups is None or not needs_arrow(schema.format, request.config, request.columns):

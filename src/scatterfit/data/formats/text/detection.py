@@ -17,6 +17,7 @@ from scatterfit.data.formats.delimited.headers import (
 from scatterfit.data.formats.delimited.quoting import needs_quotes
 from scatterfit.data.formats.jsonl.json_keys import add_usual_keys, find_absent_keys
 from scatterfit.data.formats.text.other_formats import check_format
+from scatterfit.data.formats.text.stored_names import list_header_names, list_json_names
 from scatterfit.data.malformed_rows import OverlongRowError
 from scatterfit.data.schema import (
     MAX_COLUMN_COUNT,
@@ -28,6 +29,7 @@ from scatterfit.data.schema import (
     fold_name,
     format_names,
     list_source_names,
+    list_stored_fields,
     match_columns,
 )
 from scatterfit.data.sources.content import FIRST_READ_SIZE, HEAD_SIZE, Content
@@ -52,6 +54,26 @@ def read_schema(content: Content, config: DataConfig, is_prediction: bool) -> Sc
             line_end = text.find(b"\n", HEAD_SIZE)
             text = text if line_end < 0 else text[: line_end + HEAD_SIZE]
     return detect_schema(text, content.name, config, is_prediction)
+
+
+def read_stored_names(
+    content: Content, config: DataConfig, is_prediction: bool
+) -> list[str] | None:
+    """Return the columns that the first bytes of a text file name, or None if it has no line."""
+    text = content.read_head(FIRST_READ_SIZE)
+    if not _has_header(text):
+        text = content.read_head(HEAD_SIZE)
+        if _has_only_partial_record(text):
+            text = content.read_head(MAX_JSON_ROW_SIZE + HEAD_SIZE)
+    check_format(text, content.name)
+    start = _skip_blank_lines(text)
+    if start == len(text) or _UNNAMED_HEADER.fullmatch(text, start):
+        return None
+    if _is_json(text[start : start + 2 * MAX_ROW_SIZE], config):
+        return list_json_names(text)
+    if _has_cr_line_ends(text[start : start + MAX_ROW_SIZE]):
+        text = text.replace(b"\r", b"\n")
+    return list_header_names(text, start, config, is_prediction) or list_stored_fields(config)
 
 
 def _has_only_partial_record(head: bytes) -> bool:
@@ -117,7 +139,7 @@ def _detect_header(
     """Return the schema of delimited text that has a header or the Criteo layout."""
     is_any_format = accepts_any_format(config, is_prediction)
     declared_format = None if is_any_format else config.format
-    field_count = len(_list_criteo_fields(config))
+    field_count = len(list_stored_fields(config))
     has_label = not is_prediction or first_line.count(b"\t") + 1 != field_count
     if declared_format == "criteo":
         return _create_headerless_schema(config, has_label)
@@ -143,13 +165,9 @@ def _detect_header(
         ) from None
 
 
-def _list_criteo_fields(config: DataConfig) -> list[str]:
-    return [name for name in config.list_field_names() if name not in config.derived]
-
-
 def _create_headerless_schema(config: DataConfig, has_label: bool) -> Schema:
     """Return the schema of the Criteo layout."""
-    names = _list_criteo_fields(config)
+    names = list_stored_fields(config)
     schema = create_criteo_schema(len(names), has_label)
     column_names = (*config.label_columns * has_label, *names)
     return replace(schema, column_names=column_names, column_count=len(column_names))

@@ -1,0 +1,32 @@
+"""What the reader needs of a lookup table. `preparation/lookups/` implements it."""
+
+from collections.abc import Sequence
+from typing import Any, Protocol
+
+from scatterfit.config.data import Format
+from scatterfit.core.input_files import TimeKind
+
+HAS_KEY, IS_MATCHED, IS_UNREQUESTED = 1, 2, 4
+"""The bits of `RowBatch.lookup_flags`. `HAS_KEY` includes the time, if the table has versions."""
+
+NO_ROW = -1
+UNKNOWN_ROW = -2
+"""The result for a key that a subset of a table has not been selected for."""
+
+
+class LookupRows(Protocol):
+    """A table, or the subset of it that some rows need. Thread-safe."""
+
+    @property
+    def file_format(self) -> Format:
+        """That of its files, which decides whether an expression infers the type of a string."""
+
+    @property
+    def time_kind(self) -> TimeKind | None:
+        """None if no row has a time."""
+
+    def search_keys(self, keys: Any) -> Any:
+        """Return for each of `data.lookups.keys.Keys` a row index, `NO_ROW` or `UNKNOWN_ROW`."""
+
+    def take_columns(self, indices: Any, names: Sequence[str] | None = None) -> dict[str, Any]:
+        """Return the Arrow arrays of the rows `indices`, which are null for a negative index."""

@@ -1,0 +1,1 @@
+"""How the reader gives rows the columns of `data.lookups`."""

@@ -1,0 +1,81 @@
+"""Gives each column of a lookup table one Arrow type, although its files may have several."""
+
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from functools import reduce
+
+import numpy as np
+import pyarrow as pa
+
+from scatterfit.data.arrow.columns import (
+    BINARY_TYPES,
+    STRING_TYPES,
+    ColumnTypeError,
+    replace_views,
+)
+from scatterfit.data.arrow.lists import flatten_lists, is_list_type
+
+
+def normalize_array(array: pa.Array) -> pa.Array:
+    """Return `array` without dictionaries and views, and with offsets for any number of rows."""
+    array = replace_views(array)
+    if pa.types.is_dictionary(array.type):
+        array = array.dictionary.take(array.indices)
+    if array.type in STRING_TYPES:
+        return array.cast(pa.large_binary() if array.type in BINARY_TYPES else pa.large_string())
+    if is_list_type(array.type) and not pa.types.is_map(array.type):
+        offsets, elements = flatten_lists(array)
+        return _create_lists(offsets, normalize_array(elements), array)
+    return array
+
+
+def unify_types(types: Iterable[pa.DataType]) -> pa.DataType:
+    """Return the type that holds the values of all `types`. Raises `ColumnTypeError`."""
+    return reduce(_unify_pair, types, pa.null())
+
+
+def _unify_pair(first: pa.DataType, second: pa.DataType) -> pa.DataType:
+    if first == second or pa.types.is_null(second):
+        return first
+    if pa.types.is_null(first):
+        return second
+    kinds = (first, second)
+    if any(map(pa.types.is_large_list, kinds)):  # In JSON, a single value is a list of one.
+        elements = (kind.value_type if pa.types.is_large_list(kind) else kind for kind in kinds)
+        return pa.large_list(_unify_pair(*elements))
+    with suppress(pa.ArrowException):
+        schemas = [pa.schema({"": kind}) for kind in kinds]
+        return pa.unify_schemas(schemas, promote_options="permissive").field(0).type
+    if any(map(pa.types.is_nested, kinds)):
+        raise ColumnTypeError(f"has both the types {first} and {second}")
+    return pa.large_string()  # A value has the same hash as its text.
+
+
+def cast_array(array: pa.Array, kind: pa.DataType) -> pa.Array:
+    """Return a normalized `array` as `kind`. Raises `ColumnTypeError` if a value would change."""
+    if array.type == kind:
+        return array
+    if array.null_count == len(array):
+        return pa.nulls(len(array), kind)
+    if pa.types.is_large_list(kind):
+        offsets, elements = np.arange(len(array) + 1), array
+        if is_list_type(array.type):
+            offsets, elements = flatten_lists(array)
+        return _create_lists(offsets, cast_array(elements, kind.value_type), array)
+    try:
+        return array.cast(kind)
+    except pa.ArrowException as error:
+        raise ColumnTypeError(
+            f"has type {array.type}, but type {kind} in other files: {error!s:.200}"
+        ) from None
+
+
+def concatenate_chunks(chunks: Sequence[pa.Array]) -> pa.Array:
+    """Return the normalized `chunks` as one array, with a further last row that is null."""
+    kind = unify_types(chunk.type for chunk in chunks)
+    return pa.concat_arrays([*(cast_array(chunk, kind) for chunk in chunks), pa.nulls(1, kind)])
+
+
+def _create_lists(offsets: np.ndarray, elements: pa.Array, source: pa.Array) -> pa.Array:
+    mask = source.is_null() if source.null_count else None
+    return pa.LargeListArray.from_arrays(offsets, elements, mask=mask)
