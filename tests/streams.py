@@ -21,6 +21,13 @@ def generate_rows(row_count, day_count=14, seed=0):
     return rows
 
 
+def draw_conversion_delays(rows, seed=0):
+    """Return truncated exponential delays in seconds, with a mean of 6 or 60 hours by the ad."""
+    means = 3600 * np.where(rows.ad // 2 % 2, 60, 6)
+    fractions = np.random.default_rng(seed).random(len(rows))
+    return np.floor(-means * np.log1p(fractions * np.expm1(-WINDOW_SECONDS["converted"] / means)))
+
+
 def split_streams(rows):
     """Return the impressions without labels and with duplicates, and the events of each label."""
     random = np.random.default_rng(0)

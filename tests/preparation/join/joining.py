@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.job import load_job
 from scatterfit.core.input_files import InputFile
+from scatterfit.data.labels.maturity import list_delayed_labels
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.preparation.join.creation import create_join
 from scatterfit.preparation.join.local import run_join
@@ -35,6 +36,7 @@ def join_streams(label_names=LABEL_NAMES, shard_count=3, trained_file_count=0, *
     }
     join = create_join(job.data, sorted(files, key=lambda f: f.name), event_files, LocalStorage())
     join = replace(join, trained_file_count=trained_file_count)
+    join = replace(join, delayed_labels=dict.fromkeys(list_delayed_labels(job.data), ()))
     return job.data, files, run_join(join, job.data, files, LocalStorage(), shard_count, 1)
 
 

@@ -55,19 +55,30 @@ class Oracle:
         layers = {name: torch.tensor(v, requires_grad=True) for name, v in self.layers.items()}
         return rows, fields, layers, compute_logits(fields, layers, float(self.settings.bias))
 
-    def take_step(self, batch, negative_rates, step_scale, dense_step_size, moment_weight):
+    def take_step(
+        self, batch, negative_rates, step_scale, dense_step_size, moment_weight, exposures=None
+    ):
         rows, fields, layers, logits = self.run_forward_pass(batch)
         labels, weights = np.float64(batch.labels), np.float64(batch.weights)
         predictions = logits.detach().sigmoid().numpy()
         total_weights = weights / np.where(labels, 1, negative_rates)
+        total_weights *= 1 if exposures is None else exposures.is_closed
         self.loss_sum -= total_weights @ np.log(np.where(labels, predictions, 1 - predictions))
         self.prediction_sum += total_weights @ predictions
 
-        sampled_logits = logits - torch.tensor(np.log(np.float64(negative_rates)))
+        target_logits = logits
+        if exposures is not None:
+            labels = np.float64(exposures.labels)
+            start, end = (logits.sigmoid() * torch.tensor(shares) for shares in exposures[:2])
+            target_logits = ((end - start) / (1 - start)).logit()
+        chain_factors = torch.autograd.grad(target_logits.sum(), logits, retain_graph=True)[
+            0
+        ].numpy()
+        sampled_logits = target_logits - torch.tensor(np.log(np.float64(negative_rates)))
         slopes = torch.autograd.grad(logits.sum(), fields, retain_graph=True)[0].numpy()
         probabilities = sampled_logits.detach().sigmoid().numpy()
-        errors = weights * (probabilities - labels)
-        curvatures = weights * probabilities * (1 - probabilities)
+        errors = weights * chain_factors * (probabilities - labels)
+        curvatures = weights * chain_factors**2 * probabilities * (1 - probabilities)
         old_parameters = self.parameters.copy()
         for row, *terms in zip(rows, slopes, errors, curvatures, weights, strict=True):
             self._update_row(row, *terms, step_scale, old_parameters)

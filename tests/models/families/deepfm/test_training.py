@@ -9,6 +9,7 @@ import pytest
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import LOSS_SCALE
 from scatterfit.data.batches import select_rows
+from scatterfit.models.delays.counts import Exposures
 from scatterfit.models.families.deepfm import packed_layer
 from scatterfit.models.families.deepfm.dense_step import create_dense_state, store_layers
 from scatterfit.models.families.deepfm.layers import export_layers, initialize_layers
@@ -37,6 +38,7 @@ class Case(NamedTuple):
     batch_size: int = 64
     l2_regularization: float = 0.0
     is_sampled: bool = False
+    has_exposures: bool = False
 
 
 CASES = [
@@ -48,6 +50,8 @@ CASES = [
     Case(field_count=29, list_count=3, hidden_widths=(150, 90), batch_size=130, is_sampled=True),
     Case(rank=1, hidden_widths=(20,), l2_regularization=0.1),
     Case(rank=18, list_count=2, hidden_widths=(20, 9), is_sampled=True),
+    Case(has_exposures=True),
+    Case(field_count=5, list_count=1, is_sampled=True, has_exposures=True),
 ]
 
 
@@ -68,6 +72,15 @@ def generate_rows(case, random):
         indices = random.integers(1, 4, (count, 1)).cumsum(0)
         batch = replace(batch, negative_rates=rates, row_indices=np.uint32(indices))
     return batch
+
+
+def generate_exposures(batch, random):
+    start_shares, end_shares = np.float32(np.sort(random.random((2, batch.row_count)), axis=0))
+    is_closed = random.random(batch.row_count) < 0.3
+    end_shares[is_closed] = 1
+    start_shares[::2] = 0
+    labels = batch.labels * (random.random(batch.row_count) < 0.7)
+    return Exposures(start_shares, end_shares, labels, is_closed)
 
 
 @pytest.mark.parametrize("is_packed", [False, True])
@@ -108,6 +121,7 @@ def test_steps_match_autograd(case, is_packed, monkeypatch):
         warmup_step_count=WARMUP_STEP_COUNT,
     )
 
+    exposures = generate_exposures(batch, random) if case.has_exposures else None
     oracle = Oracle(table, width, layers, layer_moments, settings)
     logits = DeepFmPredictor(table, network, float(settings.bias), width).compute_logits(batch)
     np.testing.assert_allclose(logits, oracle.run_forward_pass(batch)[-1].detach(), atol=2e-5)
@@ -119,13 +133,14 @@ def test_steps_match_autograd(case, is_packed, monkeypatch):
         first, end = (indices[rows][[0, -1]] + [0, 1]) / case.batch_size + EARLIER_STEP_COUNT
         scale = (first + 1) / WARMUP_STEP_COUNT
         step = scale, plan.dense_step_size, (end - first) / end
-        oracle.take_step(select_rows(batch, rows), rates[rows], *step)
+        part = exposures and Exposures(*(values[rows] for values in exposures))
+        oracle.take_step(select_rows(batch, rows), rates[rows], *step, part)
 
     initial_table = table.copy()
     dense = create_dense_state(network, moments, case.batch_size)
     assert dense.packed.is_enabled == is_packed
     log = create_undo_log(table, shape)
-    statistics = train_batch(dense, settings, plan, table, batch, 0, log, width)
+    statistics = train_batch(dense, settings, plan, table, batch, 0, log, width, exposures)
     assert statistics.loss_sum == pytest.approx(oracle.loss_sum, rel=2e-4)
     assert statistics.scaled_prediction_sum / LOSS_SCALE == pytest.approx(
         oracle.prediction_sum, rel=2e-4
