@@ -18,7 +18,7 @@ from scatterfit import errors
 from scatterfit.config.platform import Credentials, StoreConfig, is_loopback_endpoint
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import map_concurrently
-from scatterfit.storage.bodies import allocate_body
+from scatterfit.storage.bodies import BODY_POOL
 from scatterfit.storage.boto_requests import (
     TRANSIENT_CODES,
     TRANSIENT_STATUSES,
@@ -200,7 +200,7 @@ async def _receive_body(result: "GetResult") -> Buffer:
     chunk_size = RETRY_CHUNK_BYTES if IS_RETRY.get() else usual_chunk_size
     if size <= chunk_size:
         return memoryview(await result.bytes_async())
-    body = allocate_body(size)
+    body = BODY_POOL.allocate_body(size)
     offset = 0
     async for chunk in result.stream(chunk_size):
         body[offset : offset + len(chunk)] = chunk

@@ -8,6 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from scatterfit.core.memory import read_resident_size, trim_heap
+from scatterfit.storage.bodies import BODY_POOL
 
 Result = TypeVar("Result")
 
@@ -58,4 +59,5 @@ def release_previous_invocation() -> None:
         if thread.name.startswith(THREAD_NAME_PREFIX):
             thread.join(max(0.0, deadline - time.monotonic()))
     gc.collect()
+    BODY_POOL.release_memory()
     trim_heap()

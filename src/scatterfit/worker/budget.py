@@ -23,6 +23,8 @@ RESERVED_BYTES = 400 << 20
 """The libraries, the downloads that have not been parsed, and the smallest payloads."""
 PREFETCH_FRACTION = 0.3
 """Of the memory that the replica and `RESERVED_BYTES` leave. Payloads need the rest."""
+IDLE_BODY_FRACTION = 0.4
+"""Of the prefetch buffer, for the memory of parsed downloads, which the next ones reuse."""
 MIN_SLICE_BYTES_PER_MEMORY_MB = 100_000
 MODEL_BYTES_PER_MEMORY_MB = 310_000
 """For the replica and the slices together."""

@@ -16,7 +16,8 @@ from scatterfit.protocol.outputs import Deltas
 from scatterfit.protocol.responses import list_slice_digests
 from scatterfit.protocol.topology import Node, Step, Task
 from scatterfit.protocol.working_set_graphs import UPDATE_PATH
-from scatterfit.worker.budget import WORKING_SET_CONCURRENCY
+from scatterfit.storage.bodies import BODY_POOL
+from scatterfit.worker.budget import IDLE_BODY_FRACTION, WORKING_SET_CONCURRENCY
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundInterrupted
 from scatterfit.worker.prefetch import RowKey
@@ -43,6 +44,8 @@ class WorkingSetRound(Round):
     def __init__(self, worker: WorkerContext) -> None:
         super().__init__(worker)
         worker.run.client.input_queue.is_limited = True
+        if self._operations.sections.has_one_shard:
+            BODY_POOL.max_idle_size = int(IDLE_BODY_FRACTION * worker.budget.prefetch_bytes)
         self._exchange = RowExchange(worker, self.outputs, self._operations)
         self._response_sizes: dict[Task, int] = {}
         self._next_requests: dict[Task, Sequence[Buffer]] = {}
