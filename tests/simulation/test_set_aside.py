@@ -93,3 +93,12 @@ def test_a_replacement_recomputes_only_the_samples_since_the_last_upload(key):
     first_keys = [upload.key for upload in uploads if upload.agent == uploads[0].agent]
     later_keys = [upload.key for upload in uploads if upload.agent != uploads[0].agent]
     assert max(first_keys) < min(later_keys)
+
+
+def test_an_invocation_of_a_later_launch_postpones_uploads_once_it_has_run_for_a_while():
+    tables = SAMPLED_TABLES | {"training": SAMPLED_TABLES["training"] | {"round_count": 40}}
+    scenario = replace(SAMPLED, round_count=40, real_job=RandomJob(tables, LOGS))
+    world = simulate(replace(scenario, faults=(Fault("kill_all", "0002/0/contribution-0001"),)))
+    assert check_history(world.history) == []
+    keys = {upload.key for upload in list_writes(world, "set-aside/")}
+    assert len([key for key in keys if key.endswith("-0001")]) < scenario.round_count / 2

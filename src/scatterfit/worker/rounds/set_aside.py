@@ -25,6 +25,7 @@ MAX_CACHED_SIZE = 96 << 20
 """If every task were as large as the largest one. The cache then holds under half of this."""
 UPLOAD_INTERVAL_SECONDS = 15.0
 """After a death, the evaluation reads the shard's input of up to this time again."""
+POSTPONED_AGE_FRACTION = 0.25
 MIN_REMAINING_SECONDS = 120.0
 
 
@@ -68,13 +69,15 @@ def _fits_cache(spec: RunSpec, shard_count: int) -> bool:
 
 
 def _is_upload_due(worker: WorkerContext, shard_index: int) -> bool:
-    """An invocation that follows a fault, or that will soon hand over, postpones no upload."""
-    if not worker.invocation.is_first_launch:
-        return True
+    """A young invocation may follow a fault, and one that will soon hand over postpones nothing."""
     if worker.runtime.get_remaining_seconds() < MIN_REMAINING_SECONDS:
         return True
+    interval_seconds = UPLOAD_INTERVAL_SECONDS
+    if not worker.invocation.is_first_launch:  # The launch of a later fleet is no first one either.
+        age_seconds = worker.timeline.get_elapsed_seconds()
+        interval_seconds = min(interval_seconds, POSTPONED_AGE_FRACTION * age_seconds)
     upload_time = worker.set_aside_cache.upload_times.get(shard_index, worker.timeline.start_time)
-    return get_monotonic_time() - upload_time >= UPLOAD_INTERVAL_SECONDS
+    return get_monotonic_time() - upload_time >= interval_seconds
 
 
 async def _upload_payloads(
