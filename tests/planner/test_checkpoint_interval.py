@@ -25,7 +25,8 @@ def plan_interval(parameter_count=10**9, **workers):
 
 
 def test_large_table_has_few_checkpoints_and_more_with_a_short_lifetime():
-    assert 1 < plan_interval(lifetime_seconds=30) < 30 < plan_interval() < 50
+    assert 1 < plan_interval(lifetime_seconds=30) < 30 < plan_interval(lifetime_seconds=120) < 70
+    assert plan_interval() == 127  # Only the first and the last version.
 
 
 @pytest.mark.parametrize("keys", [{"parameter_count": 10**7}, {"count": 2}])

@@ -54,6 +54,10 @@ class EncodingSettings:
     a proportional probability, and scales it by the inverse. 0 sends every row."""
     delta_row_fraction: float = 1.0
     """The fraction of rows that a delta may change. Other changes wait in the owner's residual."""
+    last_round_index: int | None = None
+    """The round whose merge clears the owner's state of a `SparseTableExchange`. No later round
+    uses its momentum, its residuals are below the precision of the values, and both together are
+    two thirds of a checkpoint. None keeps them."""
 
     @property
     def is_bfloat16(self) -> bool:

@@ -63,6 +63,8 @@ class SparseTableExchange(TableExchange):
                 delta += offsets[start].tobytes(), encode_keys(offsets[part] - offsets[start])
                 delta.append(self.layout.encode_values(values, offsets[part]).get_bytes())
         check_consumed(readers)
+        if len(history) == self._settings.last_round_index:
+            state.bits[:] = 0
         return SliceState(values.get_bytes(), state.get_bytes()), DELTA_POOL.join_buffers(delta)
 
     def apply_delta(self, table: Floats, slice_index: int, delta: Buffer) -> None:

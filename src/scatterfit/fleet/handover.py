@@ -9,8 +9,9 @@ EXIT_MARGIN_SECONDS = 0.4
 MAX_JOIN_SECONDS = 10.0
 """A successor does not wait for the end of a longer round, but joins it."""
 MAX_REPEAT_SECONDS = 3.5
-MAX_REPEAT_RATIO = 2.5
-"""The whole fleet waits while a checkpoint is written, so a large one is worth longer repeats."""
+MAX_REPEAT_RATIO = 6.0
+"""A checkpoint stops the whole fleet, costs as much again in storage, and takes a successor as long
+to download. So a large one is worth longer repeats: see journal/round-roofline.md."""
 
 
 def get_max_repeat_seconds(lifetime_seconds: float, checkpoint_seconds: float) -> float:

@@ -19,7 +19,7 @@ MIN_OMITTED_SLICE_BYTES = 2 * 2**20
 class CheckpointPlan(NamedTuple):
     interval: int = 1
     fraction: float = 1.0
-    """The share of the rounds that write a checkpoint."""
+    """The share of the rounds that write a checkpoint. The last one counts with its size."""
     repeat_seconds: float = 0.0
     """The longest time that a replacement needs for the rounds since a checkpoint."""
 
@@ -63,5 +63,5 @@ def plan_checkpoints(
     )
     interval_count = math.ceil((round_count - 1) / (1 + max_seconds // round_seconds))
     interval = math.ceil((round_count - 1) / interval_count)
-    fraction = (1 + interval_count) / round_count
+    fraction = (interval_count + payloads.last_state_fraction) / round_count
     return CheckpointPlan(interval, fraction, (interval - 1) * round_seconds)

@@ -70,6 +70,8 @@ class Payloads:
     """The mean bytes of a key in a response, which also omits initial rows."""
     has_working_sets: bool
     """If so, contributions and partial sums include the next round's keys."""
+    last_state_fraction: float
+    """The share of `state_bytes` that the last checkpoint has."""
 
     @property
     def state_bytes(self) -> float:
@@ -137,6 +139,9 @@ def estimate_payloads(
         response_size -= (response_size - KEY_SIZE) * min(new_count / reported_count, 1)
     return Payloads(
         trained_fraction=trained_fraction,
+        last_state_fraction=(
+            model.stored_value_size / model.version_size if model.has_sparse_merge else 1.0
+        ),
         response_size=response_size,
         task_row_count=task_row_count,
         task_value_count=task_row_count * inputs.summary.mean_value_count,

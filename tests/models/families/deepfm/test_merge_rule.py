@@ -10,9 +10,10 @@ from scatterfit.core.rows import InputSummary
 from scatterfit.core.statistics import Statistics
 from scatterfit.models.factory import create_model
 from scatterfit.models.families.deepfm.merge_rule import FREQUENT_CURVATURE
-from scatterfit.models.interface.composite import get_intercept_learner
+from scatterfit.models.interface.composite import get_intercept_learner, split_payloads
 from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.models.network.rounds import compute_step_scale
+from tests.models.helpers import generate_batch
 
 SUMMARY = InputSummary(5, 0, 40_000_000, 0.02, has_version_8_merges=True)
 ROUND_COUNT = 40
@@ -63,3 +64,21 @@ def test_earlier_runs_and_small_shards_decay_in_the_tasks(changes):
     plans = create_spec(replace(SUMMARY, **changes)).plans
     assert {plan.frequent_step_scale for plan in plans} == {1}
     assert compute_step_scale(plans[-2], 0) < 0.7
+
+
+@pytest.mark.parametrize("has_version_8_merges", [False, True])
+def test_last_merge_clears_the_owner_state_unless_the_run_is_older(has_version_8_merges):
+    summary = replace(SUMMARY, has_version_8_merges=has_version_8_merges)
+    config = ModelConfig(type="deepfm", parameter_count=2_000_000)
+    training = TrainingConfig(shard_count=4, round_count=ROUND_COUNT)
+    model = create_model(*resolve_model(config, training, summary), summary, create_grid(4))
+    rows = generate_batch(2000, 0, summary.field_count)
+    contribution = model.create_replica().train_shard([rows], 0, [Statistics()] * 5)
+
+    def count_state_bytes(round_index):
+        history = [contribution.statistics] * round_index
+        state, _ = model.merge_slice(0, None, contribution.sections[:1] * 4, history)
+        return np.count_nonzero(split_payloads(state.optimizer_state, len(model.exchanges))[0])
+
+    assert count_state_bytes(ROUND_COUNT - 1) > 0
+    assert (count_state_bytes(ROUND_COUNT) == 0) == has_version_8_merges

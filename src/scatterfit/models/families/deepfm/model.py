@@ -1,5 +1,6 @@
 """Creates the model of a `deepfm` job."""
 
+import dataclasses
 import math
 from collections.abc import Iterable, Sequence
 
@@ -59,6 +60,8 @@ def create_deepfm_model(
     plans = move_decay_to_owners(plans) if has_owner_decay else plans
     rule = DeepFmRule(shape, step_settings, plans, summary, is_large)
     encoding = encoding or derive_encoding_settings(training, summary, hash_bucket_count)
+    if summary.has_version_8_merges:
+        encoding = dataclasses.replace(encoding, last_round_index=len(plans))
     network = initialize_layers(widths, training.seed)
     moments = np.zeros_like(network.parameters)
     dense_exchanges = (
