@@ -30,10 +30,12 @@ FIRST_RUN_DAY = 15
 MAX_SCORED_ROW_COUNT = 1_000_000
 
 
-def deliver_files(directory, date):
+def deliver_files(directory, date, uploads_daily=False):
+    """With `uploads_daily`, the conversions of a day arrive together at the following noon."""
     for path in directory.glob("train/*/dt=*"):
         target = path.relative_to(directory)
-        if path.name < f"dt={date}" and not target.exists():
+        is_late = uploads_daily and path.parent.name == "conversions"
+        if path.name < f"dt={date - datetime.timedelta(is_late)}" and not target.exists():
             shutil.copytree(path, target, copy_function=os.link)
 
 
@@ -72,14 +74,14 @@ def score_model(workload, day):
     return scores
 
 
-def create_job(directory, trains_open_rows, shard_count):
+def create_job(directory, lateness_hours, shard_count):
     job = tomllib.loads((directory / "job.toml").read_text())
     job["model"]["parameter_count"] = 20_000_000
     job["training"] = {"shard_count": shard_count, "tune": False}
     del job["data"]["holdout"]
     job["data"]["train_range"] = ["{date-15}", "{date-1}"]
     job["data"]["holdout_range"] = ["{date-1}", "{date}"]
-    job["data"]["events"]["converted"]["trains_open_rows"] = trains_open_rows
+    job["data"]["events"]["converted"]["lateness_seconds"] = 3600 * lateness_hours
     return job
 
 
@@ -91,7 +93,8 @@ def main():
     parser.add_argument("--speedup", type=int, default=10)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--shard-count", type=int, default=1)
-    parser.add_argument("--closed-only", action="store_true", help="trains_open_rows = false")
+    parser.add_argument("--lateness-hours", type=int, default=24, help="168 trains no open row")
+    parser.add_argument("--uploads-daily", action="store_true", help="see `deliver_files`")
     arguments = parser.parse_args()
     last_day = FIRST_RUN_DAY + arguments.night_count
     workload = scatterfit.StreamWorkload(
@@ -103,11 +106,14 @@ def main():
     directory = arguments.directory.absolute()
     if not directory.exists():
         scatterfit.generate_logs(directory, workload.row_count, workload=workload)
-    job = create_job(directory, not arguments.closed_only, arguments.shard_count)
+    job = create_job(directory, arguments.lateness_hours, arguments.shard_count)
+
+    if arguments.uploads_daily:  # The default cutoff would follow the last delivered event.
+        job["data"]["label_cutoff"] = "{date}"
 
     def train_model(name, day, **tables):
         date = FIRST_DAY.date() + datetime.timedelta(day)
-        deliver_files(directory, date)
+        deliver_files(directory, date, arguments.uploads_daily)
         result = scatterfit.train(job | {"date": date} | tables, "model")
         report = {"run": name, "day": day, "is_warm_start": bool(result.warm_start_run)}
         report["holdout_calibration"] = result.labels["converted"].metrics.calibration

@@ -9,8 +9,6 @@ impressions of that date, with their complete labels and with their true probabi
 import argparse
 import datetime
 import json
-import os
-import shutil
 import tomllib
 from contextlib import chdir
 from pathlib import Path
@@ -19,17 +17,11 @@ from tempfile import TemporaryDirectory
 import numpy as np
 
 import scatterfit
+from benchmarks.open_rows import deliver_files
 from scatterfit.synthetic.streams.deliveries import is_in_window
 from scatterfit.synthetic.streams.tables import generate_labelled_table
 from scatterfit.synthetic.streams.timeline import count_earlier_rows
 from scatterfit.synthetic.streams.workload import DAY_MS, FIRST_DAY
-
-
-def deliver_files(directory, date):
-    for path in directory.glob("train/*/dt=*"):
-        target = path.relative_to(directory)
-        if path.name < f"dt={date}" and not target.exists():
-            shutil.copytree(path, target, copy_function=os.link)
 
 
 def measure_calibration(workload, day):

@@ -95,7 +95,7 @@ def _draw_join(random: Random, model_type: str, input_prefix: str) -> Table:
     if "conditional_labels" in data:
         # The default cutoff is a day after the last row, which leaves hardly any row open.
         data |= draw_optional_keys(random, label_cutoff=["2026-03-04"])
-        data["events"]["converted"] |= draw_optional_keys(random, trains_open_rows=[True, False])
+        data["events"]["converted"] |= draw_optional_keys(random, lateness_seconds=[0, 3600])
     return data
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 import scatterfit
 from scatterfit.data.labels.flags import select_head
-from scatterfit.data.labels.intervals import MAX_LEVEL, decode_intervals
+from scatterfit.data.labels.intervals import MAX_LEVEL, decode_intervals, mark_trained_intervals
 from scatterfit.data.reader import RangeReader, list_whole_ranges
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError
@@ -39,21 +39,26 @@ def generate_delayed_rows(row_count, day_count):
     return rows.assign(arrival_day=(rows.ts - START).dt.days, weight=1 + rows.id % 3)
 
 
-def write_streams(rows, day):
+def write_streams(rows, day, has_late_uploads=True):
     """Write the records that have arrived before `day`."""
     Path("rows").mkdir(exist_ok=True)
     for arrival_day, part in rows[rows.arrival_day < day].groupby("arrival_day"):
         part.drop(columns=[*LABELS, "conversion_ts"]).to_parquet(f"rows/{arrival_day}")
     for name, column in zip(LABELS, ("ts", "conversion_ts"), strict=True):
-        events = rows[rows[name] & (rows[column] <= START + day * DAY)]
+        end_times = START + day * DAY
+        if (
+            name == "converted" and has_late_uploads
+        ):  # Most ads upload their conversions once a day.
+            end_times -= pd.to_timedelta(rows.ad % 4 * 8, "h")
+        events = rows[rows[name] & (rows[column] <= end_times)]
         events[["id", column]].rename(columns={column: "ts"}).to_parquet(name)
 
 
-def create_job(day, training=(), trains_open_rows=True, **keys):
+def create_job(day, training=(), lateness_hours=24, **keys):
     keys = {"train_range": ["{date-15}", "{date-1}"], "label_cutoff": "{date}"} | keys
     keys |= {"holdout_range": ["{date-1}", "{date}"], "conditional_labels": {LABELS[1]: LABELS[0]}}
     data = create_data("rows", {name: name for name in LABELS}, LABELS, **keys)
-    data["events"]["converted"]["trains_open_rows"] = trains_open_rows
+    data["events"]["converted"]["lateness_seconds"] = 3600 * lateness_hours
     return {
         "date": (START + day * DAY).date(),
         "data": data,
@@ -81,8 +86,11 @@ def read_trained_intervals(platform, result):
                 }
                 if rows.label_intervals is not None:
                     columns = decode_intervals(rows.label_intervals[:, 0])._asdict()
-                frames.append(pd.DataFrame(columns | {"id": np.int64(rows.times % 1e6)}))
-    return pd.concat(frames)
+                    columns["is_trained"] = mark_trained_intervals(rows.label_intervals[:, 0])
+                frames.append(
+                    pd.DataFrame({"id": np.int64(rows.times % 1e6), "is_trained": True} | columns)
+                )
+    return pd.concat(frames).query("is_trained")
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -90,6 +98,8 @@ def test_random_chain_trains_each_interval_and_each_event_once(seed, monkeypatch
     """Rows arrive late, nights are skipped, and the first ones may be of an earlier release."""
     random = Random(seed)
     rows = generate_delayed_rows(16_000, 16)
+    # An event in the last day of its window would miss the night that closes its row.
+    rows["conversion_ts"] = rows.conversion_ts.clip(upper=rows.ts + 5 * DAY)
     for name in ("ts", "conversion_ts"):  # The fraction of a row's second is its id.
         rows[name] += pd.to_timedelta(rows.id, "us")
     rows["arrival_day"] += np.random.default_rng(seed).choice(3, len(rows), p=[0.8, 0.1, 0.1])
@@ -99,32 +109,35 @@ def test_random_chain_trains_each_interval_and_each_event_once(seed, monkeypatch
     for index, day in enumerate(days):
         write_streams(rows, day)
         training = {"shard_count": random.choice([1, 2]), "round_count": 3}
-        job = create_job(day, training, index == 3 or random.random() < 0.8)
+        job = create_job(day, training, 24 if index == 3 else random.choice([24, 24, 40, 168]))
         job["workers"] = {"update": "working-sets"} if seed % 2 else {}
-        job["registry"] = {"min_row_count_ratio": 0, "calibration_range": [0.2, 5]}
+        job["registry"] = {"min_row_ratio": 0, "max_incumbent_calibration_ratio": 5}
         with monkeypatch.context() as patch:
             if index < seed % 3:
                 patch.setattr(
                     "scatterfit.service.submission.joining.list_delayed_labels", lambda _: []
                 )
-            expected = scatterfit.reference(job, platform=platform)
+            expected = scatterfit.train_reference(job, platform=platform)
             result = scatterfit.train(job, platform=platform)
         assert result.model_digest == expected.model_digest
         assert result.promotion.is_promoted, result.promotion.failures
         assert (result.warm_start_run is None) == (index == 0)
         nights.append(read_trained_intervals(platform, result))
 
-    parts = pd.concat(nights).groupby("id")
+    intervals = pd.concat(nights, ignore_index=True)
+    parts = intervals.groupby("id")
     trained = parts.agg({"end_levels": "last", "has_events": "sum"})
-    starts = pd.concat(nights).start_levels.to_numpy()
-    np.testing.assert_array_equal(starts, parts.end_levels.shift(fill_value=0))
-    cutoff = START + days[-1] * DAY
-    is_selected = (rows.arrival_day < days[-1]) & (rows.ts < cutoff - DAY)
-    rows = rows[rows.clicked & is_selected]
-    np.testing.assert_array_equal(trained.index, rows.id)
+    had_event = parts.has_events.cumsum() > intervals.has_events
+    starts = parts.end_levels.shift(fill_value=0).mask(had_event, intervals.end_levels)
+    np.testing.assert_array_equal(intervals.start_levels, starts)
+    cutoff = START + (days[-1] - 1) * DAY
     ages = (cutoff - rows.ts).dt.total_seconds() / WINDOW_SECONDS["converted"]
-    np.testing.assert_allclose(trained.end_levels, MAX_LEVEL * np.sqrt(ages.clip(upper=1)), atol=1)
-    has_events = rows.converted & (rows.conversion_ts <= cutoff)
+    ages[ages >= 6 / 7] = 1
+    rows = rows[rows.clicked & (rows.arrival_day < days[-1]) & (ages >= 1 / 64)]
+    ages = ages[rows.index]
+    np.testing.assert_array_equal(trained.index, rows.id)
+    np.testing.assert_allclose(trained.end_levels, MAX_LEVEL * np.sqrt(ages), atol=1)
+    has_events = rows.converted & ((rows.conversion_ts <= cutoff) | (ages == 1))
     np.testing.assert_array_equal(trained.has_events, has_events)
 
 
@@ -156,8 +169,8 @@ def generate_changing_rows(row_count, day_count, change_day, scale=1.0):
 )
 def test_new_sites_are_learned_from_open_rows(training, keys, scale):
     rows = generate_changing_rows(150_000, 14, 8, scale)
-    write_streams(rows, 14)
-    result = scatterfit.reference(create_job(14, training, **keys), "model")
+    write_streams(rows, 14, has_late_uploads=False)
+    result = scatterfit.train_reference(create_job(14, training, **keys), "model")
     last_day = rows[rows.ts >= START + 13 * DAY]
     for _, sites in last_day.groupby("rate"):
         np.testing.assert_allclose(measure_calibrations(sites), 1, atol=0.1)
@@ -197,7 +210,7 @@ def test_few_closed_rows_suffice_and_none_are_refused():
     rows = generate_changing_rows(100_000, 8, 8)
     write_streams(rows, 8)
     job = create_job(8, train_range=[str(START + 0.9 * DAY), "{date-1}"])
-    scatterfit.reference(job, "model")
+    scatterfit.train_reference(job, "model")
     np.testing.assert_allclose(measure_calibrations(rows), 1, atol=0.2)
     with pytest.raises(InvalidInputError, match="closed|open"):
-        scatterfit.reference(create_job(8, train_range=[str(START + 1.1 * DAY), "{date-1}"]))
+        scatterfit.train_reference(create_job(8, train_range=[str(START + 1.1 * DAY), "{date-1}"]))

@@ -41,9 +41,10 @@ class EventsConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True)
     """The events' column or derived column with each event's time."""
     window_seconds: tuple[WindowBound, WindowBound]
     """The least and the greatest value of the event's time minus the row's, both included."""
-    trains_open_rows: bool = True
-    """Whether the head of a conditional label also trains on rows whose window is open, with the
-    events that they have so far. Set it to false if events arrive long after their `time`."""
+    lateness_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e10)] = 86_400
+    """How long after its `time` an event may arrive. The head of a conditional label trains on rows
+    whose window is open with their events until this long before the cutoff. A value of at least
+    the window's end trains only on closed rows."""
     filter: str | None = None
     """A SQL expression, which may have `{date}`. Only events for which it is true are used."""
     derived: dict[str, str] = msgspec.field(default_factory=dict)
@@ -69,6 +70,11 @@ class EventsConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True)
     def window_microseconds(self) -> tuple[int, int]:
         """`window_seconds` in the unit of all times."""
         return round(self.window_seconds[0] * 1e6), round(self.window_seconds[1] * 1e6)
+
+    @property
+    def lateness_microseconds(self) -> int:
+        """`lateness_seconds` in the unit of all times."""
+        return round(self.lateness_seconds * 1e6)
 
 
 class LookupConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True):
@@ -278,7 +284,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     def create_stream_config(self, name: str) -> "DataConfig":
         """Return the table that reads `events[name]`: as `train`, with the key as `row_id`."""
         keys = msgspec.structs.asdict(self.events[name])
-        del keys["window_seconds"], keys["trains_open_rows"]
+        del keys["window_seconds"], keys["lateness_seconds"]
         keys["table_schemas"] = self.table_schemas
         keys["optional_columns"] = tuple({keys["key"]}.intersection(self.optional_columns))
         return DataConfig(train=keys.pop("input"), row_id=keys.pop("key"), **keys)

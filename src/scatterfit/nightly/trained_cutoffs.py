@@ -21,12 +21,12 @@ def add_trained_cutoffs(
     closed_times = list_closed_times(config, cutoffs)
     result = dict(earlier)
     for name in inputs.join.delayed_labels if inputs.join else ():
-        if config.events[name].trains_open_rows:
-            index = config.label_names.index(name)
-            condition_index = config.label_names.index(config.conditional_labels[name])
-            open_times = subtract_intervals(closed_times[condition_index], closed_times[index])
-            trained_times = intersect_intervals(times, open_times)
-            result[index] = _raise_cutoffs(earlier.get(index, ()), trained_times, cutoffs[name])
+        index = config.label_names.index(name)
+        condition_index = config.label_names.index(config.conditional_labels[name])
+        open_times = subtract_intervals(closed_times[condition_index], closed_times[index])
+        trained_times = intersect_intervals(times, open_times)
+        cutoff = cutoffs[name] - config.events[name].lateness_microseconds
+        result[index] = _raise_cutoffs(earlier.get(index, ()), trained_times, cutoff)
     return result
 
 

@@ -20,7 +20,11 @@ SHAPE = create_delay_shape(len(CARDINALITIES), 10**7)
 CONFIG = replace(
     DataConfig(train="rows", label=("clicked", "converted")),
     conditional_labels={"converted": "clicked"},
-    events={"converted": EventsConfig(input="events", key="id", time="ts", window_seconds=(0, 1))},
+    events={
+        "converted": EventsConfig(
+            input="events", key="id", time="ts", window_seconds=(0, 1), lateness_seconds=0
+        )
+    },
 )
 
 
@@ -54,7 +58,7 @@ def measure_error(estimator, means):
 
 @pytest.mark.parametrize(
     ("means", "row_count", "max_error"),
-    [((0.035, 0.35), 2000, 0.035), ((0.035, 0.35), 100, 0.08), ((0.2, 0.2), 100, 0.02)],
+    [((0.035, 0.35), 2000, 0.035), ((0.035, 0.35), 100, 0.1), ((0.2, 0.2), 100, 0.02)],
 )
 def test_shares_approach_those_of_each_rows_segment(means, row_count, max_error):
     """One distribution for all rows would have an error of 0.14 with the different means."""

@@ -14,6 +14,7 @@ from simulation.streams import (
     START_TIME,
     WINDOW_SECONDS,
     StreamSettings,
+    create_data_table,
     generate_streams,
 )
 from tests.preparation.join.joining import join_in_duckdb, join_streams, write_streams
@@ -25,6 +26,8 @@ CUTOFF = START_TIME + 3 * 86_400 * 10**6
 def read_intervals(names, shard_count):
     """Return the serial numbers, labels and intervals of the conversion head's rows."""
     keys = {"conditional_labels": {"converted": "clicked"}, "label_cutoff": "2026-03-04"}
+    keys["events"] = create_data_table("", names)["events"]
+    keys["events"]["converted"]["lateness_seconds"] = 0
     config, files, source = join_streams(names, shard_count, **keys)
     dataset, _ = inspect_files(files, config, source, RowOptions(has_numeric_values=True))
     reader = RangeReader(dataset.files, dataset.request, source)

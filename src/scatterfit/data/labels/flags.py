@@ -11,7 +11,7 @@ from scatterfit.config.data import DataConfig
 from scatterfit.core.labels import OPEN, POSITIVE, TRAINED, UNMET, LabelCounts, OpenRows
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
-from scatterfit.data.labels.intervals import select_open_rows
+from scatterfit.data.labels.intervals import mark_trained_intervals, select_open_rows
 from scatterfit.data.order.intervals import Intervals, select_times
 
 Flags = NDArray[np.uint8]
@@ -40,7 +40,7 @@ def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -
     """Apply the conditions, and leave out the rows that are `OPEN` or `TRAINED` for every label.
 
     Label columns are open from the time `open_start` on, and in a row without a time. A row stays
-    if it has one of `RowBatch.label_intervals`, and that label's condition is closed.
+    if a head trains on one of its `RowBatch.label_intervals`, and that label's condition is closed.
     """
     names = config.label_names
     flags = _copy_flags(batch, len(names))
@@ -59,7 +59,7 @@ def finish_labels(batch: RowBatch, config: DataConfig, open_start: int | None) -
 
 
 def split_heads(batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
-    """Yield the rows that each head trains on in each batch, unless there are none."""
+    """Yield the closed and open rows of each head of each batch, unless there are none."""
     for batch in batches:
         count = 1 if batch.label_flags is None else batch.label_flags.shape[1]
         heads = (select_head(batch, index, has_open_rows=True) for index in range(count))
@@ -69,7 +69,7 @@ def split_heads(batches: Iterable[RowBatch]) -> Iterator[RowBatch]:
 def select_head(batch: RowBatch, label_index: int, has_open_rows: bool = False) -> RowBatch:
     """Return the closed rows of one head as a batch with a single label.
 
-    With `has_open_rows`, it also has the others that the head trains on, and `label_intervals`.
+    With `has_open_rows`, it also has the others with one of `label_intervals`, and those.
     """
     if (flags := batch.label_flags) is None:
         return batch
@@ -78,7 +78,7 @@ def select_head(batch: RowBatch, label_index: int, has_open_rows: bool = False) 
         batch = replace(batch, label_intervals=None)
     if column.max(initial=0) > POSITIVE:
         is_selected = column <= POSITIVE
-        is_selected[select_open_rows(batch, label_index, column)] = True
+        is_selected[select_open_rows(batch, label_index, column, is_training=False)] = True
         rows = np.flatnonzero(is_selected)
         batch = select_rows(batch, rows)
         column = column.take(rows)
@@ -112,7 +112,9 @@ def _drop_unused_rows(batch: RowBatch, flags: Flags, config: DataConfig) -> RowB
     if (intervals := batch.label_intervals) is not None:
         for pair in config.conditional_labels.items():
             index, condition_index = map(config.label_names.index, pair)
-            is_kept |= (intervals[:, index] != 0) & (flags[:, condition_index] & OPEN == 0)
+            is_kept |= mark_trained_intervals(intervals[:, index]) & (
+                flags[:, condition_index] & OPEN == 0
+            )
     open_flags = flags[~is_kept & (lowest_flags < TRAINED)]
     counts = count_labels(open_flags)
     open_rows = OpenRows(len(open_flags), counts[0].positive_count, counts * (len(counts) > 1))

@@ -4,6 +4,9 @@ A row's *interval* is the part of its window that a run trains on: from the cuto
 chain last trained on it, or from its start, to the run's cutoff, or to its end. The age of a row
 at either bound is stored as a *level*: the square root of its share of the window, times
 `MAX_LEVEL`. That resolves short delays finely.
+
+Training stops `lateness_seconds` before the cutoff, since a chain would never train an event that
+arrives after its interval. A row that this leaves nothing of has an interval only for the metrics.
 """
 
 from collections.abc import Callable, Sequence
@@ -26,7 +29,7 @@ MIN_AGE_FRACTION = 1 / DELAY_BIN_COUNT**2
 """A younger row is not trained yet, because no bin resolves which share of its events has come."""
 
 _LEVEL_MASK = 2 * MAX_LEVEL - 1
-_END_SHIFT, _BIN_SHIFT, _EVENT_SHIFT, _PRESENCE_SHIFT = 13, 26, 30, 31
+_END_SHIFT, _BIN_SHIFT, _EVENT_SHIFT, _TRAINED_SHIFT = 13, 26, 30, 31
 
 Rows = NDArray[np.int64]
 Levels = NDArray[np.integer[Any]]
@@ -36,6 +39,7 @@ class LabelIntervals(NamedTuple):
     """The fields of one label's column, which is 0 for a row without an interval."""
 
     start_levels: Levels
+    """Equal to `end_levels` if the row's event precedes the interval."""
     end_levels: Levels
     """`MAX_LEVEL` if and only if the window is closed."""
     delay_bins: Levels
@@ -53,12 +57,20 @@ def decode_intervals(column: Indices) -> LabelIntervals:
     )
 
 
-def select_open_rows(batch: RowBatch, label_index: int, flags: NDArray[np.uint8]) -> Rows:
-    """Return the rows that one head, which has these `flags`, trains on before they are closed."""
+def mark_trained_intervals(column: Indices) -> NDArray[np.bool_]:
+    """Return False for the rows without an interval, or with one that is only for the metrics."""
+    return column >= 1 << _TRAINED_SHIFT
+
+
+def select_open_rows(
+    batch: RowBatch, label_index: int, flags: NDArray[np.uint8], is_training: bool = True
+) -> Rows:
+    """Return the open rows that the head with these `flags` trains on, or else that it can score."""
     if batch.label_intervals is None:
         return np.empty(0, np.int64)
     rows = np.flatnonzero(flags | POSITIVE == OPEN | POSITIVE)
-    return np.asarray(rows[batch.label_intervals[rows, label_index] != 0])
+    column = batch.label_intervals[rows, label_index]
+    return np.asarray(rows[mark_trained_intervals(column) if is_training else column != 0])
 
 
 def add_label_intervals(
@@ -78,7 +90,8 @@ def add_label_intervals(
         return batch
     index, condition_index = names.index(name), names.index(condition)
     cutoff, trained_cutoffs = cutoffs
-    window = config.events[name].window_microseconds[1]
+    events = config.events[name]
+    window = events.window_microseconds[1]
     if len(file.trained_intervals) == len(names):
         # Rows that miss the condition get an interval too, and so stay in the batch. The others
         # alone would look like logs that are sorted by their label.
@@ -91,21 +104,26 @@ def add_label_intervals(
         start_ages = np.zeros(len(rows))
     flags = batch.label_flags[rows, index]
     is_closed = flags & OPEN == 0
-    end_ages = np.nan_to_num(cutoff - batch.times[rows]) * config.events[name].trains_open_rows
-    for ages in (start_ages, end_ages):
-        ages[ages < MIN_AGE_FRACTION * window] = 0
-    end_ages[is_closed] = window
+    ages = np.nan_to_num(cutoff - batch.times[rows])
+    end_ages = np.where(is_closed, window, ages - events.lateness_microseconds)
+    start_ages[start_ages < MIN_AGE_FRACTION * window] = 0
+    is_trained = is_closed | (end_ages >= MIN_AGE_FRACTION * window) & (end_ages > start_ages)
+    end_ages = np.where(is_trained, end_ages, ages)
     end_levels = np.minimum(_convert_ages(end_ages, window), MAX_LEVEL - 1) + is_closed
-    values = np.minimum(_convert_ages(start_ages, window), end_levels) | end_levels << _END_SHIFT
+    start_levels = np.minimum(_convert_ages(start_ages, window), end_levels)
+    values = end_levels << _END_SHIFT | is_trained << _TRAINED_SHIFT
+
     positives = np.flatnonzero(flags & POSITIVE != 0)
     delays = read_delays(rows[positives])
-    is_new = (delays > start_ages[positives]) | (start_ages[positives] == 0)
-    values[positives] |= (is_new & (delays <= end_ages[positives])) << _EVENT_SHIFT
+    is_earlier = (delays <= start_ages[positives]) & (start_ages[positives] > 0)
+    start_levels[positives[is_earlier]] = end_levels[positives[is_earlier]]
+    values[positives] |= (~is_earlier & (delays <= end_ages[positives])) << _EVENT_SHIFT
     delay_levels = np.minimum(_convert_ages(delays, window), MAX_LEVEL - 1)
     values[positives] |= delay_levels // BIN_LEVEL_COUNT << _BIN_SHIFT
+
     intervals = batch.label_intervals
     intervals = np.zeros(batch.label_flags.shape, np.uint32) if intervals is None else intervals
-    intervals[rows, index] = (values | 1 << _PRESENCE_SHIFT) * (is_closed | (end_ages > start_ages))
+    intervals[rows, index] = (values | start_levels) * (end_ages >= MIN_AGE_FRACTION * window)
     return replace(batch, label_intervals=intervals)
 
 

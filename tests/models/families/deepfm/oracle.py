@@ -86,10 +86,13 @@ class Oracle:
         torch.nn.functional.binary_cross_entropy_with_logits(
             sampled_logits, torch.tensor(labels), torch.tensor(weights), reduction="sum"
         ).backward()
+        share = 1 if exposures is None else np.mean(exposures.end_shares - exposures.start_shares)
         for name, values in self.layers.items():
             gradient, moments = layers[name].grad.numpy(), self.moments[name]
-            moments += moment_weight * (gradient**2 + MIN_SECOND_MOMENT - moments)
-            direction = gradient * estimate_inverse_root(moments) + WEIGHT_DECAY * values
+            moments += moment_weight * (gradient**2 + share * (MIN_SECOND_MOMENT - moments))
+            direction = (
+                gradient * estimate_inverse_root(moments) + share**0.5 * WEIGHT_DECAY * values
+            )
             values -= step_scale * dense_step_size * direction
 
     def _update_row(self, row, slopes, error, curvature, weight, step_scale, old_parameters):

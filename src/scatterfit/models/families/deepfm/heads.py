@@ -12,6 +12,8 @@ from scatterfit.core.label_counts import compute_unweighted_rate
 from scatterfit.core.negative_sampling import list_negative_rates
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import HEAD_SCALE, HeadSums, Statistics, sum_statistics
+from scatterfit.data.batches import select_rows
+from scatterfit.data.labels.intervals import mark_trained_intervals
 from scatterfit.data.row_weights import get_row_indices
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats
@@ -81,7 +83,9 @@ class HeadTask:
         """Of the closed rows."""
 
     def train_rows(self, table: Floats, batch: RowBatch, log: UndoLog) -> Statistics:
-        if self._plan is None:
+        if self._delays and batch.label_intervals is not None:
+            batch = select_rows(batch, mark_trained_intervals(batch.label_intervals[:, 0]))
+        if self._plan is None or not batch.row_count:
             return Statistics()
         steps, row_index = self._step_settings, self._row_count
         width = self._head.spec.embedding_width

@@ -61,6 +61,7 @@ MIN_MOMENT_STEP_COUNT = 1000.0
 MAX_MOMENT_STEP_COUNT = 50_000.0
 """RMSProp's second moments average this many steps of all shards, and at least two rounds. With
 fewer, a rarely active unit follows the sign of its gradient and drifts: see journal/deepfm.md."""
+MIN_MEAN_SHARE = 1e-4
 
 
 class _Workspace(NamedTuple):
@@ -253,6 +254,24 @@ def _compute_moment_weight(plan: RoundPlan, first_index: int, last_index: int) -
     return np.float32(min((last_index + 1 - first_index) / plan.batch_size / count, 1.0))
 
 
+@inline_kernel_without_refcounts
+def _normalize_exposure(
+    step: RmsPropStep, sample: _Sample, start: int, end: int, errors: Floats
+) -> RmsPropStep:
+    """Keep the second moments in units of whole windows, and scale `errors` for the result.
+
+    RMSProp would otherwise take full steps on short intervals, whose gradients are mostly noise.
+    """
+    total = np.float32(0)
+    for row in range(start, end):
+        total += sample.end_shares[row] - sample.start_shares[row]
+    share = np.float32(max(total / (end - start), MIN_MEAN_SHARE))
+    root = np.float32(np.sqrt(share))
+    for row in range(end - start):
+        errors[0, row] /= root
+    return RmsPropStep(step.step_size * root, step.moment_weight * share)
+
+
 @kernel_without_refcounts
 def _train_rows(
     table: Floats,
@@ -282,5 +301,7 @@ def _train_rows(
         _update_table(table, width, settings, scale, sample, lists, start, count, dense, workspace)
         moment_weight = _compute_moment_weight(plan, row_indices[start], row_indices[end - 1])
         step = RmsPropStep(np.float32(scale * plan.dense_step_size), moment_weight)
+        if len(sample.end_shares):
+            step = _normalize_exposure(step, sample, start, end, workspace.errors)
         update_layers(dense, activations, workspace.errors, step)
     return True
