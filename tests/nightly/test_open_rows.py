@@ -48,8 +48,8 @@ def write_streams(rows, day, has_late_uploads=True):
         end_times = START + day * DAY
         if (
             name == "converted" and has_late_uploads
-        ):  # Most ads upload their conversions once a day.
-            end_times -= pd.to_timedelta(rows.ad % 4 * 8, "h")
+        ):  # Some ads upload their conversions once a day.
+            end_times -= pd.to_timedelta((rows.ad % 4 == 0) * (rows.ad * 0.8), "h")
         events = rows[rows[name] & (rows[column] <= end_times)]
         events[["id", column]].rename(columns={column: "ts"}).to_parquet(name)
 
@@ -128,7 +128,8 @@ def test_random_chain_trains_each_interval_and_each_event_once(seed, monkeypatch
     parts = intervals.groupby("id")
     trained = parts.agg({"end_levels": "last", "has_events": "sum"})
     had_event = parts.has_events.cumsum() > intervals.has_events
-    starts = parts.end_levels.shift(fill_value=0).mask(had_event, intervals.end_levels)
+    starts = parts.end_levels.shift(fill_value=0)
+    assert (intervals.has_earlier_events == had_event)[intervals.start_levels > 0].all()
     np.testing.assert_array_equal(intervals.start_levels, starts)
     cutoff = START + (days[-1] - 1) * DAY
     ages = (cutoff - rows.ts).dt.total_seconds() / WINDOW_SECONDS["converted"]
@@ -212,5 +213,5 @@ def test_few_closed_rows_suffice_and_none_are_refused():
     job = create_job(8, train_range=[str(START + 0.9 * DAY), "{date-1}"])
     scatterfit.train_reference(job, "model")
     np.testing.assert_allclose(measure_calibrations(rows), 1, atol=0.2)
-    with pytest.raises(InvalidInputError, match="closed|open"):
+    with pytest.raises(InvalidInputError, match=r"closed|open"):
         scatterfit.train_reference(create_job(8, train_range=[str(START + 1.1 * DAY), "{date-1}"]))

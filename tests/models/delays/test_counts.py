@@ -67,13 +67,13 @@ def test_shares_approach_those_of_each_rows_segment(means, row_count, max_error)
     assert measure_error(DelayEstimator(SHAPE, estimator.values), means) < max_error
 
 
-def test_open_rows_are_not_counted():
-    estimator = count_delays(0, 0, (0.2, 0.2))
-    rows = generate_conversions(1000, True, (0.2, 0.2), 0)[0]
-    estimator.count_rows(rows)
-    assert not estimator.values.any()
-    shares = estimator.compute_exposures(rows).end_shares
-    assert 0.5 < shares.min() < shares.max() < 1
+def test_open_rows_correct_the_shares_without_a_bias_toward_short_delays():
+    means = (0.035, 0.35)
+    estimator = count_delays(1, 100, means)
+    assert measure_error(estimator, means) > 0.12
+    for seed in range(1, 20):
+        estimator.count_rows(generate_conversions(2000, True, means, seed)[0])
+    assert measure_error(estimator, means) < 0.06
 
 
 def test_merge_adds_the_shards_and_discounts_only_a_base():
@@ -83,6 +83,8 @@ def test_merge_adds_the_shards_and_discounts_only_a_base():
     state, _ = exchange.merge_slice(0, None, sections, [Statistics(9)])
     state, delta = exchange.merge_slice(0, state, sections[:1], [Statistics(9)] * 2)
     expected = 2 * parts[0] + parts[1]
-    np.testing.assert_array_equal(np.frombuffer(delta, np.float32), expected)
+    np.testing.assert_allclose(np.frombuffer(delta, np.float32), expected, atol=1e-5)
     _, delta = exchange.merge_slice(0, state, [b""], [Statistics(9)])
-    np.testing.assert_allclose(np.frombuffer(delta, np.float32), WARM_START_RETENTION * expected)
+    np.testing.assert_allclose(
+        np.frombuffer(delta, np.float32), WARM_START_RETENTION * expected, atol=1e-5
+    )

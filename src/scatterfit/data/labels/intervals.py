@@ -29,7 +29,7 @@ MIN_AGE_FRACTION = 1 / DELAY_BIN_COUNT**2
 """A younger row is not trained yet, because no bin resolves which share of its events has come."""
 
 _LEVEL_MASK = 2 * MAX_LEVEL - 1
-_END_SHIFT, _BIN_SHIFT, _EVENT_SHIFT, _TRAINED_SHIFT = 13, 26, 30, 31
+_END_SHIFT, _BIN_SHIFT, _EARLIER_SHIFT, _EVENT_SHIFT, _TRAINED_SHIFT = 13, 26, 29, 30, 31
 
 Rows = NDArray[np.int64]
 Levels = NDArray[np.integer[Any]]
@@ -39,13 +39,13 @@ class LabelIntervals(NamedTuple):
     """The fields of one label's column, which is 0 for a row without an interval."""
 
     start_levels: Levels
-    """Equal to `end_levels` if the row's event precedes the interval."""
     end_levels: Levels
     """`MAX_LEVEL` if and only if the window is closed."""
     delay_bins: Levels
     """Of a positive row's event."""
     has_events: NDArray[np.bool_]
-    """Whether that event is within the interval."""
+    has_earlier_events: NDArray[np.bool_]
+    """Whether that event is within the interval, and whether it precedes it."""
 
 
 def decode_intervals(column: Indices) -> LabelIntervals:
@@ -54,6 +54,7 @@ def decode_intervals(column: Indices) -> LabelIntervals:
         column >> _END_SHIFT & _LEVEL_MASK,
         column >> _BIN_SHIFT & DELAY_BIN_COUNT - 1,
         column >> _EVENT_SHIFT & 1 != 0,
+        column >> _EARLIER_SHIFT & 1 != 0,
     )
 
 
@@ -65,7 +66,7 @@ def mark_trained_intervals(column: Indices) -> NDArray[np.bool_]:
 def select_open_rows(
     batch: RowBatch, label_index: int, flags: NDArray[np.uint8], is_training: bool = True
 ) -> Rows:
-    """Return the open rows that the head with these `flags` trains on, or else that it can score."""
+    """Return the open rows that the head with these `flags` trains on, or that it can score."""
     if batch.label_intervals is None:
         return np.empty(0, np.int64)
     rows = np.flatnonzero(flags | POSITIVE == OPEN | POSITIVE)
@@ -98,15 +99,17 @@ def add_label_intervals(
         rows = np.flatnonzero(~select_times(batch, file.trained_intervals[index]))
         # The run that trains the condition's head on a row also trains its first interval.
         is_known = select_times(batch, file.trained_intervals[condition_index])[rows]
-        start_ages = _measure_trained_ages(batch.times[rows], trained_cutoffs) * is_known
     else:
         rows = np.flatnonzero(batch.label_flags[:, condition_index] & POSITIVE != 0)
-        start_ages = np.zeros(len(rows))
+        is_known = np.zeros(len(rows), np.bool_)
     flags = batch.label_flags[rows, index]
     is_closed = flags & OPEN == 0
     ages = np.nan_to_num(cutoff - batch.times[rows])
-    end_ages = np.where(is_closed, window, ages - events.lateness_microseconds)
-    start_ages[start_ages < MIN_AGE_FRACTION * window] = 0
+    trained_ages = _measure_trained_ages(batch.times[rows], trained_cutoffs)
+    start_ages = trained_ages * (is_known & (trained_ages >= MIN_AGE_FRACTION * window))
+    # A late row catches up with the others of its time, since the chain has one cutoff for them.
+    end_ages = np.maximum(ages - events.lateness_microseconds, trained_ages)
+    end_ages[is_closed] = window
     is_trained = is_closed | (end_ages >= MIN_AGE_FRACTION * window) & (end_ages > start_ages)
     end_ages = np.where(is_trained, end_ages, ages)
     end_levels = np.minimum(_convert_ages(end_ages, window), MAX_LEVEL - 1) + is_closed
@@ -116,7 +119,7 @@ def add_label_intervals(
     positives = np.flatnonzero(flags & POSITIVE != 0)
     delays = read_delays(rows[positives])
     is_earlier = (delays <= start_ages[positives]) & (start_ages[positives] > 0)
-    start_levels[positives[is_earlier]] = end_levels[positives[is_earlier]]
+    values[positives] |= is_earlier << _EARLIER_SHIFT
     values[positives] |= (~is_earlier & (delays <= end_ages[positives])) << _EVENT_SHIFT
     delay_levels = np.minimum(_convert_ages(delays, window), MAX_LEVEL - 1)
     values[positives] |= delay_levels // BIN_LEVEL_COUNT << _BIN_SHIFT

@@ -1,11 +1,14 @@
-"""Counts the delays of closed positive rows, and estimates each row's distribution from them.
+"""Counts the delays of positive rows, and estimates each row's distribution from them.
 
-The counts are an array of the model, so they grow with the input and pass along a chain. They have
-a histogram of all delays, one for each value of the field on which the delays depend most, and the
-sums from which that field is chosen. Only sequential sums and basic IEEE 754 operations are used.
+An open row shows only short delays. So a bin's *hazard* is the probability of a delay in it, among
+the delays that are no longer. Each positive row whose age has passed the bin's end is a *trial* of
+that, and the share of all delays before a bin is the product of the later bins' complements.
+
+The counts are an array of the model, so they grow with the input and pass along a chain. They are
+kept for all rows, and for each value of the field on which the delays depend most. Only sequential
+sums and basic IEEE 754 operations are used.
 """
 
-import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -21,12 +24,15 @@ from scatterfit.core.statistics import Statistics
 from scatterfit.data.labels.intervals import BIN_LEVEL_COUNT, MAX_LEVEL, Levels, decode_intervals
 from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.kernels.arrays import Floats, Indices, view_bytes
-from scatterfit.models.delays.shape import DelayShape
+from scatterfit.models.delays.shape import HAZARD_COUNT, DelayShape
 
-PRIOR_COUNTS = (2.0, 0.8, 0.4, 0.3, 0.2, 0.1, 0.1, 0.1)
-"""Until rows have closed, most events are expected early in the window."""
+PRIOR_HAZARDS = (0.3, 0.15, 0.1, 0.07, 0.05, 0.04, 0.03)
+PRIOR_TRIAL_COUNT = 4.0
+"""Until rows show otherwise, most events are expected early in the window."""
 MIN_DEVIATION_COUNT = 4.0
 """A field is chosen if its slots differ by this many standard deviations more than by chance."""
+VARIANCE_FLOOR = 0.5
+"""Keeps a slot with a few trials of a low hazard from passing for a large difference."""
 MIN_SHRINKAGE_COUNT = 1.0
 REFIT_GROWTH = 1.1
 """A task estimates the distributions again when the counts have grown by this factor."""
@@ -52,16 +58,16 @@ class _Counts(NamedTuple):
     """Views of the model's array."""
 
     totals: Floats
-    """By bin."""
-    histograms: Floats
-    """By slot and bin."""
-    screening_counts: Floats
-    screening_sums: Floats
-    """By field and slot, the number of delays and the sum of their bins."""
+    """The trials by hazard, and then those with a delay in its bin."""
+    slots: Floats
+    """The same by slot."""
+    variances: Floats
+    residuals: Floats
+    """By field and slot, the sums over all trials, relative to the hazards of all rows."""
 
 
 class _Fit(NamedTuple):
-    event_count: float
+    trial_count: float
     field_index: int | None
     shares: Reals
     """By slot, the cumulative distribution at the bounds of the bins. One row without a field."""
@@ -76,24 +82,29 @@ class DelayEstimator:
         self._fit = _fit_delays(self._counts)
 
     def count_rows(self, batch: RowBatch) -> None:
-        """Add the closed positive rows of one head."""
+        """Add the trials of one head's rows whose bins end within their intervals."""
         assert batch.label_intervals is not None
         rows = np.flatnonzero(batch.labels > 0)
-        intervals = decode_intervals(batch.label_intervals[rows, 0])
-        is_closed = intervals.end_levels == MAX_LEVEL
-        bins, hashes = intervals.delay_bins[is_closed], batch.hashes[rows[is_closed]]
-        counts = self._counts
-        field_count, slot_count = counts.screening_counts.shape
-        slots = (slot_count * np.arange(field_count) + _locate_slots(hashes, slot_count)).ravel()
-        ones = np.ones(len(slots), np.float32)
-        np.add.at(counts.screening_counts.ravel(), slots, ones)
-        np.add.at(counts.screening_sums.ravel(), slots, bins.astype(np.float32).repeat(field_count))
-        counts.totals[:] += np.bincount(bins, minlength=DELAY_BIN_COUNT)
-        is_stale = _sum_values(counts.totals) > REFIT_GROWTH * self._fit.event_count
+        start_levels, end_levels, delay_bins, *_ = decode_intervals(batch.label_intervals[rows])
+        bins = np.arange(1, DELAY_BIN_COUNT)
+        bin_ends = (bins + 1) * BIN_LEVEL_COUNT
+        is_trial = (start_levels < bin_ends) & (bin_ends <= end_levels) & (delay_bins <= bins)
+        outcomes = np.stack([is_trial, is_trial & (delay_bins == bins)], axis=1).astype(np.float32)
+        counts, hashes = self._counts, batch.hashes[rows]
+        counts.totals[:] += np.count_nonzero(outcomes, axis=0)
+        hazards = _estimate_hazards(counts)
+        field_count, slot_count = counts.variances.shape
+        indices = slot_count * np.arange(field_count) + _locate_slots(hashes, slot_count)
+        variances = _sum_values(is_trial * hazards * (1 - hazards))
+        _add_values(counts.variances, indices, variances[:, None])
+        residuals = _sum_values(outcomes[:, 1] - is_trial * hazards)
+        _add_values(counts.residuals, indices, residuals[:, None])
+        is_stale = _sum_values(counts.totals[0]) > REFIT_GROWTH * self._fit.trial_count
         field_index = _choose_field(counts) if is_stale else self._fit.field_index
         if field_index is not None:
-            slots = _locate_slots(hashes[:, field_index], len(counts.histograms))
-            np.add.at(counts.histograms.ravel(), DELAY_BIN_COUNT * slots + bins, np.float32(1))
+            slots = _locate_slots(hashes[:, field_index, None], len(counts.slots))
+            indices = 2 * HAZARD_COUNT * slots + np.arange(2 * HAZARD_COUNT)
+            _add_values(counts.slots, indices, outcomes.reshape(indices.shape))
         if is_stale:
             self._fit = _fit_delays(counts)
 
@@ -112,8 +123,12 @@ class DelayEstimator:
             values = (1 - fractions) * shares[slots, bins] + fractions * shares[slots, bins + 1]
             return np.asarray(values, np.float32)
 
+        # A row that has had its event has nothing more to show.
+        levels = np.where(
+            intervals.has_earlier_events, intervals.end_levels, intervals.start_levels
+        )
         return Exposures(
-            interpolate_shares(intervals.start_levels),
+            interpolate_shares(levels),
             interpolate_shares(intervals.end_levels),
             intervals.has_events.astype(np.float32),
             intervals.end_levels == MAX_LEVEL,
@@ -146,60 +161,60 @@ class DelayExchange(DenseExchange):
 
 
 def _view_counts(shape: DelayShape, values: Floats) -> _Counts:
-    end = (1 + shape.slot_count) * DELAY_BIN_COUNT
-    histograms = values[:end].reshape(-1, DELAY_BIN_COUNT)
+    end = 2 * (1 + shape.slot_count) * HAZARD_COUNT
+    outcomes = values[:end].reshape(-1, 2, HAZARD_COUNT)
     screening = values[end:].reshape(2, shape.field_count, shape.screening_slot_count)
-    return _Counts(histograms[0], histograms[1:], *screening)
+    return _Counts(outcomes[0], outcomes[1:], *screening)
 
 
 def _fit_delays(counts: _Counts) -> _Fit:
-    """Shrink each slot's histogram toward that of all rows, the more the less the slots differ."""
+    """Shrink each slot's hazards toward those of all rows, the more the less the slots differ."""
     field_index = _choose_field(counts)
-    histograms = _estimate_distribution(counts)[None]
+    hazards = _estimate_hazards(counts)[:, None]
     if field_index is not None:
-        slots = counts.histograms.astype(np.float64)
-        sizes = _sum_values(slots)
-        variance = _compute_variance(histograms[0])
-        excess, _ = _measure_excess(
-            sizes, _sum_values(slots * np.arange(DELAY_BIN_COUNT)), variance
-        )
-        # In a Dirichlet mixture, the share 1 / (1 + shrinkage) of the variance is between slots.
-        share = max(excess / (variance * max(_sum_values(sizes), 1)), 1e-9)
-        histograms = slots + max(1 / share - 1, MIN_SHRINKAGE_COUNT) * histograms
-    sums = np.pad(histograms.cumsum(axis=1), ((0, 0), (1, 0)))
-    return _Fit(float(_sum_values(counts.totals)), field_index, sums / sums[:, -1:])
+        trials, events = counts.slots.transpose(1, 2, 0).astype(np.float64, order="C")
+        variances = trials * hazards * (1 - hazards)
+        excesses, _ = _measure_excess(variances, events - trials * hazards)
+        # In a beta mixture, the share 1 / (1 + shrinkage) of a trial's variance is between slots.
+        weights = np.maximum(trials - 1, 0) * variances / (variances + VARIANCE_FLOOR)
+        between = np.maximum(excesses / np.maximum(_sum_values(weights), 1), MIN_PROBABILITY)
+        shrinkages = np.maximum(1 / between - 1, MIN_SHRINKAGE_COUNT)[:, None]
+        hazards = (events + shrinkages * hazards) / (trials + shrinkages)
+    shares = np.ones((DELAY_BIN_COUNT + 1, hazards.shape[1]))
+    shares[0] = 0
+    for index in range(HAZARD_COUNT, 0, -1):
+        shares[index] = shares[index + 1] * (1 - hazards[index - 1])
+    return _Fit(float(_sum_values(counts.totals[0])), field_index, shares.T)
 
 
 def _choose_field(counts: _Counts) -> int | None:
-    """Return the field that explains most of the delays' variance, if that is significant."""
-    if not len(counts.screening_counts):
-        return None
-    variance = _compute_variance(_estimate_distribution(counts))
-    excesses, freedoms = _measure_excess(counts.screening_counts, counts.screening_sums, variance)
+    """Return the field whose slots differ most in their delays, if that is significant."""
+    excesses, freedoms = _measure_excess(counts.variances, counts.residuals)
     # The second term covers the long tail of a chi-squared variable with few degrees of freedom.
-    noise = MIN_DEVIATION_COUNT * (np.sqrt(2 * freedoms) + math.sqrt(MIN_DEVIATION_COUNT))
-    excesses *= excesses > variance * noise
+    excesses *= excesses > MIN_DEVIATION_COUNT * (np.sqrt(2 * freedoms) + 2)
     return int(excesses.argmax()) if excesses.any() else None
 
 
-def _measure_excess(sizes: NDArray[Any], sums: NDArray[Any], variance: float) -> tuple[Any, Any]:
-    """Return the sum of squares between the slots beyond chance, and its degrees of freedom."""
-    sizes = sizes.astype(np.float64)
-    mean = _sum_values(sums) / np.maximum(_sum_values(sizes), 1)
-    residuals = sums - sizes * mean[..., None]
-    # A warm start leaves fractions of old delays, each of which has less than a whole variance.
-    freedoms = np.maximum(_sum_values(np.minimum(sizes, 1)) - 1, 0)
-    return _sum_values(residuals * residuals / np.maximum(sizes, 1)) - variance * freedoms, freedoms
+def _measure_excess(variances: NDArray[Any], residuals: NDArray[Any]) -> tuple[Reals, Reals]:
+    """Return by row the chi-squared sum of the slots beyond its degrees of freedom, and those."""
+    variances = variances.astype(np.float64)
+    means = _sum_values(residuals) / (_sum_values(variances) + VARIANCE_FLOOR)
+    residuals = residuals - variances * means[:, None]
+    floored = variances + VARIANCE_FLOOR
+    freedoms = np.maximum(_sum_values(variances / floored) - 1, 0)
+    return _sum_values(residuals * residuals / floored) - freedoms, freedoms
 
 
-def _estimate_distribution(counts: _Counts) -> Reals:
-    histogram = counts.totals + np.array(PRIOR_COUNTS)
-    return np.asarray(histogram / _sum_values(histogram))
+def _estimate_hazards(counts: _Counts) -> Reals:
+    trials, events = counts.totals.astype(np.float64)
+    prior_events = PRIOR_TRIAL_COUNT * np.array(PRIOR_HAZARDS)
+    return np.asarray((events + prior_events) / (trials + PRIOR_TRIAL_COUNT))
 
 
-def _compute_variance(distribution: Reals) -> float:
-    deviations = np.arange(DELAY_BIN_COUNT) - _sum_values(distribution * np.arange(DELAY_BIN_COUNT))
-    return float(_sum_values(distribution * deviations * deviations))
+def _add_values(target: Floats, indices: NDArray[np.int64], values: NDArray[Any]) -> None:
+    """Add in sequence to the flat `indices`, to whose shape `values` are broadcast."""
+    values = np.broadcast_to(values.astype(np.float32), indices.shape)
+    np.add.at(target.ravel(), indices.ravel(), values.ravel())
 
 
 def _sum_values(values: NDArray[Any]) -> Any:

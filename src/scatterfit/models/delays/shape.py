@@ -4,10 +4,12 @@ from typing import NamedTuple
 
 from scatterfit.core.labels import DELAY_BIN_COUNT
 
+HAZARD_COUNT = DELAY_BIN_COUNT - 1
+"""The first bin needs none."""
 MAX_SLOT_COUNT = 8192
 MAX_SCREENING_SLOT_COUNT = 512
 MAX_SCREENING_VALUE_COUNT = 32_768
-"""Every worker downloads all counts in every round, which these limits keep under 400 KB."""
+"""Every worker downloads all counts in every round, which these limits keep under 600 KB."""
 MIN_SLOT_COUNT = 64
 HASH_BUCKETS_PER_SLOT = 16
 """A small table gets counts that are small beside it."""
@@ -23,7 +25,7 @@ class DelayShape(NamedTuple):
     @property
     def value_count(self) -> int:
         screening_count = 2 * self.field_count * self.screening_slot_count
-        return (1 + self.slot_count) * DELAY_BIN_COUNT + screening_count
+        return 2 * (1 + self.slot_count) * HAZARD_COUNT + screening_count
 
 
 def create_delay_shape(field_count: int, hash_bucket_count: int) -> DelayShape:

@@ -1,6 +1,7 @@
 """The network of one label, and its schedule. journal/heads.md has the measurements."""
 
 import math
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -17,7 +18,7 @@ from scatterfit.data.labels.intervals import mark_trained_intervals
 from scatterfit.data.row_weights import get_row_indices
 from scatterfit.exchange.dense import DenseExchange
 from scatterfit.kernels.arrays import Floats
-from scatterfit.models.delays.counts import DelayEstimator, DelayExchange
+from scatterfit.models.delays.counts import DelayEstimator, DelayExchange, Exposures
 from scatterfit.models.families.deepfm.dense_step import create_dense_state, store_layers
 from scatterfit.models.families.deepfm.layers import Network, copy_aligned
 from scatterfit.models.families.deepfm.training import train_batch
@@ -78,23 +79,29 @@ class HeadTask:
         batch_size = head.spec.plans[0].batch_size
         self._dense = create_dense_state(head.network, head.second_moments, batch_size)
         self._delays = head.create_estimator()
+        self._exposures: deque[Exposures | None] = deque()
         self._row_count = 0
         self.totals = Statistics()
         """Of the closed rows."""
 
-    def train_rows(self, table: Floats, batch: RowBatch, log: UndoLog) -> Statistics:
-        if self._delays and batch.label_intervals is not None:
+    def prepare_rows(self, batch: RowBatch) -> RowBatch:
+        """Return the rows for a later `train_rows`, which gets them with the table's hashes."""
+        exposures = None
+        if self._plan and self._delays and batch.label_intervals is not None:
             batch = select_rows(batch, mark_trained_intervals(batch.label_intervals[:, 0]))
+            if self._plan.dense_step_size:  # Later epochs would count each delay again.
+                self._delays.count_rows(batch)
+            exposures = self._delays.compute_exposures(batch)
+        self._exposures.append(exposures)
+        return batch
+
+    def train_rows(self, table: Floats, batch: RowBatch, log: UndoLog) -> Statistics:
+        exposures = self._exposures.popleft()
         if self._plan is None or not batch.row_count:
             return Statistics()
         steps, row_index = self._step_settings, self._row_count
         width = self._head.spec.embedding_width
         plan = self._plan._replace(negative_target=self._choose_negative_target(batch))
-        exposures = None
-        if self._delays and batch.label_intervals is not None:
-            if plan.dense_step_size:  # Later epochs would count each delay again.
-                self._delays.count_rows(batch)
-            exposures = self._delays.compute_exposures(batch)
         part = train_batch(self._dense, steps, plan, table, batch, row_index, log, width, exposures)
         self._row_count += batch.row_count
         self.totals = sum_statistics((self.totals, part))

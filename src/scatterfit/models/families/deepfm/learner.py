@@ -21,7 +21,6 @@ from scatterfit.data.row_weights import (
 from scatterfit.kernels.arrays import Floats
 from scatterfit.models.embeddings.head_rows import (
     get_tensor_prefix,
-    iterate_table_batches,
     remix_hashes,
 )
 from scatterfit.models.evaluation.divergence import check_progressive_loss
@@ -89,8 +88,9 @@ class DeepFmLearner:
         blocks = iterate_minibatches(collect_unsampled_totals(batches, unsampled), block_size)
         if len(tasks) > 1:
             blocks = _count_blocks(blocks, spec.unit_weight, row_totals)
+        head_rows = (tasks[rows.label_index].prepare_rows(rows) for rows in split_heads(blocks))
         table_sections, totals = self._table.train_shard(
-            iterate_table_batches(blocks),
+            map(remix_hashes, head_rows),
             shard_index,
             train_head,
             partial(spec.rule.compute_local_update, plan),

@@ -265,7 +265,7 @@ def _normalize_exposure(
     total = np.float32(0)
     for row in range(start, end):
         total += sample.end_shares[row] - sample.start_shares[row]
-    share = np.float32(max(total / (end - start), MIN_MEAN_SHARE))
+    share = np.float32(max(float(total) / (end - start), MIN_MEAN_SHARE))
     root = np.float32(np.sqrt(share))
     for row in range(end - start):
         errors[0, row] /= root
