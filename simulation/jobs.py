@@ -12,7 +12,8 @@ from typing import Any, NamedTuple, get_args
 
 from scatterfit.config.data import Format, Quoting
 from scatterfit.synthetic.workload import Workload
-from simulation.logs import LIST_COLUMN, TIME_COLUMN, Compression, LogSettings
+from simulation.logs import LIST_COLUMN, STREAM_KEY_COUNT, TIME_COLUMN, Compression, LogSettings
+from simulation.lookups import TableSettings, draw_lookups
 from simulation.streams import KEY_KINDS, StreamSettings, create_data_table
 
 TORCH_TYPES = ("dcn", "torch")
@@ -20,6 +21,7 @@ DEEPFM_PROBABILITY = 0.25
 RAMPED_PROBABILITY = 0.5
 TIME_PROBABILITY = 0.4
 JOIN_PROBABILITY = 0.25
+LOOKUP_PROBABILITY = 0.3
 ROW_DIGEST = "md5(concat(c0, c1, c2, c3, c4))"
 """A SQL expression that varies in every file, whereas one column can be constant in a small one."""
 Table = dict[str, Any]
@@ -75,7 +77,19 @@ def draw_job(
         logs = dataclasses.replace(logs, streams=streams)
         tables["data"] = _draw_join(join_random, model["type"], input_prefix)
         training["epoch_count"] = math.gcd(epoch_count, round_count)
+    lookup_random = Random(f"{training['seed']}/lookups")
+    if "categorical" in tables["data"] and lookup_random.random() < LOOKUP_PROBABILITY:
+        tables["data"] = _add_lookups(lookup_random, tables["data"], logs, input_prefix)
+        has_versions = "time" in tables["data"]
+        logs = dataclasses.replace(logs, tables=TableSettings(training["seed"], has_versions))
     return RandomJob(tables, logs)
+
+
+def _add_lookups(random: Random, data: Table, logs: LogSettings, input_prefix: str) -> Table:
+    if logs.streams is None:
+        return draw_lookups(random, data, ["c0", "c1"], input_prefix)
+    derived = data.get("derived", {}) | {"user_id": f"serial * serial % {STREAM_KEY_COUNT + 7}"}
+    return draw_lookups(random, data | {"derived": derived}, ["site", "user_id"], input_prefix)
 
 
 def _draw_join(random: Random, model_type: str, input_prefix: str) -> Table:

@@ -15,7 +15,8 @@ import zstandard
 from scatterfit.config.data import Format
 from scatterfit.synthetic.rows import generate_text
 from scatterfit.synthetic.workload import Workload
-from simulation.streams import StreamSettings, create_stream_files
+from simulation.lookups import TableSettings, create_table_files
+from simulation.streams import DAY_COUNT, START_TIME, StreamSettings, create_stream_files
 
 Compression = Literal["none", "gzip", "zstd"]
 MALFORMED_ROW = b"malformed\n"
@@ -23,6 +24,7 @@ LIST_COLUMN = "tags"
 """The characters of the column `c1`, in JSON lines and Parquet."""
 TIME_COLUMN = "event_time"
 """Training rows are from 2024-02-19 to 2024-02-28, and those of the holdout from the next day."""
+STREAM_KEY_COUNT = 300
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -42,6 +44,8 @@ class LogSettings:
     """Whether the last column is `TIME_COLUMN`."""
     streams: StreamSettings | None = None
     """If set, raw streams replace the logs."""
+    tables: TableSettings | None = None
+    """If set, lookup tables for `c0` and `c1`, or for numbers below `STREAM_KEY_COUNT`."""
 
     def list_column_names(self) -> tuple[list[str], list[str]]:
         """Return the names of the numeric columns and of the categorical ones."""
@@ -50,7 +54,24 @@ class LogSettings:
 
 
 def create_log_files(settings: LogSettings) -> dict[str, bytes]:
-    """Return the contents of `train/part-N` and `holdout/part-0`, by relative path."""
+    """Return the contents of `train/part-N`, `holdout/part-0` and any tables, by relative path."""
+    files = _create_row_files(settings)
+    if settings.tables is None:
+        return files
+    if settings.streams is not None:
+        keys = list(map(str, range(STREAM_KEY_COUNT)))
+        start_time, day_count = START_TIME, DAY_COUNT
+    else:
+        start = 1 + settings.workload.numeric_field_count
+        lines = _generate_lines(settings, settings.row_count, is_holdout=False)
+        values = (value for line in lines for value in line.split(b"\t")[start : start + 2])
+        keys = [value.decode() for value in dict.fromkeys(values) if value]
+        start_time, day_count = 1_708_300_800_000_000, 11  # 2024-02-19
+    times = range(start_time, start_time + day_count * 86_400_000_000)
+    return files | create_table_files(settings.tables, keys, times)
+
+
+def _create_row_files(settings: LogSettings) -> dict[str, bytes]:
     if settings.streams is not None:
         return create_stream_files(settings.streams)
     lines = _generate_lines(settings, settings.row_count, is_holdout=False)

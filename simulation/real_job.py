@@ -98,7 +98,12 @@ class RealJob:
             arguments = (job.model, job.training, train.summary, train, self.inputs.holdout)
             try:
                 result = await asyncio.to_thread(
-                    reference.run_reference, *arguments, storage, 1, join=self.inputs.join
+                    reference.run_reference,
+                    *arguments,
+                    storage,
+                    1,
+                    join=self.inputs.join,
+                    lookups=self.inputs.lookups,
                 )
             except ModelError:
                 return None

@@ -80,7 +80,7 @@ def create_stream_files(
             keys = _format_keys(part["id"], settings.key_kind, file_format, random)
             part = part.set_column(0, "id", keys)
             part = part.set_column(1, "time", part["time"].cast(pa.timestamp("us", "UTC")))
-            files[f"{name}/part-{index}.{file_format}"] = _encode_table(part, file_format, random)
+            files[f"{name}/part-{index}.{file_format}"] = encode_table(part, file_format, random)
     return files
 
 
@@ -109,7 +109,7 @@ def _format_keys(ids: pa.Array, kind: str, file_format: str, random: Random) -> 
     )
 
 
-def _encode_table(table: pa.Table, file_format: str, random: Random) -> bytes:
+def encode_table(table: pa.Table, file_format: str, random: Random) -> bytes:
     stream = io.BytesIO()
     if file_format == "parquet":
         pyarrow.parquet.write_table(table, stream, 1 + len(table) // random.choice([1, 7]))

@@ -1,6 +1,6 @@
 """The computation of a job on one machine, without a store. Workers must match it bit for bit."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
@@ -57,6 +57,8 @@ from scatterfit.models.interface.warm_start import (
 from scatterfit.models.serving.export import has_table_shards
 from scatterfit.preparation.join.revision import create_join_revision
 from scatterfit.preparation.join.spec import LabelJoin
+from scatterfit.preparation.lookups.sources import BroadcastSource
+from scatterfit.preparation.lookups.spec import LookupInput, index_table_files
 from scatterfit.reference_tasks import (
     IntervalReader,
     RoundReader,
@@ -76,6 +78,8 @@ MIN_PARALLEL_BLOCK_ROW_COUNT = 400
 on the GIL than they gain: see journal/client-parallelism.md."""
 PARAMETERS_PER_ROW_OF_WORK = 30
 """Merging this many parameters takes about as long as reading and training one row."""
+MAX_PROCESS_TABLE_SIZE = 128 << 20
+"""Each process loads the lookup tables for itself, whereas threads share them."""
 MIN_PROCESS_COUNT = 3
 MIN_PROCESS_ROW_COUNT = 1_000_000
 MIN_PROCESS_TASK_COUNT = 64
@@ -120,23 +124,32 @@ def run_reference(
     join: LabelJoin | None = None,
     on_round: RoundCallback = lambda *_: None,
     level_histories: tuple[LevelHistory, ...] = (),
+    lookups: Mapping[str, LookupInput] | None = None,
 ) -> ReferenceResult:
     """Train and evaluate with resolved tables. The result does not depend on `thread_count`.
 
     Without `thread_count`, a large job of local files uses processes instead of threads. Memory
     holds one version, the encoded payloads of one round, and for each of either a replica or, if
-    that is large, the rows and the working set of one task.
+    that is large, the rows and the working set of one task. It also holds all of `lookups`.
     """
     grid = create_grid(training.shard_count, get_max_one_level_shard_count(model.type))
     join_revision = None
     plan = plan_set_aside(
         train.config, training, summary, train.parsed_row_size, bool(holdout), level_histories
     )
-    files = chain(train.files, holdout.files if holdout else ())
+    table_files = index_table_files(lookups or {})
+    files = chain(train.files, holdout.files if holdout else (), *table_files.values())
     process_source: FileSource | None = None
     is_local = isinstance(source, LocalStorage) and not any(file.bucket for file in files)
     if is_local and thread_count is None and base is None:
         process_source = LocalStorage()
+    if lookups:
+        source = BroadcastSource(source, train.config, table_files)
+        process_source = process_source and BroadcastSource(
+            process_source, train.config, table_files
+        )
+        if sum(table.decoded_size for table in lookups.values()) > MAX_PROCESS_TABLE_SIZE:
+            process_source = None
     if join is not None:
         from scatterfit.preparation.join.local import run_join
 

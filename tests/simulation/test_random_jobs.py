@@ -27,7 +27,6 @@ EXCLUDED_KEYS = {
     "data.weight_kind": "it selects defaults before a run starts",
     "data.max_search_mb": "it applies only to larger inputs, and before a run starts",
     "data.spellings": "it selects value rules before a run starts",
-    "data.lookups": "workers do not read the tables yet",
     "data.features": "inspection sets it",
     "data.is_holdout": "inspection sets it",
     "data.undelayed_labels": "inspection sets it",

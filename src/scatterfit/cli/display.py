@@ -158,6 +158,10 @@ def format_result(result: RunResult) -> str:
         ("immature rows", f"{immature_count:,}" if immature_count else None),
         ("duplicate rows", f"{duplicate_count:,}" if duplicate_count else None),
         *(("note", row_id.describe_effect()) for row_id in result.frequent_row_ids or ()),
+        *(
+            (f"lookup {name}", f"{lookup.match_rate:.2%} of {lookup.row_count:,} rows matched")
+            for name, lookup in (result.lookups or {}).items()
+        ),
         ("filtered rows", f"{result.filtered_row_count:,}" if result.filtered_row_count else None),
     ]
     if result.metrics is not None:

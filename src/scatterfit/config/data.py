@@ -83,6 +83,9 @@ class LookupConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True)
     min_match_rate: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
     """The least share of the rows with a key that must find a table row. The default is 0.01, or 0
     if `data.filter` reads the table."""
+    method: Literal["broadcast", "exchange"] | None = None
+    """Whether each worker loads the whole table, or a stage sends it only the rows that it needs.
+    The default follows from the table's size. It never changes the model's bits."""
     derived: dict[str, str] = msgspec.field(default_factory=dict)
     """Like `data.derived`, on one row of the table."""
     column_types: dict[str, ColumnType] = msgspec.field(default_factory=dict)

@@ -172,9 +172,14 @@ def list_patterns(patterns: str | tuple[str, ...]) -> tuple[str, ...]:
 
 
 def list_input_patterns(config: DataConfig) -> tuple[str, ...]:
-    """Return the paths of everything that a job reads: `train`, `holdout` and the events."""
+    """Return the paths of a job's logs: `train`, `holdout` and the events."""
     values = [config.train, config.holdout, *(events.input for events in config.events.values())]
     return tuple(pattern for value in values for pattern in list_patterns(value))
+
+
+def list_table_patterns(config: DataConfig) -> tuple[str, ...]:
+    """Return the paths of the tables of `lookups`, which have no rows to train on."""
+    return tuple(path for table in config.lookups.values() for path in list_patterns(table.input))
 
 
 def describe_settings(job: Job) -> dict[str, Any]:

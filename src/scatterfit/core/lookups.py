@@ -1,7 +1,7 @@
 """What the reader needs of a lookup table. `preparation/lookups/` implements it."""
 
 from collections.abc import Sequence
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from scatterfit.config.data import Format
 from scatterfit.core.input_files import TimeKind
@@ -12,6 +12,18 @@ HAS_KEY, IS_MATCHED, IS_UNREQUESTED = 1, 2, 4
 NO_ROW = -1
 UNKNOWN_ROW = -2
 """The result for a key that a subset of a table has not been selected for."""
+LOOKUP_PROFILE_KEY = "lookup_counts"
+
+
+class LookupCounts(NamedTuple):
+    """Of the rows that any head trains on. A large table is joined to hardly any other row."""
+
+    row_count: int
+    keyed_counts: dict[str, int]
+    """By lookup, the rows that have its key and, if it has versions, a time."""
+    matched_counts: dict[str, int]
+    present_counts: dict[str, int]
+    """Like `PRESENCE`, for the columns that depend on a lookup."""
 
 
 class LookupRows(Protocol):

@@ -65,12 +65,19 @@ def _compute_multipliers(
     return np.array(multipliers, np.uint32)
 
 
+def compute_logged_fingerprints(batch: RowBatch, features: FeatureSpec) -> Fingerprints:
+    """Hash the fields that no update of a lookup table changes."""
+    return compute_fingerprints(batch, features, features.logged_hash_keys)
+
+
 def identify_rows(batch: RowBatch, features: FeatureSpec) -> Fingerprints:
-    """Return the hash of each row's `data.row_id`, or of its features if it has none."""
+    """Return the hash of each row's `data.row_id`, or of its logged features if it has none."""
     if batch.row_keys is None:
-        return compute_fingerprints(batch, features)
+        return compute_logged_fingerprints(batch, features)
     keys = batch.row_keys[:, 0]
-    return keys if keys.all() else np.where(keys, keys, compute_fingerprints(batch, features))
+    return (
+        keys if keys.all() else np.where(keys, keys, compute_logged_fingerprints(batch, features))
+    )
 
 
 def select_lowest(

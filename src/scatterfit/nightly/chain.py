@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import ColumnType
 from scatterfit.config.job import Job
+from scatterfit.config.lookups import list_read_lookups
 from scatterfit.config.sql.program import list_steps
 from scatterfit.config.times import MICROSECONDS_PER_DAY, parse_instant, parse_time_range
 from scatterfit.core.input_files import InputFile, TimeKind
@@ -209,8 +210,10 @@ def _compute_value_digest(config: DataConfig) -> str:
     fields = sorted(
         (field.hash_key, field.boundaries, tuple(field.get_bin_indices()), field.cycle_hour_count)
         for field in features.fields
+        if not field.is_looked_up
     )
-    description = [features.version, fields, features.value_rules]
+    rules = {k: v for k, v in features.value_rules.items() if not list_read_lookups(config, [k])}
+    description = [features.version, fields, rules]
     return xxhash.xxh3_64_hexdigest(msgspec.json.encode(description, order="sorted"))
 
 

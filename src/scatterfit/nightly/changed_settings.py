@@ -28,7 +28,8 @@ def _flatten_settings(spec: RunSpec, includes_paths: bool) -> dict[str, Any]:
     data = job.data
     if not includes_paths:
         events = {name: replace(table, input=()) for name, table in data.events.items()}
-        data = replace(data, train=(), holdout=(), events=events)
+        lookups = {name: replace(table, input=()) for name, table in data.lookups.items()}
+        data = replace(data, train=(), holdout=(), events=events, lookups=lookups)
     model = replace(job.model, import_directory=None)
     tables = describe_settings(replace(job, data=data, model=model, registry=None))
     settings = {

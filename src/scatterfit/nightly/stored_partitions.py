@@ -33,7 +33,8 @@ def compute_selection_digest(job: Job) -> str:
 def encode_partitions(spec: RunSpec) -> StoredPartitions:
     """Return the partitions of a run up to a day after its date, whose schedule is due by then."""
     time = get_date_time(spec.job.run_date)
-    files = msgspec.json.decode(spec.inputs, type=Inputs).list_files()
+    inputs = msgspec.json.decode(spec.inputs, type=Inputs)
+    files = msgspec.structs.replace(inputs, lookups={}).list_files()
     starts: dict[tuple[str, int, int], int] = {}  # By series, end and step, in order of the ends.
     for part in sorted(set(filter(None, assign_partitions(files)))):
         start = (part.start_time - time) // MICROSECONDS_PER_HOUR

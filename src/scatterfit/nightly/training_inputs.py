@@ -26,6 +26,7 @@ from scatterfit.nightly.hourly_rows import (
     list_hourly_row_failures,
 )
 from scatterfit.nightly.input_checks import (
+    Presence,
     TrainingInput,
     compute_rate,
     describe_training_input,
@@ -47,13 +48,22 @@ MIN_INTERVAL_SHARE = 0.02
 
 
 async def _read_selected_input(run: Run) -> TrainingInput:
-    from scatterfit.data.profile.presence import LEADING_PRESENCE, PRESENCE  # Loads Numba.
+    from scatterfit.data.profile.lookups import LOOKUPS  # Loads Numba.
+    from scatterfit.data.profile.presence import LEADING_PRESENCE, PRESENCE
 
     commit = await run.get_commit(run.topology.result_round_index)
     evaluation = await read_evaluation(run)
     counts = PRESENCE.get_value(evaluation.profile) or evaluation.present_counts
     row_count, counts = LEADING_PRESENCE.get_value(evaluation.profile) or (None, counts)
     summary = describe_training_input(run.spec.job, commit.manifest.history, counts, row_count)
+    if (lookups := LOOKUPS.get_value(evaluation.profile)) and lookups.row_count:
+        # A lookup that only expressions read has no field that would show its loss.
+        counts = {f"data.lookups.{name}": count for name, count in lookups.matched_counts.items()}
+        presences = {
+            name: Presence(count / lookups.row_count, lookups.row_count)
+            for name, count in (counts | lookups.present_counts).items()
+        }
+        summary = summary._replace(presences={**summary.presences, **presences})
     if run.spec.job.data.train_range is None:
         return summary._replace(span_seconds=await _read_span_seconds(run))
     new_seconds = msgspec.json.decode(run.spec.inputs, type=Inputs).new_duration / 1e6

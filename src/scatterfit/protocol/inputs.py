@@ -22,6 +22,7 @@ from scatterfit.errors import (
     StoreUnavailableError,
 )
 from scatterfit.preparation.join.spec import KeyInput, LabelJoin
+from scatterfit.preparation.lookups.spec import LookupInput
 from scatterfit.protocol.keys import REPLAY_INPUT_INFIX, KeyLayout
 from scatterfit.protocol.visibility import wait_briefly
 from scatterfit.storage.client import StoreClient
@@ -29,7 +30,7 @@ from scatterfit.storage.interface import Location
 
 DIGEST_RANGE_SIZE = 8 << 20
 
-_Input = TypeVar("_Input", Dataset, KeyInput)
+_Input = TypeVar("_Input", Dataset, KeyInput, LookupInput)
 
 
 class Inputs(msgspec.Struct, frozen=True):
@@ -50,6 +51,8 @@ class Inputs(msgspec.Struct, frozen=True):
     """Those of a warm start's base. A spec stores them only in its `SetAsidePlan`."""
     model_files: tuple[InputFile, ...] = ()
     """Only in a scoring run: the tensor file of its export, and then the shards."""
+    lookups: dict[str, LookupInput] = {}
+    """The tables of `data.lookups` of which the job reads a column."""
 
     def list_datasets(self) -> list[Dataset]:
         return [self.train, *filter(None, [self.holdout])]
@@ -59,6 +62,7 @@ class Inputs(msgspec.Struct, frozen=True):
         streams = enumerate(self.join.list_inputs() if self.join else ())
         files = {"train": self.train.files, "holdout": self.holdout.files if self.holdout else ()}
         files |= {"model": self.model_files} if self.model_files else {}
+        files |= {f"table{index}": t.files for index, t in enumerate(self.lookups.values())}
         return files | {f"stream{index}": stream.files for index, stream in streams}
 
     def list_files(self) -> list[InputFile]:
@@ -81,6 +85,7 @@ class Inputs(msgspec.Struct, frozen=True):
             train=convert_input(self.train),
             holdout=holdout,
             join=join,
+            lookups={name: convert_input(table) for name, table in self.lookups.items()},
             model_files=tuple(map(convert_file, self.model_files)),
         )
 

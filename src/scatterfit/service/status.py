@@ -15,6 +15,7 @@ from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.join_counts import FrequentId
 from scatterfit.core.labels import HeadEvaluation, LabelCounts, LabelResult, OpenRows
+from scatterfit.core.lookups import LOOKUP_PROFILE_KEY, LookupCounts
 from scatterfit.core.metrics import Metrics
 from scatterfit.core.notes import log_note
 from scatterfit.core.profile import InputProfile
@@ -40,6 +41,16 @@ MAX_SILENT_CALIBRATION_FACTOR = 2
 
 State = Literal["running", "succeeded", "stalled", "failed", "cancelled", "damaged"]
 """Only listings use `damaged`, for a run whose records cannot be read."""
+
+
+class LookupResult(msgspec.Struct, frozen=True):
+    """Of the rows that were looked up for training, which are those that sampling has kept."""
+
+    match_rate: float
+    row_count: int
+    matched_row_count: int
+    keyless_row_count: int
+    """Those that lack a value of the key, or the time that a table with versions needs."""
 
 
 class RunResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -82,6 +93,9 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     labels: dict[str, LabelResult] | None = None
     """For each label of a finished model: `positive_count`, `immature_row_count`,
     `unmatched_event_count` and `metrics`."""
+    lookups: dict[str, LookupResult] | None = None
+    """For each table of `data.lookups`: `match_rate`, the share of the `row_count` looked-up rows
+    that found a table row, `matched_row_count`, and `keyless_row_count`."""
     segment_metrics: tuple[SegmentMetrics, ...] = ()
     """`metrics` for the 20 most frequent values of each column of `data.segments`, and the rest."""
     intercept: InterceptFit | None = None
@@ -204,7 +218,21 @@ def add_labels(
         duplicate_row_count=join.duplicate_row_count if join else 0,
         frequent_row_ids=(join.frequent_ids or None) if join else None,
         labels=labels,
+        lookups=_describe_lookups(profile),
     )
+
+
+def _describe_lookups(profile: InputProfile) -> dict[str, LookupResult] | None:
+    if LOOKUP_PROFILE_KEY not in profile:
+        return None
+    counts = msgspec.convert(profile[LOOKUP_PROFILE_KEY], LookupCounts)
+    row_count = counts.row_count
+    return {
+        name: LookupResult(
+            count / max(1, row_count), row_count, count, row_count - counts.keyed_counts[name]
+        )
+        for name, count in counts.matched_counts.items()
+    }
 
 
 def add_total_seconds(result: RunResult, start_time: float) -> RunResult:

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import Executor
-from functools import partial
+from functools import cached_property, partial
 from itertools import islice
 
 from scatterfit.config.job import PlannedJob
@@ -19,6 +19,7 @@ from scatterfit.data.reader import RowReader
 from scatterfit.preparation.join.reading import iterate_source_keys
 from scatterfit.protocol.inputs import StoreFileSource
 from scatterfit.protocol.join import open_joined_source
+from scatterfit.protocol.lookups import open_broadcast_source
 from scatterfit.protocol.replay import ReplayRun
 from scatterfit.protocol.run import Run
 from scatterfit.protocol.stages import Stage, StageKind
@@ -73,20 +74,26 @@ class StoreRowSource:
     def downloaded_bytes(self) -> int:
         return self._files.downloaded_bytes
 
+    @cached_property
+    def _broadcast_files(self) -> FileSource:
+        stage = self._run.topology.stages[0]
+        return open_broadcast_source(self._run.get_inputs(stage), self._files)
+
     async def iterate_batches(
         self, round_index: int, shard_index: int
     ) -> AsyncGenerator[RowBatch, None]:
         stage = self._run.topology.get_stage(round_index)
         train = self._run.get_inputs(stage).train
-        if train.is_resident or train.order.is_mixed:  # Their readers need NumPy before any bytes.
+        # These readers need NumPy before any bytes.
+        if train.is_resident or train.order.is_mixed or train.config.lookups:
             await self._has_kernels.wait()
         if stage.kind is StageKind.KEYED_EXCHANGE:
             batches = self._read_keys(stage, shard_index)
         elif scoring := self._run.spec.scoring:
-            batches = iterate_scored_rows(scoring, train, shard_index, self._files)
+            batches = iterate_scored_rows(scoring, train, shard_index, self._broadcast_files)
         else:
             if self._joined_files is None:
-                files = await open_joined_source(self._run, self._files, self._bridge)
+                files = await open_joined_source(self._run, self._broadcast_files, self._bridge)
                 self._joined_files = self._joined_files or files
             is_training = stage.kind is StageKind.TRAINING
             read_rows = self._read_training_rows if is_training else self._read_holdout_rows
@@ -104,7 +111,8 @@ class StoreRowSource:
     def _read_keys(self, stage: Stage, shard_index: int) -> Iterator[RowBatch]:
         join = self._run.get_inputs(stage).join
         assert join is not None
-        yield from iterate_source_keys(join, shard_index, len(stage.graph.shards), self._files)
+        shard_count = len(stage.graph.shards)
+        yield from iterate_source_keys(join, shard_index, shard_count, self._broadcast_files)
 
     def _read_training_rows(
         self, stage: Stage, round_index: int, shard_index: int

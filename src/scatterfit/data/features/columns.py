@@ -1,15 +1,15 @@
 """The feature columns of a row."""
 
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
 from msgspec.structs import replace
 
-from scatterfit.config.data import DataConfig
-from scatterfit.config.features import FeatureSpec, create_released_spec
+from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
+from scatterfit.config.features import FeatureSpec, Field, create_released_spec
 from scatterfit.core.rows import DEFAULT_OPTIONS, Columns, RowOptions
-from scatterfit.data.schema import fold_name, list_source_names
+from scatterfit.data.schema import fold_name, list_source_names, name_criteo_columns
 from scatterfit.errors import InvalidInputError
 
 LIST_PATH = "LIST"
@@ -139,6 +139,35 @@ def remove_fields(config: DataConfig) -> DataConfig:
         segments=(),
         holdout_fraction=None,
         features=replace(get_features(config), fields=(), holdout_key=None),
+    )
+
+
+def remove_looked_up_fields(config: DataConfig) -> DataConfig:
+    """Return a table that selects the same rows, and gives the other fields the same hashes."""
+    fields = get_features(config).fields
+    logged_fields = [field for field in fields if not field.is_looked_up]
+    return config if len(logged_fields) == len(fields) else keep_fields(config, logged_fields)
+
+
+def keep_fields(
+    config: DataConfig, fields: Sequence[Field], further_names: Sequence[str] = ()
+) -> DataConfig:
+    """Return a table with only some of its `fields`, which also reads `further_names`."""
+    numeric = tuple(field.name for field in fields if field.kind == "numeric")
+    categorical = [field.name for field in fields if field.kind == "categorical"]
+    categorical += (name for name in further_names if name not in categorical)
+    if not (numeric or categorical):  # None means Criteo's.
+        categorical = config.list_field_names()[:1]
+    return replace(
+        name_criteo_columns(config),
+        numeric=numeric,
+        categorical=tuple(categorical),
+        numeric_field_count=CRITEO_FIELD_COUNTS[0],
+        categorical_field_count=CRITEO_FIELD_COUNTS[1],
+        crosses=tuple(field.members for field in fields if field.kind == "cross"),
+        segments=(),
+        spellings={},
+        features=replace(get_features(config), fields=tuple(fields), profiles=(), segments=()),
     )
 
 

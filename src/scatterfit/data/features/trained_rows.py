@@ -63,4 +63,4 @@ def note_trained_rows(batches: Iterable[RowBatch], features: FeatureSpec) -> Ite
 def _hash_rows(rows: RowBatch, features: FeatureSpec) -> Fingerprints:
     """Crosses are omitted, because tuning adds them after the sample is taken."""
     hash_keys = {field.hash_key for field in features.fields if field.kind != "cross"}
-    return compute_fingerprints(rows, features, hash_keys)
+    return compute_fingerprints(rows, features, hash_keys & features.logged_hash_keys)

@@ -4,7 +4,7 @@ They are a function of the task's rows in their order, however those are divided
 """
 
 import dataclasses
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -28,6 +28,7 @@ from scatterfit.data.holdout.overlap import EncodedSample, OverlapSample
 from scatterfit.data.holdout.split import select_held_out
 from scatterfit.data.holdout.training_sample import HeadSample, HeadSampler
 from scatterfit.data.profile.interface import ProfiledTask
+from scatterfit.data.profile.lookups import check_requested
 from scatterfit.data.profile.members import TaskProfiler
 
 _EncodedBatch = dict[str, tuple[str, tuple[int, ...], memoryview]]
@@ -106,8 +107,10 @@ class RowSplitter:
         """Yield the rows to train on."""
         return map(self.split_batch, batches)
 
-    def split_batch(self, batch: RowBatch) -> RowBatch:
-        """Return the rows to train on among the task's next rows."""
+    def split_batch(
+        self, batch: RowBatch, sample_batch: Callable[[RowBatch], RowBatch] | None = None
+    ) -> RowBatch:
+        """Return the rows to train on among the task's next rows, after `sample_batch`."""
         if batch.negative_rates is not None:
             encoded = (item for item in batch.observations if isinstance(item, EncodedSetAside))
             self._encoded = next(encoded, self._encoded)
@@ -119,12 +122,14 @@ class RowSplitter:
             if self.is_first_epoch:
                 _append_rows(self._holdout, batch, np.flatnonzero(is_evaluated))
             batch = count_dropped_rows(select_rows(batch, np.flatnonzero(is_trained)), batch)
+        sampled = sample_batch(batch) if sample_batch else batch
+        check_requested(sampled)
         if self.is_first_epoch:
             for sampler in self._samplers:
                 sampler.add_rows(batch)
-            self._profiler.add_rows(batch)
+            self._profiler.add_rows(batch, sampled)
             self._overlap_sample.add_rows(batch, self._features, self._plan.overlap_stride)
-        return batch
+        return sampled
 
     def encode_rows(self) -> bytes:
         """Return what was set aside, for `decode_set_aside`."""
@@ -177,10 +182,12 @@ def _append_rows(batches: list[RowBatch], batch: RowBatch, rows: NDArray[np.int6
 
 def _encode_batch(batch: RowBatch | None) -> _EncodedBatch:
     arrays = vars(batch) if batch else {}
+    if batch:
+        check_requested(batch)
     return {
         name: (array.dtype.str, array.shape, array.ravel().view(np.uint8).data)
         for name, array in arrays.items()
-        if isinstance(array, np.ndarray) and name != "positions"
+        if isinstance(array, np.ndarray) and name not in ("positions", "lookup_flags")
     }
 
 

@@ -92,19 +92,20 @@ def choose_row_id_key(
 
 
 def _create_key(features: FeatureSpec) -> HoldoutKey:
-    """Return a key that no bin affects, so it omits the crosses of numeric fields."""
-    value_keys = {f.name: f.hash_key for f in features.fields if f.kind == "numeric"}
+    """Return a key that no bin and no lookup table affects. It omits crosses of numeric fields."""
+    fields = [field for field in features.fields if not field.is_looked_up]
+    value_keys = {field.name: field.hash_key for field in fields if field.kind == "numeric"}
     hash_keys = tuple(
         field.hash_key
-        for field in features.fields
+        for field in fields
         if field.kind != "numeric" and value_keys.keys().isdisjoint(field.members)
     )
     return HoldoutKey(hash_keys, has_context=False, value_keys=tuple(value_keys.values()) or UNSET)
 
 
 def _has_key_fields(features: FeatureSpec, key: HoldoutKey) -> bool:
-    hash_keys = {field.hash_key for field in features.fields}
-    value_keys = {field.hash_key for field in features.fields if field.kind == "numeric"}
+    hash_keys = features.logged_hash_keys
+    value_keys = hash_keys & {f.hash_key for f in features.fields if f.kind == "numeric"}
     return hash_keys.issuperset(key.hash_keys) and value_keys.issuperset(key.value_keys or ())
 
 

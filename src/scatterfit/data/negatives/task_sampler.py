@@ -29,12 +29,15 @@ class TaskSampler:
         self._columns = dataset.columns
         epoch_index = get_epoch_index(training, round_index)
         self._sampler = NegativeSampler(training, dataset.summary, epoch_index)
-        self._splitter = plan and RowSplitter(plan, dataset.config, shard_index, (), round_index)
+        self._splitter = None
+        if plan is not None:
+            self._splitter = RowSplitter(plan, dataset.config, shard_index, (), round_index)
 
     def sample_batch(self, batch: RowBatch) -> RowBatch:
         """Return the rows that any head trains on."""
-        batch = self._splitter.split_batch(batch) if self._splitter else batch
-        return self._sampler.sample_batch(batch)
+        if self._splitter is None:
+            return self._sampler.sample_batch(batch)
+        return self._splitter.split_batch(batch, self._sampler.sample_batch)
 
     def create_last_batch(self) -> RowBatch:
         """Return no rows, with the totals of the dropped ones and with what was set aside."""

@@ -51,6 +51,8 @@ class ProfileMember(ABC, Generic[Value]):
     """Its key in an `InputProfile`."""
     value_type: type[Value]
     """Any type that msgspec can store as JSON, so floats must be finite."""
+    counts_sampled_rows = False
+    """Whether its counter gets only the rows that negative sampling keeps."""
 
     @abstractmethod
     def create_counter(self, task: ProfiledTask) -> RowCounter[Value] | None:

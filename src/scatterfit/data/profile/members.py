@@ -9,6 +9,7 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.profile.interface import ProfiledRun, ProfiledTask, ProfileMember
 from scatterfit.data.profile.label_counts import LABEL_COUNTS
+from scatterfit.data.profile.lookups import LOOKUPS
 from scatterfit.data.profile.merged_spellings import SPELLINGS
 from scatterfit.data.profile.observed_values import VALUE_MEMBERS
 from scatterfit.data.profile.open_rows import OPEN_ROWS
@@ -27,6 +28,7 @@ MEMBERS: list[ProfileMember[Any]] = [
     LABEL_COUNTS,
     WEIGHTS,
     ROW_COUNTS,
+    LOOKUPS,
 ]
 
 
@@ -37,10 +39,10 @@ class TaskProfiler:
         counters = ((member, member.create_counter(task)) for member in MEMBERS)
         self._counters = {member: counter for member, counter in counters if counter is not None}
 
-    def add_rows(self, batch: RowBatch) -> None:
-        """See `RowCounter`."""
-        for counter in self._counters.values():
-            counter.add_rows(batch)
+    def add_rows(self, batch: RowBatch, sampled: RowBatch | None = None) -> None:
+        """See `RowCounter`. `sampled` has the rows that negative sampling keeps, by default all."""
+        for member, counter in self._counters.items():
+            counter.add_rows(sampled if sampled and member.counts_sampled_rows else batch)
 
     def get_profile(self) -> InputProfile:
         return _encode_values((key, counter.get_value()) for key, counter in self._counters.items())

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec, Field
+from scatterfit.config.lookups import list_read_lookups
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profiles import Hashes, hash_flag, list_missing_hashes
@@ -30,7 +31,7 @@ class _Presence(ProfileMember[dict[str, int]]):
     value_type = dict[str, int]
 
     def create_counter(self, task: ProfiledTask) -> "PresenceCounter | None":
-        return None if _has_lagging_heads(task.data) else PresenceCounter(get_features(task.data))
+        return None if _has_lagging_heads(task.data) else _create_logged_counter(task.data)
 
     def merge_values(self, values: Sequence[dict[str, int]]) -> dict[str, int]:
         return {name: sum(counts[name] for counts in values) for name in values[0]}
@@ -58,10 +59,22 @@ def _has_lagging_heads(config: DataConfig) -> bool:
     return len(config.label_names) > 1 and bool(config.events)
 
 
+def list_looked_up_names(config: DataConfig) -> list[str]:
+    """Return the counted columns that depend on a lookup, which `LOOKUPS` has instead."""
+    features = get_features(config)
+    names = [field.name for field in features.fields if not field.members]
+    names += features.cross_only_names
+    return [name for name in names if list_read_lookups(config, [name])]
+
+
+def _create_logged_counter(config: DataConfig) -> "PresenceCounter":
+    return PresenceCounter(get_features(config), list_looked_up_names(config))
+
+
 class _LeadingCounter:
     def __init__(self, config: DataConfig) -> None:
         self._label_index = get_leading_index(config)
-        self._counter = PresenceCounter(get_features(config))
+        self._counter = _create_logged_counter(config)
         self._row_count = 0
 
     def add_rows(self, batch: RowBatch) -> None:
@@ -76,7 +89,8 @@ class _LeadingCounter:
 class PresenceCounter:
     """Counts the rows of one task."""
 
-    def __init__(self, features: FeatureSpec) -> None:
+    def __init__(self, features: FeatureSpec, omitted_names: Sequence[str] = ()) -> None:
+        self._omitted_names = omitted_names
         self._features = features
         lists = [_list_field_missing_hashes(features, field) for field in features.scalar_fields]
         self._first_hashes = np.array([hashes[0] if hashes else 0 for hashes in lists], np.uint32)
@@ -105,7 +119,8 @@ class PresenceCounter:
         """Return the counts by column name. A cross has none, but each of its members does."""
         pairs = zip(self._features.fields, self._counts.tolist(), strict=True)
         members = zip(self._features.cross_only_names, self._member_counts.tolist(), strict=True)
-        return {field.name: count for field, count in pairs if not field.members} | dict(members)
+        counts = {field.name: count for field, count in pairs if not field.members} | dict(members)
+        return {name: count for name, count in counts.items() if name not in self._omitted_names}
 
 
 def _list_field_missing_hashes(features: FeatureSpec, field: Field) -> list[int]:

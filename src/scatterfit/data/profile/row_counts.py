@@ -24,7 +24,7 @@ from scatterfit.core.row_counts import (
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import select_rows
 from scatterfit.data.dataset import Dataset
-from scatterfit.data.fingerprints import Fingerprints, compute_fingerprints
+from scatterfit.data.fingerprints import Fingerprints, compute_logged_fingerprints
 from scatterfit.data.labels.maturity import list_closed_times
 from scatterfit.data.order.intervals import ALL_TIMES, select_times, subtract_intervals
 from scatterfit.data.order.times import merge_intervals
@@ -38,7 +38,7 @@ def count_rows(batch: RowBatch, features: FeatureSpec) -> RowCounts:
     if batch.times is None or not (has_time := ~np.isnan(batch.times)).any():
         return RowCounts()
     times = batch.times
-    values = compute_fingerprints(batch, features) + (batch.labels > 0)
+    values = compute_logged_fingerprints(batch, features) + (batch.labels > 0)
     if not has_time.all():
         times, values = times[has_time], values[has_time]
     row_hours, time_hashes, value_hashes, instant_hashes = _hash_times(

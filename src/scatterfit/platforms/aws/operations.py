@@ -12,7 +12,13 @@ import msgspec
 import tomli_w
 from botocore.exceptions import BotoCoreError, ClientError
 
-from scatterfit.config.job import CATALOG_URL, Job, list_input_patterns, load_job
+from scatterfit.config.job import (
+    CATALOG_URL,
+    Job,
+    list_input_patterns,
+    list_table_patterns,
+    load_job,
+)
 from scatterfit.config.platform import PlatformConfig, check_function_exists
 from scatterfit.errors import DeploymentError, InvalidJobError
 from scatterfit.platforms.aws.settings import DEFAULT_NAME, Deployment
@@ -65,7 +71,7 @@ def check_scheduled_job(deployment: Deployment, job: Job) -> None:
     memory_mb = job.workers.memory_mb or platform.function.memory_sizes_mb[0]
     check_function_exists(platform.function, memory_mb, job.workers.lifetime_seconds)
     locations = (*deployment.log_locations, *(f"s3://{name}" for name in platform.store.buckets))
-    for pattern in list_input_patterns(job.data):
+    for pattern in list_input_patterns(job.data) + list_table_patterns(job.data):
         if CATALOG_URL.match(pattern):  # Only the catalog knows the table's location.
             continue
         if not any(f"{pattern}/".startswith(url.rstrip("/") + "/") for url in locations):

@@ -7,16 +7,20 @@ from typing import NamedTuple, cast
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig, Format, LookupConfig
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.columns import ColumnTypeError
+from scatterfit.data.dataset import describe_files
 from scatterfit.data.expressions.typed_calls import call_with_types
 from scatterfit.data.features.columns import ExpressionError
+from scatterfit.data.formats.interface import Layout
 from scatterfit.data.lookups.keys import (
     MIN_TIME,
     NO_TIME,
+    TIME,
     Integers,
     KeyColumnError,
     Keys,
@@ -62,6 +66,11 @@ class TableRows(NamedTuple):
     def size(self) -> int:
         """The bytes that they take in a `LookupTable`."""
         return VERSION_SIZE * len(self.keys) + sum(int(a.nbytes) for a in self.columns.values())
+
+    def select_rows(self, is_selected: NDArray[np.bool_]) -> "TableRows":
+        rows = wrap_indices(np.flatnonzero(is_selected))
+        columns = {name: array.take(rows) for name, array in self.columns.items()}
+        return TableRows(self.keys[is_selected], [a.take(rows) for a in self.key_arrays], columns)
 
 
 @contextmanager
@@ -158,9 +167,14 @@ def load_columns(
     source: FileSource,
     keeps_only_latest: bool = False,
     max_size: float = math.inf,
+    selected_keys: Keys | None = None,
 ) -> LookupTable:
-    """Like `load_table`, for any columns. Raises `TableSizeError` beyond `max_size` bytes."""
+    """Like `load_table`, for any columns, and optionally only the versions of `selected_keys`.
+
+    Raises `TableSizeError` beyond `max_size` bytes.
+    """
     lookup = config.lookups[name]
+    key_set = None if selected_keys is None else _create_key_set(selected_keys)
 
     def read_table(table_config: DataConfig) -> LookupTable:
         reader = create_table_reader(table_config, files, source)
@@ -169,30 +183,53 @@ def load_columns(
         size = 0
         batches = iterate_table_rows(name, reader, files, list_whole_ranges(files))
         for part in decoder.decode_batches(batches):
-            parts.append(part)
-            if (size := size + part.size) > max_size:
+            parts.append(part.select_rows(key_set.search_keys(part.keys) >= 0) if key_set else part)
+            if (size := size + parts[-1].size) > max_size:
                 raise TableSizeError
-        if not parts:
-            location = files[0].name if files else "no file was selected"
-            raise InvalidInputError(f"{location}: the table is empty (no rows)")
-        versions = index_rows(lookup, parts)
-        columns = concatenate_columns(parts, column_names)
-        if keeps_only_latest and lookup.time is not None:
-            versions, columns = _select_latest(versions, columns)
-        file_format = detect_format(table_config, files, source)
-        return LookupTable(name, versions, columns, file_format, decoder.time_kind)
+        check_not_empty(parts, files)
+        file_format = cast(Format, describe_layout(table_config, files, source).format)
+        arguments = (parts, column_names, file_format, decoder.time_kind, keeps_only_latest)
+        return create_table(name, lookup, *arguments)
 
     with name_lookup(name):
         return call_with_types(read_table, create_table_config(config, name, column_names))
 
 
-def detect_format(
+def _create_key_set(keys: Keys) -> LookupTable:
+    keys = keys.copy()
+    keys[:, TIME] = MIN_TIME
+    return LookupTable("", sort_versions(keys), {}, "parquet", None)
+
+
+def check_not_empty(parts: Sequence[TableRows], files: Sequence[InputFile]) -> None:
+    if not parts:
+        raise InvalidInputError(f"{describe_files(files)}: the table is empty (no rows)")
+
+
+def create_table(
+    name: str,
+    lookup: LookupConfig,
+    parts: Sequence[TableRows],
+    column_names: Sequence[str],
+    file_format: Format,
+    time_kind: TimeKind | None,
+    keeps_only_latest: bool = False,
+) -> LookupTable:
+    """Return the table of `parts`, which lose their columns."""
+    versions = index_rows(lookup, parts)
+    columns = concatenate_columns(parts, column_names)
+    if keeps_only_latest and lookup.time is not None:
+        versions, columns = _select_latest(versions, columns)
+    return LookupTable(name, versions, columns, file_format, time_kind)
+
+
+def describe_layout(
     table_config: DataConfig, files: Sequence[InputFile], source: FileSource
-) -> Format:
-    """Return the format of the largest of `files`."""
+) -> Layout:
+    """Return the layout of the largest of `files`."""
     index = max(range(len(files)), key=lambda index: files[index].size)
     cursor = create_table_reader(table_config, files, source).open_cursor(FileRange(index, 0, 0))
-    return cast(Format, cursor.describe_layout().format)
+    return cursor.describe_layout()
 
 
 def index_rows(lookup: LookupConfig, parts: Sequence[TableRows]) -> Versions:

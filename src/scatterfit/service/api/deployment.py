@@ -12,6 +12,7 @@ from scatterfit.config.job import (
     JobSource,
     convert_table,
     list_input_patterns,
+    list_table_patterns,
     load_job_template,
 )
 from scatterfit.config.local_paths import expand_local_path
@@ -60,7 +61,8 @@ def add_scheduled_jobs(deployment: Deployment, jobs: Sequence[Job]) -> Deploymen
 
 
 def _list_tables(jobs: Sequence[Job]) -> set[str]:
-    patterns = (pattern for job in jobs for pattern in list_input_patterns(job.data))
+    groups = (list_input_patterns(job.data) + list_table_patterns(job.data) for job in jobs)
+    patterns = (pattern for group in groups for pattern in group)
     return {match[0] for match in map(CATALOG_URL.match, patterns) if match}
 
 

@@ -252,6 +252,7 @@ async def _compute_reference(
             on_round=report_round,
             join=inputs.join,
             level_histories=inputs.level_histories,
+            lookups=inputs.lookups,
         )
     is_restarted = False
     if revision := reference.revision:

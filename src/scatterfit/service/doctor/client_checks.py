@@ -73,6 +73,7 @@ async def _create_request(connection: Connection, job: Job) -> tuple[Diagnose, l
     """Each side lists what it would list for a run: the function only submits scheduled jobs."""
     data = job.data
     inputs = [data.train, data.holdout, *(table.input for table in data.events.values())]
+    inputs += (table.input for table in data.lookups.values())
     patterns = tuple(p for value in inputs for p in list_patterns(value)[-MAX_PATTERN_COUNT:])
     model = job.model.type, job.model.builder, job.model.import_directory
     if job.schedule:

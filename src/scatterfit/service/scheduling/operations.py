@@ -6,7 +6,13 @@ import os
 import time
 from contextlib import suppress
 
-from scatterfit.config.job import JobSource, list_input_patterns, load_job, load_job_template
+from scatterfit.config.job import (
+    JobSource,
+    list_input_patterns,
+    list_table_patterns,
+    load_job,
+    load_job_template,
+)
 from scatterfit.config.nightly import get_instant, split_date
 from scatterfit.config.overrides import Overrides
 from scatterfit.core.concurrency import run_coroutine
@@ -54,7 +60,7 @@ def schedule(
     due_date = template.schedule.get_due_date(time.time())
     next_date = due_date + interval
     data = load_job(template, next_date).data
-    paths = list_input_patterns(data)
+    paths = list_input_patterns(data) + list_table_patterns(data)
 
     async def store_schedule(connection: Connection) -> ScheduleStatus:
         local_paths = [path for path in paths if not path.startswith(("s3://", "iceberg://"))]

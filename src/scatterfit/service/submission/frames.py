@@ -10,9 +10,11 @@ from urllib.parse import quote
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec
 from scatterfit.config.job import Job, JobSource, is_frame, list_patterns, load_job
+from scatterfit.config.lookups import list_key_names, resolve_input_names
 from scatterfit.core.input_files import InputFile
-from scatterfit.data.schema import list_time_sources
+from scatterfit.data.schema import list_lookup_columns, list_time_sources
 
 FRAME_PREFIX = "frame://"
 """Precedes the path of a frame's file. `load_job` refuses it in a user's job."""
@@ -46,7 +48,12 @@ def open_job(source: JobSource) -> Iterator[Job]:
             name: replace(table, input=write_frames(table.input, _describe_stream(config, name)))
             for name, table in config.events.items()
         }
-        yield replace(job, data=replace(config, train=train, holdout=holdout, events=events))
+        lookups = {
+            name: replace(table, input=write_frames(table.input, _describe_table(config, name)))
+            for name, table in config.lookups.items()
+        }
+        config = replace(config, train=train, holdout=holdout, events=events, lookups=lookups)
+        yield replace(job, data=config)
 
 
 def describe_frame_file(pattern: str) -> InputFile:
@@ -59,7 +66,24 @@ def _describe_holdout(config: DataConfig) -> DataConfig:
     """A holdout needs no time, and has either the label columns or the ids."""
     optional_names = [*list_time_sources(config), *config.events]
     optional_names += list_time_sources(replace(config, time=config.row_id))
-    return replace(config, events={}, optional_columns=(*config.optional_columns, *optional_names))
+    config = replace(config, events={})
+    if config.lookups:  # It has either the columns of a lookup or its keys.
+        key_names = resolve_input_names(config, list_key_names(config, config.lookups))
+        optional_names += [*config.lookups, *key_names]
+        config = replace(
+            config, lookups={}, features=FeatureSpec(fields=(), kept_names=tuple(key_names))
+        )
+    return replace(config, optional_columns=(*config.optional_columns, *optional_names))
+
+
+def _describe_table(config: DataConfig, name: str) -> DataConfig:
+    """Return a table without a label column, whose features are all columns that are read."""
+    lookup = config.lookups[name]
+    names = [*lookup.keys.values(), *filter(None, [lookup.time])]
+    names += list_lookup_columns(config, has_label=True).get(name, [])
+    table = config.create_lookup_config(name)
+    optional_names = (*table.optional_columns, table.first_label)
+    return replace(table, categorical=tuple(dict.fromkeys(names)), optional_columns=optional_names)
 
 
 def _describe_stream(config: DataConfig, name: str) -> DataConfig:
@@ -97,9 +121,10 @@ def _replace_frames(data: dict[str, Any], directory: str) -> tuple[dict[str, Any
         return table | {k: replace_value(table[k], f"{name}.{k}") for k in keys if k in table}
 
     data = replace_keys(data, _INPUT_KEYS, "data")
-    if isinstance(events := data.get("events"), dict):
-        data["events"] = {
-            name: replace_keys(table, ["input"], f"data.events.{quote(str(name), safe='')}")
-            for name, table in events.items()
-        }
+    for key in ("events", "lookups"):
+        if isinstance(tables := data.get(key), dict):
+            data[key] = {
+                name: replace_keys(table, ["input"], f"data.{key}.{quote(str(name), safe='')}")
+                for name, table in tables.items()
+            }
     return data, frames

@@ -41,6 +41,7 @@ from scatterfit.service.submission.inputs import (
     inspect_inputs,
     select_inputs,
 )
+from scatterfit.service.submission.lookups import open_tables
 from scatterfit.service.submission.selection import Selection
 from scatterfit.storage.client import StoreClient
 
@@ -92,7 +93,8 @@ async def _freeze_warm_start(
     frozen = None
     replaced_runs = []
     with ThreadBridge() as bridge:
-        source = ClientStorage(connection.client, bridge)
+        storage = ClientStorage(connection.client, bridge)
+        source = await asyncio.to_thread(open_tables, job.data, selection, storage) or storage
         bases = await list_bases(connection.client, connection.buckets, job)
         for base in bases:
             is_same_date = job.warm_start_run is None and has_same_date(base.spec.job, job)

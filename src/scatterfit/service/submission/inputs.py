@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
-from scatterfit.config.job import Job, list_input_patterns, list_patterns
+from scatterfit.config.job import Job, list_input_patterns, list_patterns, list_table_patterns
 from scatterfit.core.concurrency import ThreadBridge
 from scatterfit.core.input_files import FileSource, InputFile, TailSource
 from scatterfit.core.label_counts import check_label_counts
@@ -18,6 +18,7 @@ from scatterfit.core.notes import log_note
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.dataset import Dataset
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.schema import list_lookup_columns
 from scatterfit.data.sources.listing import create_repetition_error
 from scatterfit.data.sources.snapshots import LiveFile
 from scatterfit.data.times.selection import select_by_time
@@ -31,6 +32,7 @@ from scatterfit.service.submission.listing import (
     URL_PREFIX,
     list_pattern_files,
 )
+from scatterfit.service.submission.lookups import check_sampled_matches, open_tables
 from scatterfit.service.submission.selection import Selection, unite_ranges
 from scatterfit.storage.client import StoreClient
 
@@ -45,7 +47,7 @@ _SelectedFiles = tuple[list[InputFile], list[InputFile]]
 
 
 def has_store_input(job: Job) -> bool:
-    patterns = list_input_patterns(job.data)
+    patterns = list_input_patterns(job.data) + list_table_patterns(job.data)
     return any(pattern.startswith((URL_PREFIX, "iceberg://")) for pattern in patterns)
 
 
@@ -66,6 +68,7 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
     train = _index_files(list(chain.from_iterable(groups[: len(train_patterns)])))
     holdout = _index_files(list(chain.from_iterable(groups[len(train_patterns) :])))
     _check_disjoint_files(train, holdout)
+    tables = await _list_tables(job.data, client, table_schemas)
     config = replace(job.data, table_schemas=table_schemas)
     if config.time is not None:
         await asyncio.to_thread(wait_for_imports)
@@ -80,7 +83,22 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
             )
     listed_rows = unite_ranges(train.values(), chain(*files)) if config.row_id else []
     all_rows = list(train.values()) if events and (config.train_range or config.filter) else []
-    return Selection(*files, table_schemas, listed_rows, events, all_rows=all_rows)
+    return Selection(*files, table_schemas, listed_rows, events, all_rows=all_rows, tables=tables)
+
+
+async def _list_tables(
+    config: DataConfig, client: StoreClient | None, table_schemas: dict[str, bytes]
+) -> dict[str, list[InputFile]]:
+    """A lookup of an export has no input, and its caller supplies the table."""
+    tables = {}
+    for name in list_lookup_columns(config, has_label=True):
+        if patterns := list_patterns(config.lookups[name].input):
+            try:
+                groups = await list_pattern_files(patterns, client, table_schemas, {})
+                tables[name] = list(_index_files(list(chain.from_iterable(groups))).values())
+            except (InvalidInputError, InvalidJobError) as error:
+                raise type(error)(f"data.lookups.{name}: {error}") from None
+    return tables
 
 
 async def inspect_inputs(
@@ -99,7 +117,7 @@ async def inspect_inputs(
         source = ClientStorage(client, bridge)
         inspect = partial(_inspect_selection, job, selection, source, base)
         row_files = (*selection[:2], selection.listed_rows, selection.all_rows)
-        files = chain(*row_files, *selection.events.values())
+        files = chain(*row_files, *selection.events.values(), *selection.tables.values())
         arguments = (job.data, job.model, job.training, get_row_options(job.model), selection, base)
         try:
             return await asyncio.to_thread(call_with_cache, inspect, Inputs, files, arguments)
@@ -110,7 +128,7 @@ async def inspect_inputs(
 def _inspect_selection(
     job: Job,
     selection: Selection,
-    source: TailSource,
+    storage: TailSource,
     base: DataConfig | None,
     join_types: FeatureSpec | None = None,
 ) -> Inputs:
@@ -133,6 +151,8 @@ def _inspect_selection(
     config = replace(job.data, table_schemas=selection.table_schemas, path_templates={})
     holdout_files = selection.holdout
     may_tune = job.training.tune and job.model.type in TUNED_TYPES and not base
+    tables = open_tables(config, selection, storage)
+    source: TailSource = tables or storage
     labelling = Labelling(source)
     if config.row_id:
         join_config = replace(config, features=join_types or config.features)
@@ -150,12 +170,17 @@ def _inspect_selection(
         if typed := adopt_join_types(features, get_features(labelling.join.rows.config)):
             train = replace(train, config=replace(train.config, features=typed))
         elif join_types is None:
-            return _inspect_selection(job, selection, source, base, features)
+            return _inspect_selection(job, selection, storage, base, features)
         else:
             raise InvalidInputError(
                 "two samples give the columns of data.filter, data.time or data.row_id different "
                 "types; set data.column_types"
             )
+    if tables:
+        check_sampled_matches(tables, train, rows)
+        # Substitutes for a table's rows can change what the filter keeps, and the weights.
+        is_exact = labelling.is_exact and len(tables.list_exact_names()) == len(selection.tables)
+        labelling = labelling._replace(is_exact=is_exact)
     if train.is_exact and labelling.is_exact:
         summary = train.summary
         check_label_counts(job.model, summary.row_count, summary.positive_rate, summary.mean_weight)
@@ -195,6 +220,7 @@ def _inspect_selection(
     if may_tune and labelling.has_real_labels:
         inputs = tune_inputs(job, inputs, inspection)
     inputs = replace(inputs, join=labelling.join, estimated_cutoffs=dict(labelling.cutoffs))
+    inputs = replace(inputs, lookups=tables.describe_tables() if tables else {})
     train = replace(inputs.train, is_exact=train.is_exact and labelling.is_exact)
     train = request_times(train, inputs.holdout, sampler.source)
     return replace(inputs, train=describe_training_columns(train, source))
@@ -212,6 +238,8 @@ def _inspect_holdout(
     if config.row_id and not labelling.has_joined_holdout:
         has_row_keys = has_columns(files, [config.row_id], config, source)
         config = replace(config, events={}, row_id=config.row_id if has_row_keys else None)
+    if config.lookups and not config.holdout_range:
+        config = replace(config, is_holdout=True)
     effort = 1 if config.segments else HOLDOUT_EFFORT
     holdout, rows = inspect_files(files, config, source, train.options, effort=effort)
     # How the holdout is divided does not affect the model, and ranges download less.

@@ -54,5 +54,7 @@ def _list_logged_fields(train: Dataset) -> list[int]:
     return [
         index
         for index, field in enumerate(fields)
-        if field.kind != "cross" and field.name not in train.config.derived
+        if field.kind != "cross"
+        and field.name not in train.config.derived
+        and not field.is_looked_up
     ]

@@ -22,6 +22,7 @@ from scatterfit.core.row_counts import (
     subtract_count,
     sum_counts,
 )
+from scatterfit.data.features.columns import remove_looked_up_fields
 from scatterfit.data.order.intervals import (
     ALL_TIMES,
     Intervals,
@@ -335,6 +336,9 @@ class Recounter:
     def _create_config(self, row_filter: RowFilter | None) -> DataConfig:
         job = self._job_config
         config = replace(self._base.config, **{key: getattr(job, key) for key in FORMAT_KEYS})
+        # No checksum has the looked-up fields, and only the job's tables are at hand.
+        config = remove_looked_up_fields(config)
+        config = replace(config, lookups=config.lookups | job.lookups)
         if row_filter in map(describe_row_filter, (config, replace(config, weight=None))):
             return config
         return self._scanner.inspect_types(replace_filter(config, row_filter))

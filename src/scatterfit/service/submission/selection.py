@@ -24,6 +24,8 @@ class Selection(NamedTuple):
     """All listed files of `data.train`, if a job with `data.events` has a range or a filter."""
     arrival_times: Mapping[int, int] = {}
     """See `LabelJoin`."""
+    tables: Mapping[str, list[InputFile]] = {}
+    """Those of `data.lookups` of which the job reads a column."""
 
 
 def unite_ranges(listing: Iterable[InputFile], selected: Iterable[InputFile]) -> list[InputFile]:

@@ -9,6 +9,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.lookups import find_lookup
 from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.core.rows import Columns
 from scatterfit.data.features.columns import get_features
@@ -45,7 +46,8 @@ def find_absent_keys(
     _check_served_keys(head, name, config)
     names = [key for key in list_source_names(config, has_label) if not is_optional(key, config)]
     if has_label and config.filter is not None:
-        names += list_input_names(list_job_steps(config, has_label))
+        input_names = list_input_names(list_job_steps(config, has_label))
+        names += (key for key in input_names if not find_lookup(config, key))
     expected_names = set(names).difference(find_partition_values(name, names))
     has_content: dict[str, bool] = {}
     for row in iterate_records(head.decode(errors="replace")):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.lookups import find_lookup
 from scatterfit.config.sql.program import list_input_names, list_steps
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.rows import Columns, RowBatch
@@ -228,6 +229,7 @@ def _create_stages(
         return _Stages(partial(_decode_delimited, parser, indices), column_names, get_converter)
     features = columns.declared_features or get_features(config)
     input_names = list_input_names(list_job_steps(config, has_label))
+    input_names = [key for key in input_names if not find_lookup(config, key)]
     keys = list(dict.fromkeys(plain_names))
 
     def list_selected_rows(arrays: dict[str, pa.Array]) -> NDArray[np.int64]:

@@ -1,0 +1,218 @@
+"""Describes the lookup tables at submission, and gives inspection the looked-up columns."""
+
+import math
+import threading
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.core.input_files import FileRange, FileSource, InputFile, TailSource
+from scatterfit.core.lookups import NO_ROW, LookupRows
+from scatterfit.core.rows import RowBatch
+from scatterfit.data.expressions.typed_calls import call_with_types
+from scatterfit.data.formats.interface import Cursor, RowRequest
+from scatterfit.data.formats.lookup_source import LookupSource
+from scatterfit.data.lookups.keys import HIGH, LOW, Integers, Keys
+from scatterfit.data.sampling.sampler import SMALL_INPUT_SIZE
+from scatterfit.data.schema import list_lookup_columns
+from scatterfit.data.sources.reading import map_ahead
+from scatterfit.preparation.lookups.encoding import encode_table_rows
+from scatterfit.preparation.lookups.loading import (
+    TableDecoder,
+    TableRows,
+    TableSizeError,
+    check_not_empty,
+    create_table,
+    describe_layout,
+    load_columns,
+    name_lookup,
+)
+from scatterfit.preparation.lookups.reading import (
+    create_table_config,
+    create_table_reader,
+    iterate_table_rows,
+)
+from scatterfit.preparation.lookups.row_keys import read_all_keys
+from scatterfit.preparation.lookups.sources import add_tables
+from scatterfit.preparation.lookups.spec import LookupInput
+from scatterfit.preparation.lookups.table import LookupTable
+
+MAX_BROADCAST_SIZE = 256 << 20
+"""The decoded bytes of all tables that every worker holds, and of each that inspection loads."""
+SIZE_TOLERANCE = 1.5
+"""Inspection stops loading a table that exceeds that size by this factor, despite its sample."""
+MAX_SCANNED_SIZE = 2 << 30
+"""For small logs, inspection selects their keys from a table of up to this many stored bytes."""
+SAMPLE_COUNT = 8
+SAMPLE_ROW_COUNT = 20_000
+SUBSTITUTE_MISS_PERIOD = 64
+
+
+class _Sample(NamedTuple):
+    table: LookupInput
+    parts: list[TableRows]
+
+
+class _SubstituteTable:
+    """Stands for a table that inspection cannot read, by giving each key one of its sampled rows.
+
+    The values then have about the right types and distributions, but say nothing about a label.
+    """
+
+    def __init__(self, sample: LookupTable, row_count: int) -> None:
+        self._sample = sample
+        self._row_count = row_count
+        self.file_format = sample.file_format
+        self.time_kind = sample.time_kind
+
+    def search_keys(self, keys: Keys) -> Integers:
+        is_missed = (keys[:, HIGH] == 0) | (keys[:, LOW] % SUBSTITUTE_MISS_PERIOD == 0)
+        return np.where(is_missed, NO_ROW, (keys[:, HIGH] >> 1) % self._row_count)
+
+    def take_columns(
+        self, indices: Integers, names: Sequence[str] | None = None
+    ) -> dict[str, pa.Array]:
+        return self._sample.take_columns(indices, names)
+
+
+class InspectedTables(LookupSource):
+    """The client's view of the tables. Its time and memory are bounded, whatever their sizes.
+
+    What it yields depends on the tables and the rows, and never on a lookup's `method`.
+    """
+
+    def __init__(
+        self,
+        source: TailSource,
+        config: DataConfig,
+        table_files: Mapping[str, Sequence[InputFile]],
+        row_files: Sequence[InputFile],
+    ) -> None:
+        """`row_files` are all files that will be read through this source."""
+        super().__init__(source)
+        self.read_tails = source.read_tails
+        self.map_file_groups = source.map_file_groups
+        self._config = config
+        self._table_files = table_files
+        self._row_files = row_files
+        self._columns = list_lookup_columns(config, has_label=True)
+        self._tables: dict[str, tuple[LookupInput, LookupRows]] = {}
+        self._lock = threading.Lock()
+
+    def open_cursor(
+        self,
+        file: InputFile,
+        offsets: range,
+        request: RowRequest,
+        open_cursor: Callable[[RowRequest], Cursor],
+    ) -> Cursor:
+        names = list_lookup_columns(request.config, not request.is_prediction)
+        tables = {name: self._get_table(name)[1] for name in names if name in self._columns}
+        return open_cursor(add_tables(request, tables))
+
+    def list_exact_names(self) -> list[str]:
+        """Return the lookups for which rows get their real values."""
+        tables = {name: self._get_table(name)[1] for name in self._columns}
+        return [name for name, table in tables.items() if isinstance(table, LookupTable)]
+
+    def describe_tables(self) -> dict[str, LookupInput]:
+        """Return the tables that the job reads. The smallest ones are broadcast."""
+        tables = {name: self._get_table(name)[0] for name in self._columns}
+        free_size = MAX_BROADCAST_SIZE
+        for name in sorted(tables, key=lambda name: tables[name].decoded_size):
+            method = self._config.lookups[name].method
+            if method == "exchange" or (method is None and tables[name].decoded_size > free_size):
+                tables[name] = replace(tables[name], is_exchanged=True)
+            else:
+                free_size -= tables[name].decoded_size
+        return tables
+
+    def _get_table(self, name: str) -> tuple[LookupInput, LookupRows]:
+        with self._lock:
+            if name not in self._tables:
+                self._tables[name] = self._inspect_table(name)
+            return self._tables[name]
+
+    def _inspect_table(self, name: str) -> tuple[LookupInput, LookupRows]:
+        config, source, files = self._config, self.inner_source, self._table_files[name]
+        column_names = self._columns[name]
+        with name_lookup(name):
+            sample_table = partial(_sample_table, name, config, column_names, files, source)
+            described, parts = call_with_types(
+                sample_table, create_table_config(config, name, column_names)
+            )
+        load_rows = partial(load_columns, name, config, column_names, files, source)
+        if described.decoded_size <= MAX_BROADCAST_SIZE:
+            max_size = round(SIZE_TOLERANCE * MAX_BROADCAST_SIZE)
+            with suppress(TableSizeError):
+                table = load_rows(max_size=max_size)
+                return replace(described, time_kind=table.time_kind), table
+            described = _scale_table(described, max_size / max(1, described.decoded_size))
+        has_small_logs = sum(file.size for file in self._row_files) <= SMALL_INPUT_SIZE
+        if has_small_logs and described.size * described.layout.read_fraction <= MAX_SCANNED_SIZE:
+            keys = read_all_keys(config, name, self._row_files, source, described)
+            table = load_rows(selected_keys=keys)
+            return replace(described, time_kind=table.time_kind), table
+        with name_lookup(name):
+            check_not_empty(parts, files)
+            row_count = sum(len(part.keys) for part in parts)
+            arguments = (parts, column_names, described.file_format, described.time_kind)
+            table = create_table(name, config.lookups[name], *arguments)
+        return described, _SubstituteTable(table, row_count)
+
+
+def _scale_table(table: LookupInput, factor: float) -> LookupInput:
+    names = ("row_count", "exchange_size", "decoded_size")
+    return replace(table, **{name: math.ceil(factor * getattr(table, name)) for name in names})
+
+
+def _sample_table(
+    name: str,
+    config: DataConfig,
+    column_names: Sequence[str],
+    files: Sequence[InputFile],
+    source: FileSource,
+    table_config: DataConfig,
+) -> _Sample:
+    """Read the first rows of files that are drawn by their sizes."""
+    ends = np.cumsum([0, *(file.size for file in files)])[1:]
+    if not (len(ends) and ends[-1]):
+        check_not_empty([], files)
+    drawn = ends.searchsorted((np.arange(SAMPLE_COUNT) + 0.5) * ends[-1] / SAMPLE_COUNT)
+    indices, draw_counts = np.unique(drawn, return_counts=True)
+    layout = describe_layout(table_config, files, source)
+    reader = create_table_reader(table_config, files, source)
+    decoder = TableDecoder(config.lookups[name], column_names)
+
+    def read_head(index: int) -> tuple[int, list[RowBatch]]:
+        row_size = reader.open_cursor(FileRange(index, 0, 0)).describe_layout().row_size
+        head = FileRange(index, 0, min(files[index].size, 1 + round(SAMPLE_ROW_COUNT * row_size)))
+        return head.size, list(iterate_table_rows(name, reader, files, [head]))
+
+    totals = np.zeros(3)
+    parts: list[TableRows] = []
+    heads = map_ahead(read_head, indices.tolist(), layout.limit_concurrency(4))
+    for (size, batches), draw_count in zip(heads, draw_counts, strict=True):
+        head_parts = list(decoder.decode_batches(batches))
+        row_count = sum(len(part.keys) for part in head_parts)
+        sizes = row_count, len(encode_table_rows(head_parts)), sum(p.size for p in head_parts)
+        totals += np.array(sizes) * (draw_count * ends[-1] / SAMPLE_COUNT / size)
+        parts += head_parts
+    table = LookupInput(
+        files=tuple(files),
+        config=table_config,
+        requires_times=False,
+        layout=replace(layout, unit_offsets=()),
+        row_count=round(totals[0]),
+        exchange_size=round(totals[1]),
+        decoded_size=round(totals[2]),
+        column_names=tuple(column_names),
+        time_kind=decoder.time_kind,
+    )
+    return _Sample(table, parts)

@@ -1,0 +1,95 @@
+"""Reads only the lookups' keys and times from the rows, before any table is known."""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import TYPE_CHECKING, Any
+
+from msgspec.structs import replace
+
+from scatterfit.config.data import DataConfig
+from scatterfit.config.features import FeatureSpec
+from scatterfit.config.lookups import list_read_lookups
+from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.lookups import NO_ROW
+from scatterfit.data.expressions.typed_calls import call_with_types
+from scatterfit.data.features.columns import get_columns, keep_fields
+from scatterfit.data.formats.interface import RowRequest
+from scatterfit.data.reader import RangeReader, list_whole_ranges
+from scatterfit.preparation.lookups.sources import add_tables
+from scatterfit.preparation.lookups.spec import LookupInput
+
+if TYPE_CHECKING:
+    from scatterfit.data.lookups.keys import Keys
+
+_LABEL_NAME = "the constant label"
+
+
+class EmptyTable:
+    """The `LookupRows` of a reader that needs only `RowBatch.lookup_keys`."""
+
+    def __init__(self, table: LookupInput) -> None:
+        self.file_format = table.file_format
+        self.time_kind = table.time_kind
+
+    def search_keys(self, keys: Any) -> Any:
+        import numpy as np
+
+        return np.full(len(keys), NO_ROW)
+
+    def take_columns(self, indices: Any, names: Sequence[str] | None = None) -> dict[str, Any]:
+        import pyarrow as pa
+
+        return dict.fromkeys(names or (), pa.nulls(len(indices)))
+
+
+def list_placeholder_names(tables: Mapping[str, LookupInput], names: Collection[str]) -> list[str]:
+    """Return a column of each lookup. A reader computes the keys of those that a job names."""
+    return [f"{name}.{tables[name].column_names[0]}" for name in names]
+
+
+def request_keys(request: RowRequest, tables: Mapping[str, LookupInput]) -> RowRequest:
+    """Return `request` with `lookup_keys`, and with no row in any of `tables`."""
+    request = add_tables(request, {name: EmptyTable(table) for name, table in tables.items()})
+    return request._replace(columns=request.columns._replace(has_lookup_keys=True))
+
+
+def read_all_keys(
+    config: DataConfig,
+    name: str,
+    files: Sequence[InputFile],
+    source: FileSource,
+    table: LookupInput,
+) -> "Keys":
+    """Return the keys of one lookup in all rows of the small `files`, whatever their times."""
+    import numpy as np
+
+    lookup = replace(config.lookups[name], time=None, delay_seconds=0)
+    # The filter may drop the rows on which a derived key fails.
+    is_filtered = not list_read_lookups(config, (), has_filter=True)
+    is_filtered &= any(key in config.derived for key in lookup.keys)
+    config = replace(
+        keep_fields(config, (), list_placeholder_names({name: table}, [name])),
+        lookups={name: lookup},
+        label=_LABEL_NAME,
+        derived=config.derived | {_LABEL_NAME: "0"},
+        filter=config.filter if is_filtered else None,
+        events={},
+        conditional_labels={},
+        label_delay_seconds=None,
+        time=None,
+        row_id=None,
+        weight=None,
+        holdout_fraction=None,
+        is_holdout=True,
+        features=FeatureSpec(fields=()),
+    )
+    files = [replace(file, excluded_intervals=(), trained_intervals=()) for file in files]
+
+    def read_keys(typed: DataConfig) -> "Keys":
+        request = request_keys(RowRequest(typed, get_columns(typed)), {name: table})
+        ranges = [part for part in list_whole_ranges(files) if part.size]
+        readers = RangeReader(files, request, source).iterate_ranges(ranges, {})
+        arrays = (batch.lookup_keys for batches in readers for batch in batches)
+        keys = [array[:, 0] for array in arrays if array is not None]
+        return np.concatenate([np.empty((0, 3), np.int64), *keys])
+
+    return call_with_types(read_keys, config)
