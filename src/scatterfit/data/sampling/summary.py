@@ -4,11 +4,13 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.core.rows import Columns, HeadSummary, InputSummary, RowBatch
 from scatterfit.data.features.profiles import list_field_hashes
-from scatterfit.data.labels.flags import select_head
+from scatterfit.data.labels.flags import get_head_flags, select_head
+from scatterfit.data.labels.intervals import select_open_rows
 from scatterfit.data.sampling.sample_scales import RowSample
 from scatterfit.data.sampling.weights import WeightProfile, profile_weights
 from scatterfit.data.skew import FieldSkew, Skew
@@ -45,6 +47,22 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
         heads=tuple(_summarize_head(samples, columns, index, weight_sum) for index in head_indices),
         **profile._asdict(),
     )
+
+
+def add_open_rows(
+    summary: InputSummary, samples: Sequence[RowSample], delayed_indices: Sequence[int]
+) -> InputSummary:
+    """Return `summary` with those labels, and with their `open_fractions`."""
+    fractions = tuple(_measure_open_fraction(samples, index) for index in delayed_indices)
+    return replace(summary, delayed_indices=tuple(delayed_indices), open_fractions=fractions)
+
+
+def _measure_open_fraction(samples: Sequence[RowSample], label_index: int) -> float:
+    open_count = math.fsum(
+        s.scale * len(select_open_rows(s.rows, label_index, get_head_flags(s.rows, label_index)))
+        for s in samples
+    )
+    return open_count / (math.fsum(s.scale * s.rows.row_count for s in samples) or 1)
 
 
 def _summarize_head(

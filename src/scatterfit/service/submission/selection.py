@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.core.input_files import InputFile
+from scatterfit.core.labels import TrainedCutoff
 from scatterfit.data.order.intervals import Intervals, intersect_intervals
 
 
@@ -26,6 +27,8 @@ class Selection(NamedTuple):
     """See `LabelJoin`."""
     tables: Mapping[str, list[InputFile]] = {}
     """Those of `data.lookups` of which the job reads a column."""
+    trained_cutoffs: Mapping[int, tuple[TrainedCutoff, ...]] = {}
+    """See `Chain`."""
 
 
 def unite_ranges(listing: Iterable[InputFile], selected: Iterable[InputFile]) -> list[InputFile]:
