@@ -1,7 +1,7 @@
 """The bytes and CPU time that it takes to read an input."""
 
 import math
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from typing import Any
@@ -17,9 +17,11 @@ from scatterfit.data.order.alignment import list_file_ends
 from scatterfit.data.order.plan import STREAM_COUNT, ReadPlan
 from scatterfit.data.reader import MAX_CURSOR_SIZE, MIN_WHOLE_FILE_FRACTION
 from scatterfit.data.row_order import FILE_ORDER, RowOrder
+from scatterfit.data.schema import list_lookup_columns
 from scatterfit.data.skew import Skew, assume_skew
 from scatterfit.data.sources.content import READ_SIZE, WHOLE_FILE_SIZE
 from scatterfit.preparation.join.spec import LabelJoin
+from scatterfit.preparation.lookups.spec import LookupInput
 from scatterfit.protocol.inputs import Inputs
 
 CRITEO_SECONDS_PER_BYTE = 0.7e-9
@@ -36,6 +38,13 @@ DECOMPRESSION_SECONDS_PER_BYTE = 7e-9
 MIXING_SECONDS_PER_ROW = 150e-9
 JOINED_SECONDS_PER_ROW = 50e-9
 """To apply the answers of the join."""
+LOOKUP_SECONDS_PER_ROW = 40e-9
+"""To hash a row's key and to search it, for each table."""
+LOOKUP_SECONDS_PER_VALUE = 4e-9
+TABLE_SECONDS_PER_BYTE = 5e-9
+"""To download, decode and index a broadcast table, per decoded byte."""
+TABLE_MEMORY_FACTOR = 1.8
+"""While a table is loaded, its keys and one of its columns exist twice."""
 RATE_SIZE = 8
 """The bytes of a sampled row's rate, for each head."""
 MAX_DOWNLOAD_SIZE = 80 << 20
@@ -90,11 +99,14 @@ class DatasetProfile:
     """The stored bytes of an interval in the format with the largest rows, relative to the mean."""
     unsampled_bytes: int = 0
     """The size of all parsed rows, if `row_count` has only those that negative sampling keeps."""
+    table_bytes: float = 0.0
+    """The decoded lookup tables that a worker holds."""
 
     @property
     def start_seconds(self) -> float:
         """The CPU time that a worker spends before it reads the first row."""
         seconds = self.file_count * FILE_SECONDS + self.uses_arrow * PARQUET_IMPORT_SECONDS
+        seconds += self.table_bytes * TABLE_SECONDS_PER_BYTE
         return seconds + self.has_expressions * EXPRESSION_IMPORT_SECONDS
 
 
@@ -125,7 +137,9 @@ def profile_inputs(
     train = inputs.train
     holdout = create_profile(inputs.holdout) if inputs.holdout else DatasetProfile()
     skew = train.skew or assume_skew(train.summary)
-    profile = create_profile(train)
+    profile = replace(
+        create_profile(train), table_bytes=sum_broadcast_bytes(inputs.lookups.values())
+    )
     # The memory is planned from the training rounds, and must also suffice to open the holdout.
     if inputs.holdout:
         size = inputs.holdout.layout.decoded_size
@@ -140,6 +154,10 @@ def profile_inputs(
         inputs.join,
         holdout_skew=inputs.holdout.skew if inputs.holdout else None,
     )
+
+
+def sum_broadcast_bytes(tables: Iterable[LookupInput]) -> int:
+    return sum(table.decoded_size for table in tables if not table.is_exchanged)
 
 
 def select_trained_rows(inputs: InputProfile, fraction: float) -> InputProfile:
@@ -170,6 +188,8 @@ def profile_dataset(dataset: Dataset) -> DatasetProfile:
     row_seconds = _estimate_row_seconds(dataset) + expression_count * EXPRESSION_SECONDS_PER_ROW
     row_seconds += order.is_mixed * MIXING_SECONDS_PER_ROW
     row_seconds += bool(dataset.config.row_id) * JOINED_SECONDS_PER_ROW
+    for columns in list_lookup_columns(dataset.config, has_label=True).values():
+        row_seconds += LOOKUP_SECONDS_PER_ROW + LOOKUP_SECONDS_PER_VALUE * len(columns)
     group_size = (not layout.is_streamed) * layout.unit_size * layout.read_fraction
     stream_count = 1
     opening_seconds = len(dataset.files) * OPENING_SECONDS

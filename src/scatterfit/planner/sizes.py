@@ -10,7 +10,7 @@ from scatterfit.data.reader import CURSOR_CACHE_SIZE
 from scatterfit.data.sources.content import READ_SIZE
 from scatterfit.exchange.columns import MAX_PACKED_FRACTION
 from scatterfit.models.interface.sizes import KEY_INDEX_SIZE, KEY_SIZE, ModelProfile
-from scatterfit.planner.inputs import DatasetProfile, InputProfile
+from scatterfit.planner.inputs import TABLE_MEMORY_FACTOR, DatasetProfile, InputProfile
 from scatterfit.planner.steps import FleetModel
 from scatterfit.worker.allocator import MAX_UNTRIMMED_GROWTH
 from scatterfit.worker.budget import (
@@ -253,4 +253,5 @@ def estimate_peak_bytes(
         round_bytes += max(training_bytes, merge_bytes)
     runtime_bytes = model.runtime_bytes + train.uses_arrow * PARQUET_RUNTIME_BYTES
     runtime_bytes += train.has_expressions * EXPRESSION_RUNTIME_BYTES + MAX_UNTRIMMED_GROWTH
+    runtime_bytes += TABLE_MEMORY_FACTOR * train.table_bytes
     return runtime_bytes + train.file_count * FILE_BYTES + round_bytes

@@ -56,7 +56,9 @@ def train_on_workers(job):
     return scatterfit.train(job, platform=ToyPlatform())
 
 
-@pytest.mark.parametrize(("log_format", "table_format"), list(zip(FORMATS, FORMATS[::-1], strict=True)))
+@pytest.mark.parametrize(
+    ("log_format", "table_format"), list(zip(FORMATS, FORMATS[::-1], strict=True))
+)
 def test_every_format_gives_the_digest_and_the_match_rates_of_duckdb(log_format, table_format):
     joined = write_shop(6000, log_format, table_format)
     result = check_against_joined_rows(create_job())
