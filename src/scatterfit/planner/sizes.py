@@ -258,5 +258,5 @@ def estimate_peak_bytes(
         round_bytes += max(training_bytes, merge_bytes)
     runtime_bytes = model.runtime_bytes + train.uses_arrow * PARQUET_RUNTIME_BYTES
     runtime_bytes += train.has_expressions * EXPRESSION_RUNTIME_BYTES + MAX_UNTRIMMED_GROWTH
-    runtime_bytes += TABLE_MEMORY_FACTOR * train.table_bytes
+    runtime_bytes += round(TABLE_MEMORY_FACTOR * train.table_bytes)
     return runtime_bytes + train.file_count * FILE_BYTES + round_bytes
