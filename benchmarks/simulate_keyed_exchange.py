@@ -139,7 +139,7 @@ def main():
         if runtime.invocation:
             start_times.setdefault(runtime.invocation.launch_epoch, round(runtime.start_time, 1))
     print(f"launches at {list(start_times.values())} s")
-    print(request_counts.most_common(12), flush=True)
+    print(request_counts.most_common(24), flush=True)
     os._exit(0)  # The simulated workers are still running.
 
 

@@ -48,6 +48,7 @@ REFUSAL_STATUSES = {"conflict": 409, "corrupt_upload": 400}
 """The store compares the body of every write with its checksum."""
 OBJECT_KIND = re.compile(
     r"(merged-)?requests|(relayed-)?(next-)?rows|contribution|partial-sum|slice|bundle|evaluation"
+    r"|keys|(relayed-)?replies|answer|usage|attempt"
     r"|claim|leases|heartbeat|manifest|result|control|report|spec|^input"
 )
 

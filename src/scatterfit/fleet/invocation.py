@@ -49,6 +49,8 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     if the quota has no room for it."""
     durations: dict[str, float] = msgspec.field(default_factory=dict)
     """The invoker's typical durations, from which this invocation derives its first deadlines."""
+    remaining_usd: float | None = None
+    """What the launcher's listing has left of the budget, if the previous fleet has ended."""
 
     @property
     def is_first_launch(self) -> bool:

@@ -43,6 +43,7 @@ async def launch_fleet(
     control: Control,
     invoke: Invoke | None = None,
     needs_root: bool = False,
+    remaining_usd: float | None = None,
 ) -> None:
     """With `needs_root`, worker 0 also starts a small fleet, and so learns of its deaths."""
     template = Invocation(
@@ -53,6 +54,7 @@ async def launch_fleet(
         replay=control.replay,
         worker_index=0,
         budget_usd=control.get_budget_usd(),
+        remaining_usd=remaining_usd,
     )
     invoke = invoke or launcher.invoke
     if needs_root and control.launched_count <= MAX_DIRECT_INVOCATION_COUNT:
@@ -98,7 +100,9 @@ async def relaunch_fleet(
         phase=phase,
     )
     if control.author == launcher.launcher_id:
-        await launch_fleet(launcher, run, control, invoke, needs_root)
+        # A launch with a root follows a phase or a stage whose workers have recorded their exits.
+        listed_usd = remaining_usd if needs_root else None
+        await launch_fleet(launcher, run, control, invoke, needs_root, listed_usd)
     return control
 
 

@@ -112,12 +112,12 @@ class UsageMeter:
         self._early_write_due_usd = self._write_due_usd
         self._read_due_usd = self._write_due_usd
 
-    def assume_empty_listing(self) -> None:
-        """Skip the first listing, since nothing was spent before the run's first launch.
+    def assume_listing(self, remaining_usd: float) -> None:
+        """Skip the first listing, because `remaining_usd` was left when this fleet was launched.
 
         Otherwise a whole fleet would list one bucket at once, while it claims its indices there.
         """
-        self._read_due_usd = UNREAD_FRACTION * self._budget_usd / self._share_count
+        self._read_due_usd = UNREAD_FRACTION * remaining_usd / self._share_count
 
     async def wait_for_limit(self, must_read_first: bool = False) -> None:
         """Record this process's usage, and return once the run has spent its budget.

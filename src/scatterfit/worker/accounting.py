@@ -62,9 +62,13 @@ class InvocationAccount:
         return replace(self._client.usage, invocation_count=1, gb_seconds=gb_seconds)
 
     async def enforce_cost_limit(self) -> NoReturn:
-        if self._invocation.is_first_launch:
-            self.meter.assume_empty_listing()
-        await self.meter.wait_for_limit(must_read_first=self._invocation.elapsed_seconds > 0)
+        invocation = self._invocation
+        if invocation.is_first_launch:
+            self.meter.assume_listing(invocation.budget_usd)
+        # Near the limit, a listing also reduces the allowance.
+        elif (remaining_usd := invocation.remaining_usd or 0.0) > invocation.budget_usd / 2:
+            self.meter.assume_listing(remaining_usd)
+        await self.meter.wait_for_limit(must_read_first=invocation.elapsed_seconds > 0)
         raise BudgetSpent
 
     async def store_exit_records(self, report: InvocationReport, cause: type[Exception]) -> None:

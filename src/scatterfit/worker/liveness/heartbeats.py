@@ -76,6 +76,8 @@ class HeartbeatWriter:
                 await asyncio.sleep(first_seconds - busy_seconds + 0.01)
             else:
                 interval = min(busy_seconds, self._max_interval_seconds)
+                if self._has_long_tasks():
+                    interval = self._max_interval_seconds
                 await self._write_heartbeat(interval)
                 # Another kind of heartbeat may replace this one, and state a shorter interval.
                 while (seconds := self._due_time - get_monotonic_time()) > 0.001:
@@ -112,8 +114,14 @@ class HeartbeatWriter:
 
     def _get_first_heartbeat_seconds(self) -> float:
         """Nobody suspects a task of the typical duration, so it needs no heartbeat."""
+        if self._has_long_tasks():
+            return MAX_FIRST_HEARTBEAT_SECONDS
         seconds = TYPICAL_TASK_FACTOR * self._progress.typical_row_phase_seconds
         return min(max(seconds, FIRST_HEARTBEAT_SECONDS), MAX_FIRST_HEARTBEAT_SECONDS)
+
+    def _has_long_tasks(self) -> bool:
+        """In a phase, nobody reads a heartbeat before a core worker has finished its own tasks."""
+        return self._run.get_open_stage().spec.has_phases
 
     async def _write_heartbeat(self, interval_seconds: float) -> None:
         # A worker that was replaced during a pause exits, and postpones no stall of its successors.

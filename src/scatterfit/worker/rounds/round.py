@@ -125,6 +125,9 @@ class Round(ABC):
         typical_seconds = self._worker.durations.get_latest(ROUND, default=1.0)
         overdue_seconds = 0.5 if self._scheduler.is_repeat else 1.3 * typical_seconds + 0.3
         worker_count = self._worker.supervisor.control.launched_count
+        # The other workers of a phase wait for nobody, so a change would only end them sooner.
+        is_watching = self._worker.supervisor.is_core_worker or not self._stage.spec.has_phases
+        overdue_seconds = overdue_seconds if is_watching else math.inf
         added_seconds = max(0.0, worker_count / MAX_CHECKS_PER_SECOND - 1)
         offset_seconds = added_seconds * self._worker.claim_manager.own_index / worker_count
         await asyncio.sleep(min(overdue_seconds, MAX_CHECK_INTERVAL_SECONDS) + offset_seconds)
