@@ -71,6 +71,16 @@ class KeyedExchangeRound(Round):
     def _exchange(self) -> KeyedExchange:
         return self.create_exchange()
 
+    async def run_until_commit(self) -> None:
+        """Downloads that share the link would end together, and leave it idle while they are parsed."""
+        queue = self._worker.run.client.input_queue
+        was_limited = queue.is_limited
+        queue.is_limited = True
+        try:
+            await super().run_until_commit()
+        finally:
+            queue.is_limited = was_limited
+
     async def run_steps(self) -> None:
         phase_index = self._get_phase_index()
         last_step = LAST_STEPS[phase_index] if self._stage.spec.has_phases else Step.MANIFEST
