@@ -124,7 +124,9 @@ class RangeReader:
         """Like `iterate_ranges`, for a caller that combines the observations of all `ranges`."""
         are_small = mark_small_files(self._files, ranges)
         small = self.iterate_small_files(list(compress(ranges, are_small)))
-        others = self.iterate_ranges(list(compress(ranges, map(not_, are_small))), {})
+        open_ahead_size = max(OPEN_AHEAD_SIZE, self._request.read_ahead_size)
+        other_ranges = list(compress(ranges, map(not_, are_small)))
+        others = self.iterate_ranges(other_ranges, {}, open_ahead_size=open_ahead_size)
         return (next(small if is_small else others) for is_small in are_small)
 
     def iterate_small_files(self, ranges: Sequence[FileRange]) -> Iterator[Iterator[RowBatch]]:

@@ -47,13 +47,16 @@ def convert_times(array: pa.Array, kind: TimeKind) -> tuple[Times, Mask]:
     value_type = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
     if pa.types.is_timestamp(value_type) and kind == "instant":
         return _convert_timestamps(array), np.ones(len(array), np.bool_)
+    is_instant_text = value_type in STRING_TYPES and kind == "instant"
+    if is_instant_text and np.isfinite(times := _parse_text(array)).all():
+        return times, np.ones(len(array), np.bool_)
     try:
         numbers, is_parsed = convert_numbers(array)
     except ColumnTypeError:
         return np.full(len(array), np.nan), np.zeros(len(array), np.bool_)
     is_missing = np.isnan(numbers) if is_parsed is None else np.isnan(numbers) & is_parsed
     if value_type in STRING_TYPES:  # Feature version 1 parses only plain numbers.
-        times = _parse_text(array) if kind == "instant" else convert_numbers(array, version=1)[0]
+        times = times if is_instant_text else convert_numbers(array, version=1)[0]
     elif is_instant_type(value_type) == (kind == "instant"):
         times = numbers * 1e6 if kind == "instant" else numbers
     else:

@@ -39,8 +39,8 @@ class KeyPart(msgspec.Struct, array_like=True):
     """From a source to an owner, after the frames. The lists have one item per stream."""
 
     record_counts: list[int]
-    frame_offsets: list[int]
-    """Where the frames of each stream start, and where the last ones end."""
+    frame_ranges: list[tuple[int, int]]
+    """Where the frames of each stream start and end."""
     frequent_keys: list[memoryview]
     """An array of integers with the columns of `FrequentKeys`."""
     event_hour_counts: list[memoryview]

@@ -103,7 +103,7 @@ class Owner:
         """Yield blocks of decoded records in the order of their sources. They share memory."""
         size = 0
         for source_index, (data, part) in enumerate(zip(self._frames, self._parts, strict=True)):
-            offset, end = part.frame_offsets[stream_index : stream_index + 2]
+            offset, end = part.frame_ranges[stream_index]
             while offset < end:
                 free = self._block.select_rows(slice(size, None))
                 min_count = BLOCK_RECORD_COUNT - size
