@@ -66,6 +66,24 @@ def test_each_phase_has_a_launch_and_no_task_is_repeated(is_client_attached, sha
     assert len(list_workers(world, 1, is_warm_up=True)) == TRAINING_FLEET[0]
 
 
+@pytest.mark.parametrize("has_phases", [False, True])
+@pytest.mark.parametrize("faults", [(), (Fault("kill", "0/replies-0012"),)])
+def test_no_worker_downloads_the_logs_of_a_stored_source(has_phases, faults):
+    """Beside the records of an owner, those downloads could exceed the worker's memory."""
+    world = simulate_and_check(SCENARIO, *faults, has_phases=has_phases)
+    chunk_count = sum(len(world.inputs.list_chunks(0, index)) for index in range(16))
+    assert world.commit_snapshots[0].request_counts["input", "get", 200] == chunk_count
+
+
+def test_a_worker_of_a_long_phase_sends_few_requests_besides_those_of_its_task():
+    world = simulate_and_check(SCENARIO, workload=Workload(train_seconds=12))
+    reports = [worker.report for worker in list_workers(world, 0) if worker.report]
+    others = [report for report in reports if report.worker_index >= CORE_WORKER_COUNT]
+    assert {report.usage.requests.list for report in others} == {0}
+    heartbeats = list_writes(world, "liveness/0/12/heartbeat")
+    assert len(heartbeats) == 3  # In 21 s, because a worker has 0.58 cores.
+
+
 @pytest.mark.parametrize("step", ["keys", "replies"])
 def test_only_the_core_waits_for_a_late_task(step):
     world = simulate_and_check(SCENARIO, Fault("pause", f"0/{step}-0012", seconds=4.5))

@@ -72,7 +72,7 @@ class KeyedExchangeRound(Round):
         return self.create_exchange()
 
     async def run_until_commit(self) -> None:
-        """Downloads that share the link would end together, and leave it idle while they are parsed."""
+        """The logs are downloaded in order, so that the first are parsed while the link is busy."""
         queue = self._worker.run.client.input_queue
         was_limited = queue.is_limited
         queue.is_limited = True

@@ -84,7 +84,8 @@ class ShardScheduler:
         last_index = min(round_index + self._count_prefetched_rounds(), self._last_prefetched_index)
         untrained_shards = (s for s in self._unread_shards if s not in self._trained_shards)
         plan = [RowKey(round_index, shard) for shard in untrained_shards]
-        if worker.supervisor.control.get_phase(round_index):  # The first phase has read them.
+        # A source may be stored already, and its downloads do not fit beside an owner's records.
+        if self._stage.kind is StageKind.KEYED_EXCHANGE:
             plan = []
         plan += (
             RowKey(later_round_index, shard)
