@@ -35,6 +35,7 @@ from scatterfit.models.evaluation.final_divergence import check_final_model
 from scatterfit.models.evaluation.intercept import LogFacts, fit_intercept
 from scatterfit.models.evaluation.logit_sums import LogitTotals, select_head_sums, sum_totals
 from scatterfit.models.evaluation.metrics import derive_metrics, derive_reliability
+from scatterfit.models.evaluation.open_holdout import derive_open_metrics
 from scatterfit.models.evaluation.sample_loss import (
     SampleLoss,
     find_first_checked_round,
@@ -125,9 +126,13 @@ class HeadEvaluator:
             return self._evaluate_head(model, shards, sums, profile)
         try:
             self._check_classes()
-            return self._evaluate_head(model, shards, sums, profile)
+            head = self._evaluate_head(model, shards, sums, profile)
         except (InvalidInputError, ModelError) as error:
             raise type(error)(f"label {self._data.label_names[self._index]!r}: {error}") from None
+        if head.metrics.log_loss is None and head.intercept:
+            metrics = derive_open_metrics(holdout_sums, self._index, head.intercept.offset)
+            return replace(head, open_metrics=metrics) if metrics else head
+        return head
 
     def _evaluate_head(
         self,
