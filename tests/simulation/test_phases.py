@@ -71,8 +71,10 @@ def test_each_phase_has_a_launch_and_no_task_is_repeated(is_client_attached, sha
 def test_no_worker_downloads_the_logs_of_a_stored_source(has_phases, faults):
     """Beside the records of an owner, those downloads could exceed the worker's memory."""
     world = simulate_and_check(SCENARIO, *faults, has_phases=has_phases)
-    chunk_count = sum(len(world.inputs.list_chunks(0, index)) for index in range(16))
-    assert world.commit_snapshots[0].request_counts["input", "get", 200] == chunk_count
+    source_size = sum(map(world.inputs.get_stored_size, world.inputs.list_chunks(0, 0)))
+    for worker in list_workers(world, 0):
+        has_source = worker.invocation.is_first_launch
+        assert worker.report is None or worker.report.input_bytes == has_source * source_size
 
 
 def test_a_worker_of_a_long_phase_sends_few_requests_besides_those_of_its_task():

@@ -29,6 +29,10 @@ class PartBuffer:
     def __init__(self) -> None:
         self._memory = mmap.mmap(-1, _FIRST_PART_CAPACITY, flags=mmap.MAP_PRIVATE)
 
+    @property
+    def size(self) -> int:
+        return self._memory.tell()
+
     def append_bytes(self, data: Buffer) -> None:
         memory = self._memory
         if (size := memory.tell() + len(data)) > len(memory):

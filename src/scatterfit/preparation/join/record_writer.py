@@ -39,10 +39,11 @@ class RecordWriter:
         self._block = allocate_records(count_block_records(len(buffers)))
         self._block_size = 0
         self._frequent_key_count = 0
+        self._starts: list[int] = []
+        self._sizes = np.zeros(len(buffers), np.int64)
         self.record_counts = np.zeros(len(buffers), np.int64)
-        self.sizes = np.zeros(len(buffers), np.int64)
         self.frequent_keys = [bytearray() for _ in buffers]
-        """The three have an item for each owner, like the fields of its `KeyPart`."""
+        """Both have an item for each owner, like the fields of its `KeyPart`."""
         self.hour_counts: list[memoryview] = []
 
     def add_records(self, records: Records) -> None:
@@ -67,10 +68,16 @@ class RecordWriter:
         records = self._retain_frequent_keys(records)
         owners = assign_owners(records, len(self._buffers))
         data, offsets = encode_frames(records, owners, self.record_counts)
-        self.sizes += np.diff(offsets)
+        self._starts = self._starts or [buffer.size for buffer in self._buffers]
+        self._sizes += np.diff(offsets)
         view = data.data
         for buffer, (start, end) in zip(self._buffers, pairwise(offsets.tolist()), strict=True):
             buffer.append_bytes(view[start:end])
+
+    def get_frame_range(self, owner_index: int) -> tuple[int, int]:
+        """Return the offsets in an owner's part. No other stream may have written in between."""
+        start = self._starts[owner_index] if self._starts else 0
+        return start, start + int(self._sizes[owner_index])
 
     def list_retained_keys(self, min_count: float) -> list[tuple[int, int]]:
         """Return the two words of the keys with at least `min_count` retained records."""

@@ -1,7 +1,6 @@
 """The first step of the join: a source divides its rows and events among the owners."""
 
 from collections.abc import Iterable, Sequence
-from itertools import accumulate, pairwise
 
 import msgspec
 import numpy as np
@@ -107,12 +106,9 @@ class Source:
         )
 
         def finish_part(index: int) -> Buffer:
-            # The frames of the rows follow those of all events.
-            sizes = (int(writer.sizes[index]) for writer in [*writers[1:], writers[0]])
-            *event_ranges, row_range = pairwise(accumulate(sizes, initial=0))
             part = KeyPart(
                 [int(writer.record_counts[index]) for writer in writers],
-                [row_range, *event_ranges],
+                [writer.get_frame_range(index) for writer in writers],
                 [memoryview(writer.frequent_keys[index]) for writer in writers],
                 hour_counts[1:],
                 summary if index == source_index else None,
