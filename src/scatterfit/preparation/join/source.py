@@ -1,7 +1,6 @@
 """The first step of the join: a source divides its rows and events among the owners."""
 
 from collections.abc import Iterable, Sequence
-from itertools import accumulate
 
 import msgspec
 import numpy as np
@@ -109,7 +108,7 @@ class Source:
         def finish_part(index: int) -> Buffer:
             part = KeyPart(
                 [int(writer.record_counts[index]) for writer in writers],
-                [0, *accumulate(int(writer.sizes[index]) for writer in writers)],
+                [writer.get_frame_range(index) for writer in writers],
                 [memoryview(writer.frequent_keys[index]) for writer in writers],
                 hour_counts[1:],
                 summary if index == source_index else None,
