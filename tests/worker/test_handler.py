@@ -34,7 +34,7 @@ def test_an_exit_during_a_warm_start_leaves_no_thread_with_a_replica(monkeypatch
     job = Mock(warm_start_run="base", training=Mock(shard_count=300))
     spec = SimpleNamespace(job=job, round_count=1, scoring=None)
     run = SimpleNamespace(client=None, get_inputs=MagicMock(), spec=spec, topology=Mock())
-    run.get_inputs().train.summary.base_shard_count = 300
+    run.get_inputs().train.summary.count_resliced_shards.return_value = 0
 
     async def exit_during_load(runtime, *_):
         model = await runtime.load_model(run, Mock())

@@ -88,10 +88,11 @@ class ReslicedBase:
         base_summary = replace(summary, delayed_indices=indices, open_fractions=(0,) * len(indices))
         self._base_model = _create_model(model, training, base_summary, summary.base_shard_count)
         self._model = _create_model(model, training, summary, self.slice_count)
+        # The base has this many first arrays too. The others are delay counts, and start at 0.
         self._exchange_count = len(self._model.exchanges)
         if summary.delayed_indices != indices:
             self._exchange_count -= len(summary.delayed_indices)
-        """The first arrays, which the base has too. The others are delay counts, and start at 0."""
+
         self._reads: WeakValueDictionary[int, _SharedRead] = WeakValueDictionary()
         self._lock = threading.Lock()
 
