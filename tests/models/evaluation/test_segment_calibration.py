@@ -52,3 +52,18 @@ def test_every_weekday_is_calibrated_after_a_sale_with_a_timestamp_feature(tmp_p
     later_rows = rows.assign(time=rows.time + 14 * 86_400)
     predictions = pd.Series(scatterfit.load_model(tmp_path).predict(later_rows))
     assert predictions.groupby(days % 7 // 1).mean().tolist() == pytest.approx([0.2] * 7, rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trust region limits each round")
+def test_placement_that_starts_in_the_last_rounds_is_calibrated_on_shards(tmp_path):
+    random = np.random.default_rng(0)
+    row_count = 400_000
+    rows = pd.DataFrame(random.integers(0, 30, (row_count, 3)), columns=["site", "ad", "position"])
+    is_new = (rows.index >= 7 / 8 * row_count) & (random.random(row_count) < 0.05)
+    rows.loc[is_new, "site"] = 30
+    rows["label"] = random.random(row_count) < np.where(is_new, 0.3, 0.005)
+    data = {"train": rows, "categorical": ["site", "ad", "position"], "shuffle": False}
+    job = {"data": data, "training": {"shard_count": 3, "round_count": 12, "tune": False}}
+    scatterfit.train_reference(job, tmp_path)
+    predictions = scatterfit.load_model(tmp_path).predict(rows[is_new])
+    assert predictions.mean() == pytest.approx(0.3, rel=0.2)
