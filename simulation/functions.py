@@ -27,7 +27,7 @@ REJECTIONS = ("throttle", "internal_error", "reset")
 
 
 class FunctionPlatform:
-    """A start is cold unless a warm-up, a forwarder or an earlier phase has left an environment.
+    """A start is cold unless the choice of hosts or an earlier phase has left an environment.
 
     An event above the quota or the scaling limit waits in a queue.
     """
@@ -102,7 +102,7 @@ class FunctionPlatform:
 
     def _enqueue_event(self, invocation: Invocation | None) -> None:
         is_full = len(self.running) >= self._world.scenario.concurrency_quota
-        if invocation and invocation.is_warm_up and is_full:
+        if invocation and invocation.is_optional and is_full:
             return  # It is a synchronous request, which the platform rejects.
         self._queue.append(invocation)
         self._start_queued_events()
@@ -129,7 +129,8 @@ class FunctionPlatform:
                 previous = warm_ups.pop()
                 runtime.host_speeds = previous.host_speeds
                 runtime.host_history = previous.host_history
-                runtime.has_kernels.set()
+                if previous.has_kernels.is_set():
+                    runtime.has_kernels.set()
                 runtime.has_invoker = True
             else:
                 self._scaling_limit.record_environment(self._loop.now)
@@ -171,13 +172,18 @@ class FunctionPlatform:
         has_died = runtime.report is None or runtime.report.error is not None
         self._loop.schedule(INVOKE_LATENCY_SECONDS[1], runtime.has_died.set_result, has_died)
         is_reusable = runtime.has_kernels.is_set() and not has_died
-        is_forwarder = runtime.report and runtime.report.exit_reason.startswith("forwarded")
-        if runtime.invocation and (runtime.invocation.is_warm_up or is_forwarder) and not has_died:
+        if runtime.invocation and not has_died and _has_left_for_host(runtime):
             self._warm_ups[runtime.memory_mb].append(runtime)
         elif runtime.invocation and self._world.scenario.has_phases and is_reusable:
             self._exited_workers[runtime.invocation.fleet_index, runtime.memory_mb].append(runtime)
         self.running.remove(runtime)
         self._start_queued_events()
+
+
+def _has_left_for_host(runtime: SimulatedRuntime) -> bool:
+    """Return whether an invocation took part in the choice of hosts, which its reuse affects."""
+    is_warm_up = runtime.invocation is not None and runtime.invocation.is_warm_up
+    return is_warm_up or bool(runtime.report and runtime.report.decisions)
 
 
 def _check_encoding(invocation: Invocation) -> None:

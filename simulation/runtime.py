@@ -25,7 +25,7 @@ from scatterfit.worker.liveness.hosts import HostHistory
 from scatterfit.worker.rounds.tasks import TaskOperations
 from scatterfit.worker.runtime import Item, Result, RowSource
 from simulation.inputs import Batch, SimulatedRowSource
-from simulation.loop import CURRENT_PROCESS, Process
+from simulation.loop import Process
 from simulation.models import MODEL_TYPES
 from simulation.real_job import RealRowSource
 from simulation.resources import Link, SharedResource
@@ -61,13 +61,6 @@ def track_row_tasks() -> AbstractContextManager[object]:
         return await scan_rows(operations, task, *arguments, **options)
 
     return patch.object(TaskOperations, "scan_rows", scan_tracked_rows)
-
-
-def identify_environments() -> AbstractContextManager[object]:
-    def read_environment_id() -> str:
-        return cast(SimulatedRuntime, CURRENT_PROCESS.get()).environment_id
-
-    return patch("scatterfit.worker.liveness.starvation.read_environment_id", read_environment_id)
 
 
 class SimulatedRuntime(Process):
@@ -124,6 +117,9 @@ class SimulatedRuntime(Process):
 
     def get_peak_memory_mb(self) -> float:
         return 0.0
+
+    def read_environment_id(self) -> str:
+        return self.environment_id
 
     def get_cpu_seconds(self) -> float:
         return self.processor.get_consumed_amount()

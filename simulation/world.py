@@ -20,7 +20,7 @@ from simulation.limits import LimitMonitor
 from simulation.loop import VirtualLoop
 from simulation.models import compute_reference_digest
 from simulation.real_job import RealJob
-from simulation.runtime import identify_environments, track_row_tasks
+from simulation.runtime import track_row_tasks
 from simulation.scenario import Scenario
 from simulation.stages import install_stages
 from simulation.store import SimulatedStore, get_object_kind
@@ -162,7 +162,6 @@ def simulate(scenario: Scenario) -> World:
         for path, value in scenario.constants.items():
             stack.enter_context(patch(path, value))
         stack.enter_context(track_row_tasks())
-        stack.enter_context(identify_environments())
         stack.enter_context(install_stages(scenario))
         world = World(scenario)
         world.run_to_end()

@@ -1,15 +1,14 @@
 """A worker on a host of half the speed delays neither every round nor a whole join."""
 
 import asyncio
+import math
 import statistics
 from collections import Counter
 from itertools import pairwise
 
 import pytest
-from msgspec.structs import replace
 
-from scatterfit.worker.liveness.hosts import HostHistory
-from scatterfit.worker.worker import run_worker
+from scatterfit.core.function_hosts import Slowdowns
 from simulation.faults import WRITES, Fault
 from simulation.inputs import InputFiles, SimulatedRowSource
 from simulation.runtime import SimulatedRuntime
@@ -43,7 +42,13 @@ def slow_host(monkeypatch):
 
 
 def count_invocations(world):
-    return Counter(w.invocation.worker_index for w in world.functions.started if w.invocation)
+    """Omit the candidates that lost to a faster one."""
+    workers = (w for w in world.functions.started if w.invocation and not has_lost(w))
+    return Counter(worker.invocation.worker_index for worker in workers)
+
+
+def has_lost(worker):
+    return worker.report is not None and worker.report.exit_reason.startswith("another candidate")
 
 
 @pytest.mark.parametrize("has_working_sets", [False, True])
@@ -85,11 +90,11 @@ def test_either_may_die_while_a_spare_gets_ready(slow_host, monkeypatch, victim,
     killed = []
 
     def start_and_schedule_kill(runtime, coroutine):
-        if runtime.invocation and runtime.invocation.is_spare and not killed:
+        if runtime.invocation and runtime.invocation.is_spare:
             workers = runtime.world.functions.list_running_workers()
             straggler = next(w for w in workers if w.name == runtime.invocation.predecessor_id)
             killed.append(runtime if victim == "spare" else straggler)
-            runtime.loop.schedule(delay_seconds, killed[0].kill)
+            runtime.loop.schedule(delay_seconds, killed[-1].kill)
         return start(runtime, coroutine)
 
     monkeypatch.setattr(SimulatedRuntime, "start", start_and_schedule_kill)
@@ -144,33 +149,51 @@ def test_handovers_get_rarer_if_the_shard_is_the_cause(monkeypatch):
     assert 8 < counts.total() == 7 + counts[1] <= 11
 
 
-def test_a_spare_that_gets_the_environment_of_a_straggler_is_forwarded_once(slow_host, monkeypatch):
-    history = HostHistory()
+@pytest.mark.parametrize("fast_index", range(4))
+def test_the_candidate_with_the_fastest_host_becomes_the_spare(slow_host, monkeypatch, fast_index):
+    start = SimulatedRuntime.start
+    candidates = []
 
-    def run_on_one_host(runtime, invocation, start_seconds, host):
-        return run_worker(runtime, invocation, start_seconds, history)
+    def start_on_uneven_host(runtime, coroutine):
+        if runtime.invocation and runtime.invocation.is_spare and runtime not in candidates:
+            runtime.processor.scale_speed(1.0 if len(candidates) == fast_index else 0.7)
+            candidates.append(runtime)
+        return start(runtime, coroutine)
 
-    monkeypatch.setattr("scatterfit.worker.worker.run_worker", run_on_one_host)
-    world = simulate_and_check(TRAINING, round_count=16)
-    reports = [worker.report for worker in world.functions.started if worker.invocation]
-    reasons = [report.exit_reason for report in reports if report.worker_index == 1]
-    assert reasons == ["handed over", "forwarded from a slow host", "the run is complete"]
+    monkeypatch.setattr(SimulatedRuntime, "start", start_on_uneven_host)
+    simulate_and_check(TRAINING)
+    assert [has_lost(worker) for worker in candidates] == [i != fast_index for i in range(4)]
+    assert max(w.end_time - w.start_time for w in candidates if has_lost(w)) < 6
+    messages = [decision.message for decision in candidates[fast_index].report.decisions]
+    assert messages[0].startswith("becomes the spare")
+    assert messages[1].startswith("the spare serves from round")
 
 
-def test_the_environment_of_a_straggler_rejects_each_spare_of_that_run_once(slow_host):
-    world = simulate_and_check(TRAINING, round_count=16)
-    first, *_, spare = (w.invocation for w in world.functions.started if w.invocation)
-    history = HostHistory()
+@pytest.mark.parametrize(
+    "fault",
+    [
+        Fault("internal_error", "speeds/candidates-*", (*WRITES, "list"), max_count=math.inf),
+        Fault("drop", "speeds/candidates-*", ("list",), max_count=math.inf),
+        Fault("kill", "speeds/candidates-*", WRITES, timing="after"),
+        Fault("kill", "speeds/candidates-*", WRITES, max_count=4),
+    ],
+    ids=lambda fault: f"{fault.kind} {fault.methods[0]} {fault.max_count}",
+)
+def test_a_straggler_is_replaced_despite_a_failed_choice(slow_host, fault):
+    world = simulate_and_check(TRAINING, fault)
+    assert world.faults.counts[fault.kind]
+    assert world.commit_snapshots[-2].time - world.commit_snapshots[-7].time < 5 * 3
 
-    def is_rejected(invocation):
-        return asyncio.run(history.reject_invocation(None, None, invocation))
 
-    assert spare.is_spare
-    assert not is_rejected(spare)
-    history.record_slow_worker(first)
-    assert not is_rejected(replace(spare, run_id="other"))
-    assert not is_rejected(replace(first, run_id="other"))
-    assert [is_rejected(spare) for _ in range(2)] == [True, False]
+def test_a_host_that_is_slow_only_in_its_merges_is_replaced(monkeypatch):
+    def get_slowdowns(runtime):
+        invocation = runtime.invocation
+        is_slow = invocation and invocation.is_first_launch and invocation.worker_index == 1
+        return Slowdowns(merge=4.0 if is_slow else 1.0)
+
+    monkeypatch.setattr(SimulatedRuntime, "get_slowdowns", get_slowdowns)
+    world = simulate_and_check(TRAINING, workload=Workload(train_seconds=1, merge_seconds=0.4))
+    assert count_invocations(world) == Counter([*range(8), 1])
 
 
 def test_idle_workers_run_the_queued_join_tasks_of_a_straggler(slow_host):

@@ -34,8 +34,8 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the platform has reported its death to the client, which counts no deaths."""
     is_predecessor_starved: bool = False
     """Such a successor continues however little CPU time it gets, since a third would too."""
-    is_spare: bool = False
-    """Whether the predecessor is only slow, so that this one can get ready without a hurry."""
+    candidate_count: int = 0
+    """If the predecessor is only slow, it invokes this many candidates for its spare."""
     is_predecessor_waiting: bool = False
     """Whether the index's holder, a taker or a dead worker, leaves its tasks to this one."""
     store_timeout_seconds: float | None = None
@@ -45,8 +45,7 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     is_quota_probe: bool = False
     """Such an invocation exits at once. Its caller learns whether the quota had room for it."""
     is_warm_up: bool = False
-    """Such an invocation loads the kernels of a fleet that starts later, and exits. It is dropped
-    if the quota has no room for it."""
+    """Such an invocation loads the kernels of a fleet that starts later, and exits."""
     durations: dict[str, float] = msgspec.field(default_factory=dict)
     """The invoker's typical durations, from which this invocation derives its first deadlines."""
 
@@ -54,6 +53,16 @@ class Invocation(msgspec.Struct, frozen=True, kw_only=True):
     def is_first_launch(self) -> bool:
         """Whether the submission started it, so that it probably finds no trained version."""
         return self.launch_epoch == 0 and self.elapsed_seconds == 0 and not self.is_warm_up
+
+    @property
+    def is_spare(self) -> bool:
+        """Whether its predecessor continues for as long as this one needs to get ready."""
+        return self.candidate_count > 0
+
+    @property
+    def is_optional(self) -> bool:
+        """Whether it is dropped instead of queued if the quota has no room for it."""
+        return self.is_warm_up or self.is_spare
 
     @property
     def claims_at_once(self) -> bool:

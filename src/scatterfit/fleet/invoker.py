@@ -101,7 +101,7 @@ class LambdaLauncher:
         threading.Thread(target=wait_for_response, daemon=True).start()
         response = await responses.get()
         is_prompt = time.monotonic() - start_time < MAX_REJECTION_SECONDS
-        if response.is_rejected and is_prompt and not invocation.is_warm_up:
+        if response.is_rejected and is_prompt and not invocation.is_optional:
             with suppress(FunctionError) if response.may_have_started else nullcontext():
                 await self.invoke(invocation)  # Unlike a request, an event can wait for the quota.
         return response.failure

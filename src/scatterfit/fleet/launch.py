@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
 
 from scatterfit.core.concurrency import gather
 from scatterfit.core.grid import split_evenly
+from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.meter import read_remaining_budget
 from scatterfit.protocol.claims import Claim
@@ -35,6 +37,12 @@ async def invoke_workers(
         )
         for group in _split_into_subtrees(len(worker_indices))
     )
+
+
+async def invoke_optional(launcher: WorkerLauncher, invocation: Invocation) -> None:
+    """Run an invocation that only saves time, so that nothing reacts to its failure."""
+    with suppress(FunctionError):
+        await launcher.invoke_and_watch(invocation)
 
 
 async def launch_fleet(

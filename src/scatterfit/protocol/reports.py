@@ -26,6 +26,13 @@ class Span(NamedTuple):
     uploaded_bytes: int
 
 
+class Decision(NamedTuple):
+    """What an invocation has decided about its host or about a spare, and from which figures."""
+
+    seconds: float
+    message: str
+
+
 class InvocationReport(msgspec.Struct, frozen=True, kw_only=True):
     invocation_id: str
     worker_index: int
@@ -42,6 +49,9 @@ class InvocationReport(msgspec.Struct, frozen=True, kw_only=True):
     """When the model had finished its first batch of rows, if ever."""
     peak_memory_mb: float
     spans: list[Span]
+    decisions: list[Decision] = []
+    environment_id: str | None = None
+    """Equal for the invocations of one virtual machine."""
 
 
 async def read_reports(run: Run) -> list[InvocationReport]:

@@ -99,6 +99,10 @@ class LambdaRuntime(LambdaLauncher):
     def get_peak_memory_mb(self) -> float:
         return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
 
+    def read_environment_id(self) -> str:
+        """Each environment of Lambda is a virtual machine, which a reset after an error keeps."""
+        return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
     def get_cpu_seconds(self) -> float:
         return time.process_time()
 
@@ -140,7 +144,8 @@ class LambdaRuntime(LambdaLauncher):
         return StoreRowSource(run, self._bridge, self._input_executor, self._has_kernels)
 
     async def time_host(self, duration_seconds: float) -> float:
-        return await self.run_blocking(lambda: time_fixed_work(duration_seconds))
+        # The imports of a cold start come first, because they would slow the probe.
+        return await self.run_serially(lambda: time_fixed_work(duration_seconds))
 
     async def run_blocking(self, function: Callable[[], Result]) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._compute_executor, function)

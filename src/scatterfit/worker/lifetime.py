@@ -14,7 +14,6 @@ from scatterfit.fleet.meter import UsageMeter
 from scatterfit.protocol.failures import create_lifetime_failure, write_failure
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import WorkerExit
-from scatterfit.worker.liveness.hosts import HostHistory
 from scatterfit.worker.liveness.spares import MAX_SPARE_ROUND_COUNT
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import ROUND, STARTUP
@@ -26,12 +25,11 @@ async def exit_before_lifetime(runtime: Runtime) -> NoReturn:
     raise WorkerExit("the lifetime ended")
 
 
-async def hand_over_in_time(worker: WorkerContext, meter: UsageMeter, host: HostHistory) -> None:
+async def hand_over_in_time(worker: WorkerContext, meter: UsageMeter) -> None:
     """Start the successor, or stall the run if successive lifetimes finish no task."""
     load_seconds = _estimate_load_seconds(worker)
     await _wait_for_handover_time(worker, load_seconds)
-    if is_slow := worker.speed.is_slow.is_set():
-        host.record_slow_worker(worker.invocation)
+    is_slow = worker.speed.is_slow.is_set()
     await meter.record_before_handover()
     invocation = worker.invocation
     claim_manager = worker.claim_manager

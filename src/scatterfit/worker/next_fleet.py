@@ -2,32 +2,23 @@
 
 A change of fleets is an ordinary launch, so only one fleet is current at any time, and the watchdog
 or a `resume` makes the same launch if this one fails. It follows the commit, so no worker is billed
-for waiting. Its cold starts precede the commit: *warm-ups* load the kernels and exit, and the
-platform reuses their environments. Further ones let it choose hosts: see liveness/hosts.py.
+for waiting. Its cold starts precede the commit: see liveness/warm_ups.py.
 """
 
 import asyncio
 from contextlib import suppress
 from typing import NoReturn
 
-from msgspec.structs import replace
-
 from scatterfit.core.concurrency import gather
 from scatterfit.errors import FunctionError, StoreError
-from scatterfit.fleet.invocation import Invocation
-from scatterfit.fleet.launch import invoke_workers, launch_fleet, relaunch_fleet
-from scatterfit.fleet.meter import read_remaining_budget
-from scatterfit.protocol.control import Control, find_latest_control, get_launched_count
+from scatterfit.fleet.launch import launch_fleet, relaunch_fleet
+from scatterfit.protocol.control import Control, find_latest_control
 from scatterfit.protocol.failures import Failure, write_failure
 from scatterfit.protocol.garbage import RETAINED_ROUND_COUNT, delete_intermediate_outputs
 from scatterfit.protocol.phases import Phase
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import StagesComplete
 
-WARM_UP_DELAY_SECONDS = 2.0
-"""The current fleet starts first, because both count toward the quota."""
-WARM_UP_INTERVAL_SECONDS = 100.0
-"""A platform ends an environment that has been idle for a few minutes."""
 LAUNCH_TIMEOUT_SECONDS = (1.0, 2.0)
 """The bounds of a random timeout, so that few workers repeat a launch that is late."""
 POLL_SECONDS = 0.4
@@ -35,44 +26,6 @@ CLAIM_TIMEOUT_SECONDS = 6.0
 """For the cold start and the first claim of a fleet whose launcher may have died."""
 BACKUP_LAUNCHER_INDEX = 1
 DELETION_TIMEOUT_SECONDS = 5.0
-
-
-async def keep_next_fleet_warm(worker: WorkerContext) -> None:
-    """Let the worker of index 0 invoke warm-ups for as long as its fleet runs."""
-    later_fleets = worker.supervisor.control.later_fleets
-    if worker.invocation.worker_index != 0 or not (later_fleets and later_fleets[0].warm_up_count):
-        return
-    is_successor = worker.invocation.elapsed_seconds > 0 or worker.supervisor.control.phase
-    await asyncio.sleep(WARM_UP_INTERVAL_SECONDS / 2 if is_successor else WARM_UP_DELAY_SECONDS)
-    while True:
-        worker.scope.start(_invoke_warm_ups(worker))
-        await asyncio.sleep(WARM_UP_INTERVAL_SECONDS)
-
-
-async def _invoke_warm_ups(worker: WorkerContext) -> None:
-    """A warm-up only saves time, so nothing reacts to its failure."""
-    control = worker.supervisor.control
-    fleet = control.later_fleets[0]
-    # A probe takes about three times as long as an invocation that can store nothing.
-    budget_usd = await read_remaining_budget(worker.run, control) / 3
-    count = get_launched_count(
-        worker.run, replace(fleet, worker_count=fleet.warm_up_count), budget_usd
-    )
-    template = Invocation(
-        run_id=worker.invocation.run_id,
-        fleet=replace(fleet, warm_up_count=count),
-        fleet_index=control.fleet_index + 1,
-        launch_epoch=control.launch_epoch,
-        worker_index=0,
-        budget_usd=control.get_budget_usd(),
-        is_warm_up=True,
-    )
-
-    async def invoke_warm_up(invocation: Invocation) -> None:
-        with suppress(FunctionError):
-            await worker.runtime.invoke_and_watch(invocation)
-
-    await invoke_workers(invoke_warm_up, template, range(count))
 
 
 async def start_next_fleet(worker: WorkerContext) -> NoReturn:

@@ -37,6 +37,9 @@ class Runtime(WorkerLauncher, Protocol):
 
     def get_peak_memory_mb(self) -> float: ...
 
+    def read_environment_id(self) -> str:
+        """Return an id of the execution environment that outlasts the end of its process."""
+
     def get_cpu_seconds(self) -> float:
         """Return the CPU time of all threads since an arbitrary origin."""
 

@@ -28,7 +28,7 @@ from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RunComplete, WorkerExit
 from scatterfit.worker.liveness.claims import ClaimManager
 from scatterfit.worker.liveness.heartbeats import HeartbeatWriter
-from scatterfit.worker.liveness.hosts import HostHistory
+from scatterfit.worker.liveness.hosts import HostChooser
 from scatterfit.worker.liveness.leases import LeaseKeeper
 from scatterfit.worker.liveness.speed import SpeedMonitor
 from scatterfit.worker.liveness.starvation import (
@@ -60,7 +60,7 @@ class Startup:
     timeline: Timeline
     progress: Progress
     children: Children
-    host: HostHistory
+    host_chooser: HostChooser
     run: Run | None = None
     """Set once the spec is read, so that a later error can be recorded in the control log."""
     prefetcher: Prefetcher | None = None
@@ -76,6 +76,9 @@ class Startup:
         """Return when the model is loaded, or raise `WorkerExit` if the worker is not needed."""
         if self.invocation.is_quota_probe:
             raise WorkerExit("probed the concurrency quota")
+        if self.invocation.is_spare and not await self.host_chooser.compete_for_spare():
+            raise WorkerExit("another candidate for the spare has a faster host")
+        start_time = get_monotonic_time() if self.invocation.is_spare else self.timeline.start_time
         if self.invocation.store_timeout_seconds is not None:
             self.client.retry_timeout_seconds = self.invocation.store_timeout_seconds
             self.scope.start(leave_blocked_environment(self.runtime, self.client, self.invocation))
@@ -115,7 +118,7 @@ class Startup:
             prefetcher.set_plan([RowKey(run.get_open_round_index(), shard) for shard in shards])
         await model
         # An outage of the store says nothing about how long other workers take to start.
-        start_time = max(self.timeline.start_time, self.client.last_outage_time)
+        start_time = max(start_time, self.client.last_outage_time)
         durations.add_sample(STARTUP, get_monotonic_time() - start_time)
         speed_log = SpeedLog(self.client, run.keys, f"launch-{self.invocation.launch_epoch}")
         return WorkerContext(
@@ -128,7 +131,7 @@ class Startup:
             storage_ledger=self.storage_ledger,
             utilization=self._utilization,
             durations=durations,
-            speed=SpeedMonitor(speed_log, worker_index, durations),
+            speed=SpeedMonitor(speed_log, worker_index, durations, self.timeline),
             supervisor=supervisor,
             claim_manager=claim_manager,
             budget=budget,
@@ -142,7 +145,7 @@ class Startup:
     async def _warm_environment(self, run: Run, stage: Stage) -> NoReturn:
         """Leave an environment with loaded kernels, which the platform keeps without a charge."""
         await gather([self._load_model(run, stage), asyncio.sleep(MIN_WARM_UP_SECONDS)])
-        await self.host.probe_host(self.runtime, self.client, self.invocation)
+        await self.host_chooser.probe_for_fleet()
         raise WorkerExit("loaded the kernels for the next fleet")
 
     async def _invoke_descendants(self) -> None:
@@ -192,7 +195,9 @@ class Startup:
         )
         if supervisor.is_core_worker and invocation.store_timeout_seconds is None:
             self.scope.start(
-                free_quota_when_blocked(self.client, self.progress, supervisor, claim_manager)
+                free_quota_when_blocked(
+                    runtime, self.client, self.progress, supervisor, claim_manager
+                )
             )
         # Only a holder can show a sign of life.
         await claim_manager.join(is_ready=invocation.claims_at_once)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from scatterfit.core.billing import Usage
 from scatterfit.core.concurrency import get_monotonic_time
-from scatterfit.protocol.reports import Span
+from scatterfit.protocol.reports import Decision, Span
 from scatterfit.protocol.topology import Task
 from scatterfit.storage.hedging import observe_slow_transfers
 
@@ -58,10 +58,14 @@ class Timeline:
     def __init__(self, usage: Usage) -> None:
         self.start_time = get_monotonic_time()
         self.spans: list[Span] = []
+        self.decisions: list[Decision] = []
         self._usage = usage
 
     def get_elapsed_seconds(self) -> float:
         return get_monotonic_time() - self.start_time
+
+    def record_decision(self, message: str) -> None:
+        self.decisions.append(Decision(round(self.get_elapsed_seconds(), 3), message))
 
     @contextmanager
     def record_span(self, round_index: int, activity: str) -> Iterator[None]:

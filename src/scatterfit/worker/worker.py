@@ -29,9 +29,9 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.worker.accounting import InvocationAccount
 from scatterfit.worker.exceptions import BudgetSpent, RunComplete, StagesComplete, WorkerExit
 from scatterfit.worker.lifetime import exit_before_lifetime, hand_over_in_time
-from scatterfit.worker.liveness.hosts import HostHistory
+from scatterfit.worker.liveness.hosts import HostChooser, HostHistory
 from scatterfit.worker.liveness.supervisor import Supervisor
-from scatterfit.worker.next_fleet import keep_next_fleet_warm
+from scatterfit.worker.liveness.warm_ups import keep_next_fleet_warm
 from scatterfit.worker.rounds.loop import serve_rounds
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.startup import Startup
@@ -77,11 +77,11 @@ class _Worker:
     def __init__(
         self, runtime: Runtime, invocation: Invocation, start_seconds: float, host: HostHistory
     ) -> None:
-        self._host = host
         self._runtime = runtime
         self._invocation = invocation
         self._client = StoreClient(runtime.store, runtime.random)
         self._timeline = Timeline(self._client.usage)
+        self._host_chooser = HostChooser(runtime, self._client, invocation, self._timeline, host)
         self._progress = Progress()
         self._scope = TaskScope()
         children = Children(runtime, self._scope)
@@ -96,13 +96,13 @@ class _Worker:
             self._timeline,
             self._progress,
             children,
-            host,
+            self._host_chooser,
         )
 
     async def run_and_report(self) -> WorkerResult:
         start_time = self._runtime.get_wall_time()
         try:
-            if await self._host.reject_invocation(self._runtime, self._client, self._invocation):
+            if await self._host_chooser.reject_launch():
                 await self._forward_invocation()
             await self._serve_until_exit()
         except Exception as exception:
@@ -129,6 +129,8 @@ class _Worker:
             first_row_seconds=first_row_time and first_row_time - self._timeline.start_time,
             peak_memory_mb=self._runtime.get_peak_memory_mb(),
             spans=self._timeline.spans,
+            decisions=self._timeline.decisions,
+            environment_id=self._runtime.read_environment_id(),
         )
         await self._account.store_exit_records(report, cause)
         return WorkerResult(report, cause is RunComplete)
@@ -160,7 +162,7 @@ class _Worker:
 
     async def _start_and_serve(self) -> NoReturn:
         worker = await self._startup.create_context()
-        self._scope.start(hand_over_in_time(worker, self._account.meter, self._host))
+        self._scope.start(hand_over_in_time(worker, self._account.meter))
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
         self._scope.start(worker.claim_manager.take_over_failed_children(max_attempt_count))
         self._scope.start(keep_next_fleet_warm(worker))

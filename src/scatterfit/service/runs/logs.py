@@ -11,7 +11,7 @@ from scatterfit.protocol.claims import Claim
 from scatterfit.protocol.control import Control, find_latest_control, read_control
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.progress import MAX_CLOCK_ERROR_SECONDS
-from scatterfit.protocol.reports import InvocationReport, read_reports
+from scatterfit.protocol.reports import Decision, InvocationReport, read_reports
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.claims import read_claims
 from scatterfit.service.runs.manifests import read_manifests
@@ -22,7 +22,7 @@ from scatterfit.storage.interface import Location
 class LogEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     time: float
     """Seconds since the Unix epoch, on the writer's clock, or the store's if the two differ."""
-    kind: Literal["control", "commit", "claim", "exit", "promotion"]
+    kind: Literal["control", "commit", "claim", "host", "exit", "promotion"]
     message: str
     worker_index: int | None = None
     invocation_id: str | None = None
@@ -45,6 +45,11 @@ async def read_logs(run: Run) -> list[LogEntry]:
         *((_describe_claim(c), [keys.get_claim(e, c.worker_index, c.attempt)]) for e, c in claims),
         *((_describe_exit(report), [keys.get_report(report.invocation_id)]) for report in reports),
     ]
+    records += (
+        (_describe_decision(report, decision), [])
+        for report in reports
+        for decision in report.decisions
+    )
     if promotion := await read_promotion(run):
         records.append((LogEntry(promotion.time, "promotion", promotion.format_outcome()), []))
     entries = [_correct_time(entry, locations, write_times) for entry, locations in records]
@@ -111,6 +116,11 @@ def _describe_exit(report: InvocationReport) -> LogEntry:
     )
     time = report.start_time + report.duration_seconds
     return LogEntry(time, "exit", message, report.worker_index, report.invocation_id, report.error)
+
+
+def _describe_decision(report: InvocationReport, decision: Decision) -> LogEntry:
+    time = report.start_time + decision.seconds
+    return LogEntry(time, "host", decision.message, report.worker_index, report.invocation_id)
 
 
 def _describe_claim(claim: Claim) -> LogEntry:

@@ -12,6 +12,7 @@ from scatterfit.core.concurrency import TaskScope, gather, get_monotonic_time
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.children import Children
 from scatterfit.fleet.invocation import Invocation
+from scatterfit.fleet.launch import invoke_optional
 from scatterfit.protocol.claims import Claim, ClaimKind, ClaimLog, Heartbeat
 from scatterfit.protocol.failures import QUOTA_FAILURE
 from scatterfit.protocol.leases import Lease, LeaseLog
@@ -20,6 +21,7 @@ from scatterfit.protocol.run import Run
 from scatterfit.storage.interface import Location
 from scatterfit.worker.exceptions import WorkerExit
 from scatterfit.worker.liveness.churn import ChurnAlarm
+from scatterfit.worker.liveness.spares import count_candidates
 from scatterfit.worker.liveness.takeover import SECONDS_PER_TAKEOVER
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import ROW_PHASE, Durations, Timeline
@@ -161,15 +163,22 @@ class ClaimManager:
         """Start the successor of this invocation. A spare has `spare_seconds` to get ready."""
         self._is_handing_over = True
         if self.own_index in self.held:
+            candidate_count = count_candidates(self._invocation.fleet.worker_count)
             invocation = replace(
                 self._create_invocation(),
                 has_predecessor_progressed=has_progressed,
-                is_spare=spare_seconds > 0,
+                candidate_count=candidate_count if spare_seconds else 0,
             )
             claim = self.held[self.own_index]
             await self._invoke_until_superseded(
-                self._runtime.invoke, invocation, claim, spare_seconds
+                self._invoke_successor, invocation, claim, spare_seconds
             )
+
+    async def _invoke_successor(self, invocation: Invocation) -> None:
+        if not invocation.is_spare:
+            await self._runtime.invoke(invocation)
+        for _ in range(invocation.candidate_count):
+            self._scope.start(invoke_optional(self._runtime, replace(invocation)))
 
     async def start_successor(self, **changes: object) -> None:
         """Replace this invocation, which is about to exit, by one with these `changes`."""
@@ -422,7 +431,7 @@ class ClaimManager:
             await asyncio.sleep(delay + extra_seconds)
             waited_seconds += delay + extra_seconds
             extra_seconds = 0.0
-            invocation = replace(invocation, is_predecessor_waiting=False, is_spare=False)
+            invocation = replace(invocation, is_predecessor_waiting=False, candidate_count=0)
             if self.held.get(index) != claim or index in self._superseded_indices:
                 return
 

@@ -4,14 +4,25 @@ A successor that claims as soon as it has its slices still lacks the rows of two
 fleet waits for those. A spare follows the commits instead, and reads the rows of a later round.
 """
 
+import math
+
 from scatterfit.protocol.stages import Stage
 
 MAX_SPARE_ROUND_COUNT = 3
 """From the round in which a spare has its slices to the first that it serves."""
-LONG_ROUND_SECONDS = 6.0
+LONG_ROUND_SECONDS = 2.0
 """If rounds are longer, it reads its rows in one round less."""
+MAX_CANDIDATE_COUNT = 12
 MAX_PLAN_COUNT = 2
 """A spare that misses its round again cannot follow such short rounds, and so claims at once."""
+
+
+def count_candidates(worker_count: int) -> int:
+    """The idle environments are mostly those of slow hosts, so a spare needs a wide choice.
+
+    All candidates together cost about as much as two seconds of the fleet.
+    """
+    return min(math.ceil(worker_count / 2), MAX_CANDIDATE_COUNT)
 
 
 class SwitchPlanner:
@@ -25,7 +36,8 @@ class SwitchPlanner:
         """Return the first round that the spare will serve, or None if that is `round_index`."""
         if self._switch_index is not None and round_index < self._switch_index:
             return self._switch_index
-        switch_index = round_index + MAX_SPARE_ROUND_COUNT - (round_seconds > LONG_ROUND_SECONDS)
+        round_count = MAX_SPARE_ROUND_COUNT - (round_seconds > LONG_ROUND_SECONDS)
+        switch_index = round_index + round_count
         checkpoint = stage.get_checkpoint(switch_index - 1)
         if stage.spec.checkpoint_interval > MAX_SPARE_ROUND_COUNT and checkpoint >= round_index:
             switch_index = checkpoint + MAX_SPARE_ROUND_COUNT  # It has to load its slices again.

@@ -2,7 +2,6 @@
 
 import asyncio
 from contextlib import suppress
-from pathlib import Path
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -87,7 +86,11 @@ async def hand_over_when_partitioned(
 
 
 async def free_quota_when_blocked(
-    client: StoreClient, progress: Progress, supervisor: Supervisor, claim_manager: ClaimManager
+    runtime: Runtime,
+    client: StoreClient,
+    progress: Progress,
+    supervisor: Supervisor,
+    claim_manager: ClaimManager,
 ) -> NoReturn:
     """Start a successor and exit if the store blocks this worker and the quota is used up.
 
@@ -111,16 +114,11 @@ async def free_quota_when_blocked(
                 await claim_manager.start_successor(
                     store_timeout_seconds=control.limits.stall_timeout_seconds
                     - supervisor.get_partition_timeout(),
-                    blocked_environment_id=read_environment_id(),
+                    blocked_environment_id=runtime.read_environment_id(),
                 )
                 # After an error, the successor is more likely to get another execution environment.
                 raise StoreUnavailableError(f"a blocked worker freed the quota: {error}")
             blocked_seconds = 0.0
-
-
-def read_environment_id() -> str:
-    """Each environment of Lambda is a virtual machine, which a reset after an error keeps."""
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 async def leave_blocked_environment(
@@ -131,7 +129,7 @@ async def leave_blocked_environment(
     The repetitions share `store_timeout_seconds`.
     """
     remaining_seconds = (invocation.store_timeout_seconds or 0.0) - ENVIRONMENT_TIMEOUT_SECONDS
-    if remaining_seconds <= 0 or read_environment_id() != invocation.blocked_environment_id:
+    if remaining_seconds <= 0 or runtime.read_environment_id() != invocation.blocked_environment_id:
         return
     await asyncio.sleep(ENVIRONMENT_TIMEOUT_SECONDS)
     if client.usage.downloaded_bytes == 0 and (error := client.get_retried_error()):

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.core.buffers import Buffer
-from scatterfit.core.concurrency import TaskScope
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.core.model import SliceState, WorkingSetModel
 from scatterfit.protocol.coverage import get_max_payload_sizes
 from scatterfit.protocol.restoration import create_slice_payloads
@@ -74,9 +74,13 @@ async def _compute_slice(
     history = (*(await worker.run.get_commit(version - 1)).manifest.history, coverage.statistics)
     updates = list(map(worker.run.topology.get_training_graph(version).extract_update, sections))
     worker.slice_states.pop(index, None)  # The cache must never hold a half-merged state.
+    start_time = get_monotonic_time()
     state, delta = await operations.compute_in_thread(
         task, lambda: worker.model.merge_slice(index, parent, updates, history)
     )
+    if parent is not None:  # The first merge also creates the slice.
+        operations.work.merges.seconds += get_monotonic_time() - start_time
+        operations.work.merges.size += sum(header.payload_size for header in headers)
     if worker.stage.is_checkpoint(version):
         payloads = create_slice_payloads(delta, await _pack_state(worker, operations, task, state))
     elif task.step is Step.SLICE:  # An upload may outlast the state, which a delta may view.

@@ -31,7 +31,7 @@ from scatterfit.protocol.topology import Step, Task
 from scatterfit.protocol.working_set_graphs import PULL_PATH
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import RoundCorrupted
-from scatterfit.worker.liveness.speed import Work
+from scatterfit.worker.liveness.speed import RoundWork, Work
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.section_reader import SectionReader
 from scatterfit.worker.rounds.waiting import Waiter
@@ -63,7 +63,7 @@ class TaskOperations:
         self._worker = worker
         self._outputs = outputs
         self._waiter = waiter
-        self.work = Work()
+        self.work = RoundWork(rows=Work(), merges=Work())
         self.sections = SectionReader(worker, outputs, waiter, scope)
         self._prefetched_inputs: dict[Task, tuple[list[Header], list[Buffer]]] = {}
 
@@ -95,8 +95,8 @@ class TaskOperations:
                 start_time = get_monotonic_time()
                 yield batch
                 if previewed_key is None:
-                    seconds = self.work.seconds + get_monotonic_time() - start_time
-                    self.work = Work(seconds, self.work.size + batch.size)
+                    self.work.rows.seconds += get_monotonic_time() - start_time
+                    self.work.rows.size += batch.size
 
         def compute_result(
             function: RowFunction[Item, Result], items: Iterable[RowBatch | Item]

@@ -86,6 +86,7 @@ class TrainingRound(Round):
             await timeout  # The commit interrupts the round first.
         await self._check_for_changes()
         await worker.claim_manager.join(is_ready=True)
+        worker.timeline.record_decision(f"the spare serves from round {switch_index}")
         await self._wait_for_commit(self._read_deltas_and_commit())
         return True
 
@@ -93,6 +94,7 @@ class TrainingRound(Round):
         """Stop waiting for a predecessor that may be dead."""
         await asyncio.sleep(LATE_ROUND_FACTOR * (round_seconds + 1))
         self._worker.switch_planner.cancel_switch()
+        self._worker.timeline.record_decision(f"the spare claims at once in round {self._index}")
         raise RoundInterrupted
 
     async def _serve_shard(self, run_task: TaskRunner) -> None:
