@@ -20,8 +20,8 @@ from scatterfit.storage.client import StoreClient
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.timing import Timeline
 
-PROBE_SECONDS = 6.0
-"""A host's speed varies within seconds too, so a shorter probe chooses worse."""
+PROBE_SECONDS = 4.0
+"""A shorter probe chooses worse, and a longer one may outlast the previous fleet."""
 CANDIDATE_PROBE_SECONDS = 1.5
 """A slow worker delays the fleet meanwhile, and the fastest of several leaves room for errors."""
 CANDIDATE_TIMEOUT_SECONDS = 2.0
