@@ -31,7 +31,8 @@ MIN_DELAYED_ROUND_COUNT = 2
 REPORTED_ROUND_COUNT = 3
 SAMPLE_COUNT = 16
 MIN_PEER_COUNT = 2
-MIN_MEASURED_SECONDS = 2.0
+FIRST_EXCHANGE_SECONDS = 3.0
+"""After the start. A slow worker needs the records of peers that have hardly computed yet."""
 MIN_EXCHANGE_INTERVAL_SECONDS = 2.0
 MAX_EXCHANGE_INTERVAL_SECONDS = 45.0
 """A worker stores its speed and lists the others' ever more rarely, unless it suspects itself."""
@@ -66,6 +67,7 @@ class SpeedMonitor:
         self._samples: deque[RoundWork] = deque(maxlen=SAMPLE_COUNT)
         self._peer_seconds: Sequence[float] | None = None
         """The medians of the other workers, for a byte of each kind of work."""
+        self._start_time = get_monotonic_time()
         self._first_exchange_time: float | None = None
         self._exchange_time = -math.inf
 
@@ -108,7 +110,7 @@ class SpeedMonitor:
 
     def _is_exchange_due(self, is_suspected: bool) -> bool:
         if self._first_exchange_time is None:
-            return sum(map(_sum_seconds, self._samples)) >= MIN_MEASURED_SECONDS
+            return get_monotonic_time() > self._start_time + FIRST_EXCHANGE_SECONDS
         # The first rounds are the smallest, and their time for a byte is soon outdated.
         interval_seconds = 0.0 if is_suspected else self._exchange_time - self._first_exchange_time
         interval_seconds = min(interval_seconds, MAX_EXCHANGE_INTERVAL_SECONDS)
