@@ -34,7 +34,9 @@ def test_recorded_speeds_change_the_time_but_not_the_digest():
 def test_a_slow_host_is_charged_the_cpu_time_of_its_tasks():
     world = simulate_and_check(TRAINING, has_recorded_speeds=True)
     slowdowns = []
-    for worker in filter(lambda runtime: runtime.report, world.functions.started):
+    for worker in world.functions.started:
+        if not (worker.report and worker.report.spans):  # A candidate for a spare may have lost.
+            continue
         spans = [span for span in worker.report.spans if span.activity == "compute contribution"]
         task_seconds = sum(span.end_seconds - span.start_seconds for span in spans)
         assert worker.get_cpu_seconds() >= task_seconds

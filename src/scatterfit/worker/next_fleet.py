@@ -2,7 +2,7 @@
 
 A change of fleets is an ordinary launch, so only one fleet is current at any time, and the watchdog
 or a `resume` makes the same launch if this one fails. It follows the commit, so no worker is billed
-for waiting. Its cold starts precede the commit: see liveness/warm_ups.py.
+for waiting. Its cold starts precede the commit: see warm_ups.py.
 """
 
 import asyncio

@@ -31,11 +31,11 @@ from scatterfit.worker.exceptions import BudgetSpent, RunComplete, StagesComplet
 from scatterfit.worker.lifetime import exit_before_lifetime, hand_over_in_time
 from scatterfit.worker.liveness.hosts import HostChooser, HostHistory
 from scatterfit.worker.liveness.supervisor import Supervisor
-from scatterfit.worker.liveness.warm_ups import keep_next_fleet_warm
 from scatterfit.worker.rounds.loop import serve_rounds
 from scatterfit.worker.runtime import Runtime
 from scatterfit.worker.startup import Startup
 from scatterfit.worker.timing import Progress, Timeline
+from scatterfit.worker.warm_ups import keep_next_fleet_warm
 
 STOP_TIMEOUT_SECONDS = 2.0
 FORWARDING_SECONDS = 3.0

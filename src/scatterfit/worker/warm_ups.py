@@ -1,7 +1,7 @@
 """Prepares the environments of the next fleet. See journal/stage-fleets.md.
 
 A *warm-up* loads the kernels and exits, and the platform reuses its environment for the launch.
-Further ones let the fleet choose its hosts: see hosts.py.
+Further ones let the fleet choose its hosts: see liveness/hosts.py.
 """
 
 import asyncio
