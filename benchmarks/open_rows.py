@@ -78,6 +78,7 @@ def create_job(directory, lateness_hours, shard_count):
     job = tomllib.loads((directory / "job.toml").read_text())
     job["model"]["parameter_count"] = 20_000_000
     job["training"] = {"shard_count": shard_count, "tune": False}
+    job["workers"] = {"memory_mb": 3008}
     del job["data"]["holdout"]
     job["data"]["train_range"] = ["{date-15}", "{date-1}"]
     job["data"]["holdout_range"] = ["{date-1}", "{date}"]
@@ -95,6 +96,7 @@ def main():
     parser.add_argument("--shard-count", type=int, default=1)
     parser.add_argument("--lateness-hours", type=int, default=24, help="168 trains no open row")
     parser.add_argument("--uploads-daily", action="store_true", help="see `deliver_files`")
+    parser.add_argument("--skips-chain", action="store_true", help="only the runs from scratch")
     arguments = parser.parse_args()
     last_day = FIRST_RUN_DAY + arguments.night_count
     workload = scatterfit.StreamWorkload(
@@ -111,11 +113,11 @@ def main():
     if arguments.uploads_daily:  # The default cutoff would follow the last delivered event.
         job["data"]["label_cutoff"] = "{date}"
 
-    def train_model(name, day, **tables):
+    def train_model(title, day, **tables):
         date = FIRST_DAY.date() + datetime.timedelta(day)
         deliver_files(directory, date, arguments.uploads_daily)
         result = scatterfit.train(job | {"date": date} | tables, "model")
-        report = {"run": name, "day": day, "is_warm_start": bool(result.warm_start_run)}
+        report = {"run": title, "day": day, "is_warm_start": bool(result.warm_start_run)}
         report["holdout_calibration"] = result.labels["converted"].metrics.calibration
         if result.promotion and not result.promotion.is_promoted:
             print(json.dumps(report | {"failures": result.promotion.failures}), flush=True)
@@ -123,7 +125,7 @@ def main():
             print(json.dumps(report | score_model(workload, day)), flush=True)
 
     with TemporaryDirectory(dir=directory) as run_directory, chdir(run_directory):
-        for day in range(FIRST_RUN_DAY, last_day + 1):
+        for day in () if arguments.skips_chain else range(FIRST_RUN_DAY, last_day + 1):
             train_model("chain", day, registry={})
         if arguments.night_count:
             train_model("scratch, 14 days", last_day, name="recent", registry={})

@@ -111,7 +111,7 @@ def test_random_chain_trains_each_interval_and_each_event_once(seed, monkeypatch
         training = {"shard_count": random.choice([1, 2]), "round_count": 3}
         job = create_job(day, training, 24 if index == 3 else random.choice([24, 24, 40, 168]))
         job["workers"] = {"update": "working-sets"} if seed % 2 else {}
-        job["registry"] = {"min_row_ratio": 0, "max_incumbent_calibration_ratio": 5}
+        job["registry"] = {"min_row_ratio": 0, "max_log_loss_ratio": 1.1}
         with monkeypatch.context() as patch:
             if index < seed % 3:
                 patch.setattr(

@@ -12,6 +12,7 @@ from scatterfit.core.rows import HeadSummary, InputSummary
 from scatterfit.core.schedule import count_rounds, get_pilot_fraction
 
 SAMPLE_ROW_COUNT = 400_000
+MAX_SAMPLE_GROWTH = 4
 MIN_HEAD_SAMPLE_FRACTION = 0.25
 FINGERPRINT_COUNT = 500_000
 MIN_PART_FINGERPRINT_COUNT = 1024
@@ -67,6 +68,18 @@ def get_max_fingerprint_count(part_count: int) -> int:
     return max(2 * FINGERPRINT_COUNT // part_count, MIN_PART_FINGERPRINT_COUNT)
 
 
+def choose_sample_size(summary: InputSummary) -> float:
+    """Return the rows for the intercept's fit, more of which are needed if click rates vary.
+
+    The variance of their mean prediction grows with the second moment of the rates.
+    """
+    if (model := summary.rate_model) is None:
+        return SAMPLE_ROW_COUNT
+    moment = math.fsum(product * product for product in model.products) / len(model.products)
+    ratio = moment / (model.mean_product * model.mean_product)
+    return SAMPLE_ROW_COUNT * min(ratio, MAX_SAMPLE_GROWTH)
+
+
 def plan_set_aside(
     data: DataConfig,
     training: ResolvedTraining,
@@ -81,7 +94,7 @@ def plan_set_aside(
     input_size = row_count * row_size / training.shard_count
     input_size *= min(1, MAX_ROUND_SIZE_RATIO / round_count)
     input_size = max(input_size, row_count * row_size * float(get_pilot_fraction(training)))
-    stride = math.ceil(row_count / SAMPLE_ROW_COUNT)
+    stride = math.ceil(row_count / choose_sample_size(summary))
     sampled_fraction = min(1, (1 if data.weight is None else 2) / stride)
     evaluated_fraction = min(data.holdout_fraction or 0.0, MAX_TASK_SIZE / input_size)
     may_overlap = has_separate_holdout and not (data.row_id and data.holdout_range)

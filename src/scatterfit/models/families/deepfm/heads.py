@@ -4,6 +4,7 @@ import math
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Literal
 
 import numpy as np
 
@@ -33,13 +34,15 @@ MIN_MISSING_POSITIVE_COUNT = 20
 LATE_LABEL_RATE_RATIO = 0.25
 """Until then, predictions move toward this fraction of the head's positive rate instead of 0."""
 
+RowDistribution = Literal["spread", "last", "unknown"]
+"""Whether every round has its share of a head's rows, or the last rounds have nearly all."""
+
 
 @dataclass(frozen=True)
 class HeadSpec:
     step_settings: StepSettings
     embedding_width: int
-    is_spread: bool
-    """Whether every round has its share of this head's rows."""
+    distribution: RowDistribution
     plans: Sequence[RoundPlan]
     """Those of a model that has only this head's rows. They end with the head's last epoch."""
     parameter_exchange: DenseExchange
@@ -170,13 +173,16 @@ def plan_head_round(spec: HeadSpec, history: Sequence[Statistics]) -> RoundPlan 
     if len(history) >= len(spec.plans):
         return None
     plan = spec.plans[len(history)]
-    if spec.is_spread:
+    if spec.distribution == "spread":
         return plan
     counts = [totals.row_count / plan.batch_size for totals in history]
     earlier_counts = (count / p.shard_count for count, p in zip(counts, spec.plans, strict=False))
     remaining_count = plan.decay_step_count / DECAY_FRACTION - math.fsum(counts) / plan.shard_count
-    min_count = MIN_EARLY_DECAY * plan.decay_step_count + plan.step_count
-    return plan._replace(
-        earlier_step_count=math.fsum(earlier_counts),
-        remaining_step_count=min(max(remaining_count, min_count), plan.remaining_step_count),
-    )
+    plan = plan._replace(earlier_step_count=math.fsum(earlier_counts))
+    min_count = MIN_EARLY_DECAY * plan.decay_step_count
+    if spec.distribution == "last":  # The run's remaining share says nothing about its rows.
+        min_count *= len(history) + 1 < len(spec.plans)
+        step_count = max(remaining_count - min_count, 0.0)
+        return plan._replace(step_count=step_count, remaining_step_count=step_count + min_count)
+    remaining_count = max(remaining_count, min_count + plan.step_count)
+    return plan._replace(remaining_step_count=min(remaining_count, plan.remaining_step_count))

@@ -20,7 +20,7 @@ from scatterfit.models.delays.shape import create_delay_shape
 from scatterfit.models.embeddings.head_rows import iterate_table_batches
 from scatterfit.models.embeddings.table_model import TableModel
 from scatterfit.models.evaluation.metrics import combine_evaluations, compute_reliability
-from scatterfit.models.families.deepfm.heads import HeadSpec, derive_head_settings
+from scatterfit.models.families.deepfm.heads import HeadSpec, RowDistribution, derive_head_settings
 from scatterfit.models.families.deepfm.layers import Network, initialize_layers
 from scatterfit.models.families.deepfm.learner import DeepFmLearner, DeepFmSpec
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
@@ -57,7 +57,7 @@ def create_deepfm_model(
         training = _lower_factor_rate(training)
     # Every shard descends the log loss itself, as the pilot round of type `fm` does.
     step_settings = derive_step_settings(training, summary, is_pilot=True)
-    plans = _list_plans(training, summary)
+    plans = _shorten_decay(_list_plans(training, summary), summary)
     has_owner_decay = is_large and summary.has_version_8_merges
     plans = move_decay_to_owners(plans) if has_owner_decay else plans
     rule = DeepFmRule(shape, step_settings, plans, summary, is_large)
@@ -72,25 +72,22 @@ def create_deepfm_model(
     )
     delay_exchange = None
     if summary.delayed_indices:
-        delay_exchange = DelayExchange(
-            create_delay_shape(summary.field_count, hash_bucket_count), grid
-        )
+        delay_shape = create_delay_shape(summary.field_count, hash_bucket_count)
+        delay_exchange = DelayExchange(delay_shape, grid)
     heads = []
     for index, rows in enumerate(map(summary.select_head, range(len(summary.heads) or 1))):
         head_training = select_head_training(job_training, summary, index)
         head_training = _lower_factor_rate(head_training) if is_large else head_training
-        open_count = summary.count_open_rows(index)
-        is_spread = rows.row_count == summary.row_count or open_count > 0
-        trained_rows = replace(rows, row_count=min(rows.row_count + open_count, summary.row_count))
-        head_plans = _list_plans(head_training, trained_rows if open_count else rows)
+        distribution = _describe_distribution(summary, index)
+        head_plans = _list_head_plans(head_training, summary, index)
         # The owners know only the run's schedule, so a head that may end earlier decays locally.
-        if has_owner_decay and is_spread and len(head_plans) == len(plans):
+        if has_owner_decay and distribution == "spread" and len(head_plans) == len(plans):
             head_plans = move_decay_to_owners(head_plans)
         heads.append(
             HeadSpec(
                 derive_head_settings(head_training, summary, index),
                 shape.parameter_count,
-                is_spread,
+                distribution,
                 head_plans,
                 *dense_exchanges,
                 rows,
@@ -130,6 +127,36 @@ def _lower_factor_rate(training: ResolvedTraining) -> ResolvedTraining:
     assert training.factor_learning_rate
     ratio = MIN_FACTOR_RATE_RATIO + (1 - MIN_FACTOR_RATE_RATIO) / math.sqrt(training.shard_count)
     return replace(training, factor_learning_rate=ratio * training.factor_learning_rate)
+
+
+def _revisits_open_rows(summary: InputSummary) -> bool:
+    """Such a run has the whole window's rows, but only its last ones are new."""
+    return summary.is_warm_start and any(summary.open_fractions)
+
+
+def _describe_distribution(summary: InputSummary, label_index: int) -> RowDistribution:
+    has_all_rows = summary.select_head(label_index).row_count == summary.row_count
+    if has_all_rows or summary.count_open_rows(label_index):
+        return "spread"
+    return "last" if _revisits_open_rows(summary) else "unknown"
+
+
+def _list_head_plans(
+    training: ResolvedTraining, summary: InputSummary, label_index: int
+) -> list[RoundPlan]:
+    rows = summary.select_head(label_index)
+    if not (open_count := summary.count_open_rows(label_index)):
+        return _list_plans(training, rows)
+    row_count = min(rows.row_count + open_count, summary.row_count)
+    return _shorten_decay(_list_plans(training, replace(rows, row_count=row_count)), summary)
+
+
+def _shorten_decay(plans: list[RoundPlan], summary: InputSummary) -> list[RoundPlan]:
+    """Decay over the usual share of the new rows, which also have most of the new events."""
+    if not _revisits_open_rows(summary):
+        return plans
+    fraction = max(head.row_fraction for head in summary.heads) or 1
+    return [plan._replace(decay_step_count=fraction * plan.decay_step_count) for plan in plans]
 
 
 def _list_plans(training: ResolvedTraining, summary: InputSummary) -> list[RoundPlan]:
