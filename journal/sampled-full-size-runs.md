@@ -138,3 +138,13 @@ runs measured the test machines, which S3 does not resemble, and the next run ne
 Measured with plain TCP streams, at almost no steal time: a machine of 4 or 8 cores sends and receives about **800 MB/s in all**, and one of 2 cores about 500.
 One thread of the tunnel is the limit. So the replies needed at least 9 s, and twice that from a machine that lost half of its time. A worker machine moved 17.6 GB during the
 keys, or 22 s, where its workers' links need 13 s. Both phases were partly limited by the test machines. Later runs use twice as many machines with half the cores.
+
+## A new seed, on more machines
+
+Questions that one machine cannot answer:
+
+1. Do the default rounds, which were raised on seed 20270201, pass the quality bar on a new seed? That needs 4f0fb5a4 on the same 5 billion rows.
+2. What are the time and the bill against 4f0fb5a4 on the same machines, once their tunnels no longer limit the join?
+3. Do the choice of hosts and the spares remove the slow hosts that real machines have?
+
+The logs need 345 GB of memory, and a wide join about 15 GB/s. That takes 52 machines of 4 cores for the logs and the workers, 24 for the run's buckets, and one for the client.
