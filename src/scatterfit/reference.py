@@ -256,7 +256,7 @@ def _prefers_working_sets(
     model: ModelConfig, training: ResolvedTraining, summary: InputSummary
 ) -> bool:
     """A task with a working set holds its rows, which must be smaller than a replica."""
-    value_count = summary.row_count * summary.mean_value_count * training.epoch_count
+    value_count = summary.row_count * summary.mean_hash_bucket_count * training.epoch_count
     task_value_count = value_count / training.shard_count / training.round_count
     return has_table_shards(model) and task_value_count < (model.parameter_count or 0)
 

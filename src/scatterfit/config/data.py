@@ -122,6 +122,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     categorical: ColumnNames = ()
     """The names of the categorical columns: also lists, struct fields such as `device.os`, and
     derived columns."""
+    vectors: ColumnNames = ()
+    """The names of the columns with lists of numbers of one length, such as embeddings."""
     derived: dict[str, str] = msgspec.field(default_factory=dict)
     """Further columns by name, each a SQL expression on one row."""
     column_types: dict[str, ColumnType] = msgspec.field(default_factory=dict)
@@ -175,7 +177,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
             raise ValueError("numeric_field_count and categorical_field_count are both 0")
         if len(set(self.segments)) < len(self.segments):
             raise ValueError("segments lists a column more than once")
-        for names in (self.numeric, self.categorical):
+        for names in (self.numeric, self.categorical, self.vectors):
             if repeated := [name for name in names if names.count(name) > 1]:
                 raise ValueError(f"the column {repeated[0]!r} is listed more than once")
             if labels := [name for name in self.label_names if name in names]:
@@ -188,6 +190,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
                 )
         self._check_labels()
         self._check_crosses()
+        self._check_vectors()
         categorical_names = {*self.list_feature_columns(), *self.segments} - {*self.numeric}
         if unknown := self.spellings.keys() - categorical_names - {*self.categorical}:
             raise ValueError(f"spellings has {min(unknown)!r}, which is no categorical column")
@@ -219,6 +222,18 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
             if member_sets.count(members) > 1:
                 raise ValueError(f"the cross {list(cross)} is listed more than once")
 
+    def _check_vectors(self) -> None:
+        scalar_uses = {
+            "numeric": self.numeric,
+            "categorical": self.categorical,
+            "crosses": [name for cross in self.crosses for name in cross],
+            "segments": self.segments,
+            "spellings": self.spellings,
+        }
+        for key, names in scalar_uses.items():
+            if shared_names := [name for name in self.vectors if name in names]:
+                raise ValueError(f"{key} has {shared_names[0]!r}, which is listed in vectors")
+
     @property
     def label_names(self) -> tuple[str, ...]:
         """The labels in the order of the model's heads."""
@@ -247,6 +262,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         """Whether a row is just its label and one column per feature."""
         has_expressions = self.filter is not None or self.derived
         has_other_columns = has_expressions or self.weight or self.crosses or self.segments
+        has_other_columns = has_other_columns or self.vectors
         return not (has_other_columns or self.events or len(self.label_names) > 1)
 
     @property
@@ -257,7 +273,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     @property
     def has_column_names(self) -> bool:
         """Whether the job names its feature columns."""
-        return bool(self.numeric or self.categorical)
+        return bool(self.numeric or self.categorical or self.vectors)
 
     def get_field_counts(self) -> tuple[int, int]:
         """Return the number of numeric and of categorical fields."""
@@ -270,8 +286,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         return [*self.list_field_names(), *(name for cross in self.crosses for name in cross)]
 
     def list_field_names(self) -> list[str]:
-        """Return the column name of each field, the numeric ones first."""
+        """Return the column name of each field: numeric ones, categorical ones, then vectors."""
         if self.has_column_names:
-            return [*self.numeric, *self.categorical]
+            return [*self.numeric, *self.categorical, *self.vectors]
         counts = zip("IC", self.get_field_counts(), strict=True)
         return [f"{prefix}{index + 1}" for prefix, count in counts for index in range(count)]

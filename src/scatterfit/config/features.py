@@ -15,6 +15,8 @@ ColumnType = Literal[
 ]  # fmt: skip
 """How an expression sees a column. Unlike a string, verbatim text cannot be given as a number."""
 
+FieldKind = Literal["numeric", "categorical", "vector", "cross"]
+
 ValueKind = Literal["text", "word", "integer", "instant", "zoned_instant"]
 """What a categorical column holds. A word has no spaces, and a zoned instant may name its zone."""
 
@@ -69,11 +71,25 @@ class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.name.islower()
 
 
+class VectorSpec(msgspec.Struct, frozen=True):
+    """The vectors of one field. A model with a hashed table reads `(vector - center) / scale`."""
+
+    center: tuple[float, ...] = ()
+    """One value per dimension. Empty until inspection has seen a vector."""
+    scale: float = 0.0
+    """The root mean square distance from `center`. 0 until inspection has read its sample."""
+
+    @property
+    def length(self) -> int:
+        """The number of dimensions."""
+        return len(self.center)
+
+
 class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One feature of a row: a column, a struct field, a derived column or a cross."""
 
     name: str
-    kind: Literal["numeric", "categorical", "cross"]
+    kind: FieldKind
     hash_key: int
     """Separates the hashes of this field from all others. It stays along a warm-start chain."""
     is_list: bool = False
@@ -94,6 +110,8 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Whether no sample of a numeric field has had two values yet. The next one chooses bins."""
     members: tuple[str, ...] = ()
     """For a cross, the names of the columns that it combines."""
+    vector: VectorSpec = VectorSpec()
+    """For a vector field, whose one hash only tells whether a row has a vector."""
 
     def get_bin_indices(self) -> tuple[int, ...] | range:
         """Return what is hashed for the bin before each boundary, and for the last bin."""
@@ -156,7 +174,7 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
 
     version: int = FEATURE_VERSION
     fields: tuple[Field, ...]
-    """In the order of a batch: numeric fields, categorical ones, crosses, and then all lists."""
+    """In the order of a batch: numeric, categorical and vector fields, crosses, and all lists."""
     hash_key_count: int = 0
     """The keys that this spec and its warm-start chain have used, also for dropped fields."""
     column_types: dict[str, str] = {}
@@ -238,22 +256,37 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
         return tuple(field for field in self.fields if field.is_list)
 
     @property
+    def vector_fields(self) -> tuple[Field, ...]:
+        """The scalar fields whose dimensions are the columns of `RowBatch.vector_values`."""
+        return tuple(field for field in self.fields if field.kind == "vector")
+
+    @property
     def cross_only_names(self) -> tuple[str, ...]:
         """The members of crosses that are no fields: the columns of `RowBatch.has_members`."""
         names = {field.name for field in self.fields}
         return tuple(sorted({name for field in self.fields for name in field.members} - names))
 
 
-def create_column_fields(names: Sequence[str], numeric_count: int) -> list[Field]:
-    """Return a field for each column, the numeric ones first, with its index as its hash key."""
-    return [
-        Field(name=name, kind="numeric" if index < numeric_count else "categorical", hash_key=index)
-        for index, name in enumerate(names)
-    ]
+def create_column_fields(
+    names: Sequence[str], numeric_count: int, vector_count: int = 0
+) -> list[Field]:
+    """Return a field for each column, with its index as its hash key.
+
+    The numeric columns are the first of `names`, and the vectors are the last.
+    """
+    fields = []
+    for index, name in enumerate(names):
+        kind: FieldKind = "numeric" if index < numeric_count else "categorical"
+        if index >= len(names) - vector_count:
+            kind = "vector"
+        fields.append(Field(name=name, kind=kind, hash_key=index))
+    return fields
 
 
 @lru_cache(maxsize=16)
-def create_released_spec(names: tuple[str, ...], numeric_count: int) -> FeatureSpec:
+def create_released_spec(
+    names: tuple[str, ...], numeric_count: int, vector_count: int = 0
+) -> FeatureSpec:
     """Return the spec that release 0.1.0 implies for these columns."""
-    fields = tuple(create_column_fields(names, numeric_count))
+    fields = tuple(create_column_fields(names, numeric_count, vector_count))
     return FeatureSpec(version=1, fields=fields, hash_key_count=len(fields))

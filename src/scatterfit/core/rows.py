@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import msgspec
 
-from scatterfit.config.features import FeatureSpec, create_released_spec
+from scatterfit.config.features import FeatureSpec, Field, create_released_spec
 from scatterfit.core.input_files import TimeInterval, TimeKind
 from scatterfit.core.rate_model import RateModel
 
@@ -46,7 +46,7 @@ class InputSummary(msgspec.Struct, frozen=True):
     """What defaults are derived from."""
 
     field_count: int
-    """The number of fields with one value per row: numeric, then categorical, then crosses."""
+    """The number of fields with one value per row: numeric, categorical, vectors, then crosses."""
     numeric_count: int
     row_count: int
     """Exact for a small input, otherwise estimated from a sample."""
@@ -90,16 +90,28 @@ class InputSummary(msgspec.Struct, frozen=True):
     """False in a run of kernel version 7 or earlier, whose merges must keep their rule."""
     rate_model: RateModel | None = None
     """Of the first label. Only a large input has one, if its sample has enough positive rows."""
+    vector_fields: tuple[Field, ...] = ()
+    """Those of `data.vectors`, in order. `field_count` includes the hash that each has."""
 
     @property
     def total_field_count(self) -> int:
-        """The number of fields, of which each list is one."""
-        return self.field_count + self.list_count
+        """The number of fields, of which each list is one, and so are a vector's dimensions."""
+        return self.field_count + self.list_count + len(self.vector_fields)
+
+    @property
+    def dimension_count(self) -> int:
+        """The sum of the lengths of all vectors."""
+        return sum(field.vector.length for field in self.vector_fields)
 
     @property
     def mean_value_count(self) -> float:
-        """The mean number of hashes per row."""
-        return self.field_count + self.mean_list_value_count
+        """The mean number of hashes per row. A vector's dimensions together count as one."""
+        return self.field_count + self.mean_list_value_count + len(self.vector_fields)
+
+    @property
+    def mean_hash_bucket_count(self) -> float:
+        """The mean number of hash buckets that a row reads, which determines its cost."""
+        return self.field_count + self.mean_list_value_count + self.dimension_count
 
     @property
     def effective_row_count(self) -> float:
@@ -176,9 +188,16 @@ class Columns(NamedTuple):
         return self.numeric_count if self.options.has_numeric_values else 0
 
     @property
+    def dimension_count(self) -> int:
+        """The number of columns of `RowBatch.vector_values`."""
+        fields = self.declared_features.vector_fields if self.declared_features else ()
+        return sum(field.vector.length for field in fields)
+
+    @property
     def record_size(self) -> int:
         """The bytes of a parsed row, without its list values."""
         other_count = self.has_weights + 2 * self.has_times + self.list_count + self.segment_count
+        other_count += self.dimension_count
         flag_count = self.label_count if self.label_count > 1 else 0
         return 4 * (1 + self.field_count + self.value_count + other_count) + flag_count
 
@@ -226,6 +245,15 @@ class HashColumn(NamedTuple):
     null_hash: int = 0
 
 
+class VectorDimensions(NamedTuple):
+    """The columns of `RowBatch.vector_values`, as a model with a hashed table reads them."""
+
+    hashes: "NDArray[np.uint32]"
+    """One per column, the same in all rows."""
+    lengths: "NDArray[np.int32]"
+    """The number of columns of each vector."""
+
+
 @dataclass(frozen=True)
 class RowBatch:
     """Consecutive parsed rows."""
@@ -251,6 +279,11 @@ class RowBatch:
     """Shape (row_count, list_count), C order, if the job has list fields. A length can be 0."""
     list_hashes: "NDArray[np.uint32] | None" = None
     """The hashes of all list values, row by row and within a row field by field."""
+    vector_values: "NDArray[np.float32] | None" = None
+    """Shape (row_count, dimension_count), C order, if the job has `data.vectors`: their elements,
+    side by side. They are finite, except that all those of a missing vector are NaN."""
+    vector_dimensions: VectorDimensions | None = None
+    """Only within a model, in a result of `encode_vectors`, whose `vector_values` are scaled."""
     segment_hashes: "NDArray[np.uint32] | None" = None
     """Shape (row_count, segment_count), C order, if the job has `data.segments`."""
     segment_indices: "NDArray[np.uint8] | None" = None

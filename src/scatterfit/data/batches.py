@@ -21,6 +21,7 @@ _ROW_ARRAY_NAMES = (
     "weights",
     "times",
     "list_lengths",
+    "vector_values",
     "segment_hashes",
     "segment_indices",
     "has_members",
@@ -47,6 +48,7 @@ def create_empty_batch(columns: Columns) -> RowBatch:
     segment_count = columns.segment_count
     member_count = len(columns.features.cross_only_names)
     has_values = columns.options.has_numeric_values
+    has_vectors = bool(columns.features.vector_fields)
     return RowBatch(
         labels=create_array(np.float32),
         label_flags=create_array(np.uint8, label_count) if label_count > 1 else None,
@@ -56,6 +58,7 @@ def create_empty_batch(columns: Columns) -> RowBatch:
         times=create_array(np.float64) if columns.has_times else None,
         list_lengths=create_array(np.int32, list_count) if list_count else None,
         list_hashes=create_array(np.uint32) if list_count else None,
+        vector_values=create_array(np.float32, columns.dimension_count) if has_vectors else None,
         segment_hashes=create_array(np.uint32, segment_count) if segment_count else None,
         has_members=create_array(np.bool_, member_count) if member_count else None,
     )
@@ -127,6 +130,7 @@ def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0)
     if batch.list_hashes is not None:
         selected["list_hashes"] = batch.list_hashes[_select_list_values(batch, rows)]
     selected["hash_columns"] = batch.hash_columns
+    selected["vector_dimensions"] = batch.vector_dimensions
     selected["segment_names"] = batch.segment_names
     selected["value_samples"] = batch.value_samples
     return RowBatch(**selected, skipped_row_count=skipped_row_count, label_index=batch.label_index)

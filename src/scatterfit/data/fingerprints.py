@@ -1,6 +1,7 @@
 """64-bit hashes of whole rows, which depend on neither the file format nor the row's position."""
 
 from collections.abc import Collection
+from functools import cache
 
 import numpy as np
 import xxhash
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 from scatterfit.config.features import FeatureSpec, HoldoutKey
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import append_list_sums
+from scatterfit.data.features.vectors import list_vector_slices
 from scatterfit.data.hash_columns import sum_columns
 from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.decorators import kernel
@@ -26,6 +28,8 @@ def compute_fingerprints(
     if batch.hash_columns is not None and batch.column_indices is not None:
         sums = sum_columns(batch.hash_columns, batch.column_indices, multipliers)
         multipliers = multipliers[len(batch.hash_columns) :]
+    if batch.vector_values is not None:
+        sums += _hash_vectors(batch.vector_values, features, hash_keys)
     hashes = np.require(append_list_sums(batch.hashes, batch), requirements=("C", "W"))
     return _hash_rows(hashes, multipliers, sums)
 
@@ -51,6 +55,25 @@ def hash_numeric_values(
     values[np.isnan(values)] = np.nan
     multipliers = _compute_multipliers(features, set(value_keys))
     return _hash_rows(values.view(np.uint32), multipliers, np.zeros(len(values), np.uint64))
+
+
+def _hash_vectors(
+    values: NDArray[np.float32], features: FeatureSpec, hash_keys: Collection[int] | None
+) -> Fingerprints:
+    """The hash of a vector field only tells whether a row has a vector."""
+    sums = np.zeros(len(values), np.uint64)
+    for field, columns in zip(features.vector_fields, list_vector_slices(features), strict=True):
+        if field.vector.length and (hash_keys is None or field.hash_key in hash_keys):
+            vectors = np.nan_to_num(values[:, columns] + np.float32(0))
+            multipliers = _draw_dimension_multipliers(field.hash_key, field.vector.length)
+            sums += _hash_rows(vectors.view(np.uint32), multipliers, np.zeros_like(sums))
+    return sums
+
+
+@cache
+def _draw_dimension_multipliers(hash_key: int, length: int) -> NDArray[np.uint32]:
+    digests = [xxhash.xxh32_intdigest(b"%d" % index, hash_key) | 1 for index in range(length)]
+    return np.array(digests, np.uint32)
 
 
 def _compute_multipliers(

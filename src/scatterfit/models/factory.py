@@ -8,6 +8,7 @@ from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfi
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary, RowBatch
+from scatterfit.data.features.vectors import VectorScaler
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.float32_rows import compile_float32_kernels
 from scatterfit.kernels.digests import sum_row_hashes
@@ -42,6 +43,7 @@ def compile_kernels(model: ModelConfig) -> None:
     lengths = np.ones((2, 1), np.int32)
     elements = np.zeros(2, np.uint32)
     _run_round(model, replace(batch, list_lengths=lengths, list_hashes=elements), list_count=1)
+    VectorScaler([]).scale_vectors(np.empty((0, 0), np.float32))
     compute_probabilities(batch.labels)
     sum_totals([]).shift_logits(0)
     compile_float32_kernels()

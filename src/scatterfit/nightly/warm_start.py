@@ -125,7 +125,7 @@ def order_fields_like_base(job: Job, base: Job) -> Job:
         return job
     changes = {
         key: getattr(base.data, key)
-        for key in ("numeric", "categorical", "crosses")
+        for key in ("numeric", "categorical", "vectors", "crosses")
         if sorted(getattr(job.data, key)) == sorted(getattr(base.data, key))
     }
     return replace(job, data=replace(job.data, **changes))

@@ -224,7 +224,7 @@ def count_file_gets(layout: Layout, file_size: int) -> int:
 
 def _estimate_row_seconds(dataset: Dataset) -> float:
     layout = dataset.layout
-    value_count = dataset.summary.mean_value_count
+    value_count = dataset.summary.mean_hash_bucket_count
     plain_count = len(list_plain_names(dataset.config, dataset.columns, has_label=True))
     if layout.format == "parquet":
         arrow_seconds = ARROW_PARQUET_SECONDS_PER_FIELD * (value_count - plain_count)

@@ -28,9 +28,10 @@ from scatterfit.data.arrow.columns import (
 from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.lists import flatten_lists, get_list_lengths, is_list_type
 from scatterfit.data.arrow.row_times import convert_times
+from scatterfit.data.arrow.vectors import parse_vectors
 from scatterfit.data.features import column_kernels
 from scatterfit.data.features.bins import hash_numeric_field
-from scatterfit.data.features.columns import ListColumnError, is_list_column
+from scatterfit.data.features.columns import ListColumnError, UnknownLengthError, is_list_column
 from scatterfit.data.features.invalid_values import describe_invalid_number, describe_invalid_text
 from scatterfit.data.features.lists import (
     SHARED_HASH_KEY,
@@ -44,9 +45,11 @@ from scatterfit.data.features.lists import (
 )
 from scatterfit.data.features.notations import get_value_mask
 from scatterfit.data.features.profiles import list_missing_hashes
+from scatterfit.data.features.vectors import MAX_VECTOR_LENGTH, hash_presence
 from scatterfit.data.malformed_rows import describe_invalid_label
 from scatterfit.data.schema import MAX_LIST_LENGTH
 from scatterfit.errors import InvalidInputError
+from scatterfit.kernels.arrays import Floats
 
 MAX_BATCH_LIST_VALUE_COUNT = 1 << 20
 
@@ -82,7 +85,7 @@ def check_list_columns(arrays: Arrays, context: HashingContext) -> None:
     names = {
         name
         for field in context.features.fields
-        if not field.is_list and field.kind != "numeric"
+        if not field.is_list and field.kind in ("categorical", "cross")
         for name in field.members or [field.name]
         if name in arrays and is_list_type(arrays[name].type) and name not in context.config.numeric
     }
@@ -140,11 +143,15 @@ class RowHasher:
         shape = (self._row_count, len(fields))
         rows = np.empty(shape, np.uint32) if known_hashes is None else known_hashes
         values = np.empty((self._row_count, context.columns.value_count), np.float32)
+        vectors = []
         for index, field in enumerate(fields):
             if field.kind != "cross" and field.name not in self._arrays:
                 continue
             if field.kind == "categorical":
                 rows[:, index] = self._hash_values(field.name, field.hash_key)
+            elif field.kind == "vector":
+                vectors.append(self._convert_vectors(field))
+                rows[:, index] = hash_presence(field, vectors[-1])
             elif field.kind == "cross":
                 members = list(map(self._hash_member, sort_members(field)))
                 rows[:, index] = cross_hashes(field.hash_key, members)
@@ -165,6 +172,7 @@ class RowHasher:
             times=self._convert_times(),
             list_lengths=list_lengths,
             list_hashes=list_hashes,
+            vector_values=np.hstack(vectors) if vectors else None,
             segment_hashes=self._hash_segments(),
             has_members=np.stack(masks, axis=1) if masks else None,
         )
@@ -223,6 +231,34 @@ class RowHasher:
 
         convert = partial(self._context.entry_cache.hash_array, field.name, hash_array)
         return self._convert_column(field.name, convert, describe_invalid_number)
+
+    def _convert_vectors(self, field: Field) -> Floats:
+        """Raises `UnknownLengthError` at the first vectors that inspection reads."""
+        context = self._context
+        parsed = self._convert_column(field.name, lambda array: (parse_vectors(array), None))
+        column = context.describe_column(field.name)
+        length = field.vector.length
+        if not length and (usual_length := parsed.find_usual_length()):
+            if usual_length > MAX_VECTOR_LENGTH:
+                raise InvalidInputError(
+                    f"{context.file_name}: {column} has vectors of length {usual_length}, more "
+                    f"than the limit of {MAX_VECTOR_LENGTH}"
+                )
+            raise UnknownLengthError(context.file_name, field.name, usual_length)
+        matrix, is_valid = parsed.create_matrix(length)
+        rows = np.flatnonzero(~is_valid)
+
+        def describe_row(index: int) -> str:
+            if (row_length := parsed.lengths[rows[index]]) != length:
+                return (
+                    f"{column} has a vector of length {row_length}, but the model's vectors of "
+                    f"that column have length {length}"
+                )
+            value = _get_value(self._arrays[field.name], rows[index])
+            return f"invalid vector {value!r:.80} in {column}, expected finite numbers"
+
+        self.failures.append(RowFailure(rows, describe_row))
+        return matrix
 
     def _hash_segments(self) -> Hashes | None:
         config = self._context.config

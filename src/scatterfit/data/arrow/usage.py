@@ -30,7 +30,9 @@ def list_plain_names(config: DataConfig, columns: Columns, has_label: bool) -> l
         *(name for field in features.fields for name in field.members),
         *(field.name for field in features.fields[: columns.value_count]),
     }
-    names = [field.name for field in features.scalar_fields if field.kind != "cross"]
+    names = [
+        field.name for field in features.scalar_fields if field.kind in ("numeric", "categorical")
+    ]
     return [] if features.is_provisional else [key for key in names if key not in excluded_names]
 
 

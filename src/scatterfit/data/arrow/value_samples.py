@@ -106,7 +106,7 @@ def _check_not_vectors(sample: ValueSample) -> None:
     if 2 * fraction_count > np.count_nonzero(sample.flags & MISSING == 0):
         raise InvalidInputError(
             f"{sample.file_name}: the categorical column {sample.name!r} has lists of floats, "
-            "each of which would be a category. In data.derived, select elements such as "
-            f"{sample.name}[1] as numeric columns, or keep the categories with "
-            f"{sample.name}::VARCHAR[]"
+            "each of which would be a category. List it in data.vectors, or in data.derived, "
+            f"select elements such as {sample.name}[1] as numeric columns, or keep the categories "
+            f"with {sample.name}::VARCHAR[]"
         )

@@ -37,6 +37,18 @@ class ListColumnError(InvalidInputError):
         self.column_names = column_names
 
 
+class UnknownLengthError(InvalidInputError):
+    """A column has vectors, and the feature spec does not have their length yet.
+
+    Inspection of the training input handles this by adopting `length`.
+    """
+
+    def __init__(self, file_name: str, column_name: str, length: int) -> None:
+        super().__init__(f"{file_name}: the length of the vectors {column_name!r} is not resolved")
+        self.column_name = column_name
+        self.length = length
+
+
 class ExpressionError(InvalidInputError):
     """An expression failed on `sample`, the array and the origin of each column of expressions.
 
@@ -50,8 +62,11 @@ class ExpressionError(InvalidInputError):
 
 def get_features(config: DataConfig) -> FeatureSpec:
     """Return the spec that inspection resolved, or else the one that release 0.1.0 implies."""
+    if config.features:
+        return config.features
     numeric_count, _ = config.get_field_counts()
-    return config.features or create_released_spec(tuple(config.list_field_names()), numeric_count)
+    names = tuple(config.list_field_names())
+    return create_released_spec(names, numeric_count, len(config.vectors))
 
 
 def ends_with_map_key(config: DataConfig, name: str) -> bool:
@@ -125,7 +140,7 @@ def is_list_column(features: FeatureSpec, name: str) -> bool:
     """Return whether the input column `name` is known to have had lists in training."""
     if name in features.column_types:
         return features.column_types[name].endswith("]")
-    is_field = any(field.name == name for field in features.list_fields)
+    is_field = any(field.name == name for field in (*features.list_fields, *features.vector_fields))
     return is_field or f"{fold_name(name)}.{LIST_PATH}" in features.object_paths
 
 
@@ -135,6 +150,7 @@ def remove_fields(config: DataConfig) -> DataConfig:
         config,
         numeric=(),
         categorical=tuple(config.list_field_names()[:1]),  # None means Criteo's.
+        vectors=(),
         crosses=(),
         segments=(),
         holdout_fraction=None,

@@ -190,7 +190,7 @@ def _create_keys(field_indices: NDArray[np.intp], hashes: NDArray[np.uint32]) ->
 def _is_constant(field: Field, profile: FieldProfile, is_exact: bool) -> bool:
     if profile.missing_share == 1:
         return True
-    if profile.missing_share or profile.distinct_count > 1:
+    if profile.missing_share or profile.distinct_count > 1 or field.kind == "vector":
         return False
     if is_exact:
         return True

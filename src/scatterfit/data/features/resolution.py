@@ -5,7 +5,7 @@ from collections.abc import Collection, Hashable, Mapping
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.features import FeatureSpec, Field, create_column_fields
+from scatterfit.config.features import FeatureSpec, Field, VectorSpec, create_column_fields
 from scatterfit.config.sql.program import list_steps
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.notations import get_categorical_rules
@@ -13,16 +13,19 @@ from scatterfit.data.schema import fold_name
 
 
 def create_feature_spec(
-    config: DataConfig, base: DataConfig | None = None, list_names: Collection[str] = ()
+    config: DataConfig,
+    base: DataConfig | None = None,
+    list_names: Collection[str] = (),
+    vector_lengths: Mapping[str, int] | None = None,
 ) -> FeatureSpec:
     """Return the fields of `config`. The categorical columns `list_names` have lists.
 
     A field that `base` defines alike keeps its hash key, its bins, its value rules and `is_list`,
     which one night's sample may not show. Any other field gets a key that the chain has
-    never used.
+    never used. `vector_lengths` has the lengths of those new fields that are vectors.
     """
     numeric_count, _ = config.get_field_counts()
-    declared = create_column_fields(config.list_field_names(), numeric_count)
+    declared = create_column_fields(config.list_field_names(), numeric_count, len(config.vectors))
     declared += (
         Field(name="*".join(members), kind="cross", hash_key=0, members=members)
         for members in config.crosses
@@ -45,6 +48,8 @@ def create_feature_spec(
             origin = replace(
                 field, hash_key=key_count, has_provisional_bins=field.kind == "numeric"
             )
+            if length := (vector_lengths or {}).get(field.name):
+                origin = replace(origin, vector=VectorSpec((0.0,) * length))
             key_count += 1
         has_lists = field.kind != "numeric" and any(
             name in list_names for name in field.members or [field.name]

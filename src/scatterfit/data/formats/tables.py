@@ -134,7 +134,8 @@ class TableConverter:
             self._evaluator = create_evaluator(steps, self._context, sources, file_format)
         self.column_names = self.selector.column_names
         """The top-level columns that `convert_batches` needs."""
-        self.batch_row_count = BATCH_VALUE_COUNT // (1 + len(features.fields))
+        value_count = 1 + len(features.fields) + columns.dimension_count
+        self.batch_row_count = max(1, BATCH_VALUE_COUNT // value_count)
 
     def convert_batches(
         self, batches: Iterable[pa.RecordBatch], first_row: int, max_skipped_count: int

@@ -101,11 +101,11 @@ def _list_candidates(train: Dataset, source: FileSource) -> list[str]:
 
 
 def _count_scalar_columns(features: FeatureSpec) -> int:
-    return sum(field.kind != "cross" for field in features.scalar_fields)
+    return sum(field.kind in ("numeric", "categorical") for field in features.scalar_fields)
 
 
 def _add_fields(config: DataConfig, names: Sequence[str]) -> DataConfig:
-    """Return `config` with the optional columns `names` as fields before the crosses."""
+    """Return `config` with the optional columns `names` as its last categorical fields."""
     features = get_features(config)
     added = (
         Field(name=name, kind="categorical", hash_key=hash_key)

@@ -111,7 +111,7 @@ class PresenceCounter:
 def _list_field_missing_hashes(features: FeatureSpec, field: Field) -> list[int]:
     if field.kind == "categorical":
         return list_missing_hashes(features, field.name, field.hash_key)
-    return [hash_flag(field, None)] if field.kind == "numeric" else []
+    return [hash_flag(field, None)] if field.kind in ("numeric", "vector") else []
 
 
 @kernel

@@ -17,6 +17,7 @@ from scatterfit.data.features.bins import hash_numeric_field
 from scatterfit.data.features.columns import (
     ExpressionError,
     ListColumnError,
+    UnknownLengthError,
     get_columns,
     get_features,
 )
@@ -27,6 +28,7 @@ from scatterfit.data.sampling.bin_choice import choose_bins
 from scatterfit.data.sampling.rule_choice import choose_value_rules, list_watched_notations
 from scatterfit.data.sampling.sample_scales import RowSample, exclude_probes
 from scatterfit.data.sampling.sampler import MAX_DOWNLOAD_SIZE, Sampler
+from scatterfit.data.sampling.vector_scales import choose_vector_scales
 from scatterfit.data.sources.caching import CachingSource
 
 
@@ -47,6 +49,7 @@ def inspect_features(
     features = choose_bins(
         features, _join_values(exclude_probes(samples), config), 1 + sampler.has_heads
     )
+    features = choose_vector_scales(features, [sample.rows for sample in samples])
     if not sampler.is_exact:
         watched_notations = list_watched_notations(config, features, batches)
         features = replace(features, watched_notations=watched_notations)
@@ -100,14 +103,16 @@ def _sample_with_lists(
 
     Only decoding tells the type of a JSON or a derived column. So every field starts with one
     value per row, and inspection starts again whenever it finds lists in more columns. Likewise,
-    it starts again whenever rows suggest other types for the columns of expressions.
+    it starts again whenever rows suggest other types for the columns of expressions, and when it
+    finds the first vectors of a column.
     """
     list_names: set[str] = set()
+    vector_lengths: dict[str, int] = {}
     typed = FeatureSpec(fields=())
     failures: list[ExpressionError] = []
     while True:
         features = replace(
-            create_feature_spec(config, base, list_names),
+            create_feature_spec(config, base, list_names, vector_lengths),
             column_types=typed.column_types,
             object_structures=typed.object_structures,
             expression_types=typed.expression_types,
@@ -120,6 +125,8 @@ def _sample_with_lists(
             if list_names.issuperset(error.column_names):
                 raise
             list_names.update(error.column_names)
+        except UnknownLengthError as error:
+            vector_lengths[error.column_name] = error.length
         except ExpressionError as error:
             from scatterfit.data.expressions.inference import revise_types
 

@@ -40,6 +40,7 @@ def summarize_samples(samples: Sequence[RowSample], columns: Columns) -> InputSu
         positive_rate=mean_label,
         list_count=columns.list_count,
         mean_list_value_count=list_value_count / row_count,
+        vector_fields=columns.features.vector_fields,
         mean_weight=weight_sum / row_count,
         label_variance=label_variance,
         heads=tuple(_summarize_head(samples, columns, index, weight_sum) for index in head_indices),

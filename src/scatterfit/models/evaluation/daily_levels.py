@@ -157,9 +157,8 @@ def _join_probes(shards: Sequence[dict[int, tuple[bytes, bytes]]]) -> dict[int, 
         if parts := [shard[weekday] for shard in shards if weekday in shard]:
             rows = concatenate_batches([unpack_batch(data) for data, _ in parts])
             logits = np.frombuffer(b"".join(data for _, data in parts), np.float32)
-            hash_count = rows.hashes.size + (
-                0 if rows.list_hashes is None else rows.list_hashes.size
-            )
+            arrays = (rows.hashes, rows.list_hashes, rows.vector_values)
+            hash_count = sum(array.size for array in arrays if array is not None)
             count = math.ceil(rows.row_count * MAX_PROBE_HASH_COUNT / max(hash_count, 1))
             indices = draw_row_indices(rows.row_count, min(count, PROBE_ROW_COUNT))
             probes[weekday] = _Probe(select_rows(rows, indices), logits[indices])

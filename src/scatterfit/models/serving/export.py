@@ -36,6 +36,7 @@ from scatterfit.kernels.arrays import (
 )
 from scatterfit.kernels.digests import TABLE_NAME, compute_checksum_digest, sum_row_hashes
 from scatterfit.models.embeddings.sliced_version import SlicedVersion
+from scatterfit.models.families.fm.vectors import VectorEncoder, VectorPredictor
 from scatterfit.models.interface.composite import CompositeReplica
 from scatterfit.models.interface.family import Predictor, Tensors, get_row_options, load_family
 from scatterfit.models.serving.export_files import (
@@ -186,7 +187,10 @@ class TrainedModel:
     def _encoder(self) -> "RequestEncoder | None":
         from scatterfit.data.formats.requests.encoding import RequestEncoder  # Loads pyarrow.
 
-        if get_row_options(self.description.model).has_numeric_values:
+        if (
+            get_row_options(self.description.model).has_numeric_values
+            or self.description.data.vectors
+        ):
             return None
         return RequestEncoder(prepare_config(self.description.data))
 
@@ -220,10 +224,15 @@ class TrainedModel:
         tensors = self.tensors | ({TABLE_NAME: np.empty((0, 0), np.float32)} if table else {})
         if len(description.data.label_names) > 1:
             tensors = select_head_tensors(tensors, label_index)
-        predictor = load_family(description.model).load_predictor(
+        family = load_family(description.model)
+        predictor = family.load_predictor(
             description.model, description.summary, description.training.seed, tensors
         )
-        return ShardedPredictor(table, cast(TablePredictor, predictor)) if table else predictor
+        if table:
+            predictor = ShardedPredictor(table, cast(TablePredictor, predictor))
+        if family.has_hashed_table and (fields := description.summary.vector_fields):
+            predictor = VectorPredictor(VectorEncoder(fields), predictor)
+        return predictor
 
     def _list_label_indices(self, label: str | None) -> list[int]:
         names = list(self.description.data.label_names)

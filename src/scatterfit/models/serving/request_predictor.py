@@ -76,7 +76,7 @@ def _predict_with_table(
     kinds, hashes, lengths, elements = hash_request(*request)
     logits = np.empty(len(hashes), np.float32)
     if lengths.size:
-        rows, lists = join_lists(hashes, lengths.copy(), elements, len(table))
+        rows, lists = join_lists(hashes, lengths.copy(), elements, elements[:0], len(table))
         fill_logits(table, has_factors, np.float32(bias), rows, lists, logits)
     else:
         fill_logits(table, has_factors, np.float32(bias), _flatten_hashes(hashes), None, logits)
@@ -105,7 +105,7 @@ def _predict_with_network(
     )
     network = Network(parameters, parameter_offsets, unit_offsets)
     if lengths.size:
-        rows, lists = join_lists(hashes, lengths.copy(), elements, len(table))
+        rows, lists = join_lists(hashes, lengths.copy(), elements, elements[:0], len(table))
         add_logits(table, None, network, rows, lists, minibatch, logits)
     else:
         add_logits(table, None, network, _flatten_hashes(hashes), None, minibatch, logits)

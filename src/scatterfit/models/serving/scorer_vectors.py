@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from functools import cache
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -21,7 +22,9 @@ from scatterfit.data.features.lists import (
 )
 from scatterfit.data.features.notations import CLASS_MASK, MISSING_NOTATIONS, get_value_mask
 from scatterfit.data.features.profiles import create_string_column, hash_text
+from scatterfit.data.features.vectors import hash_presence
 from scatterfit.data.schema import MAX_LIST_LENGTH
+from scatterfit.kernels.arrays import Floats
 
 TEXTS = (
     *("", "x1", "a-longer-example", "Exämple", " padded ", "Two Words"),
@@ -41,12 +44,13 @@ NUMBERS = {
 FIRST_INSTANT_SECONDS = 2_000_000_000
 """A column of instants has the values of `NUMBERS` as the hours after this."""
 
-Row = dict[str, str | list[str]]
+Row = dict[str, str | list[str | float]]
 
 
 class ScorerVector(msgspec.Struct, frozen=True):
     row: Row
-    """The text of each column that a field reads, also of a derived one."""
+    """The text of each column that a field reads, also of a derived one. A column of
+    `data.vectors` has numbers, or none if the vector is missing."""
     hashes: list[list[int]]
     """For each field. Only a list can have more or less than one."""
     predictions: list[float] = []
@@ -69,15 +73,35 @@ def create_vectors(features: FeatureSpec) -> tuple[list[ScorerVector], RowBatch]
     lengths, elements = interleave_lists(fields[count:]) if fields[count:] else (None, None)
     labels = np.zeros(len(TEXTS), np.float32)
     hashes = hashes.reshape(count, len(TEXTS)).T.copy()
-    return vectors, RowBatch(labels, hashes, list_lengths=lengths, list_hashes=elements)
+    matrices = [_create_matrix(field) for field in features.vector_fields]
+    return vectors, RowBatch(
+        labels,
+        hashes,
+        list_lengths=lengths,
+        list_hashes=elements,
+        vector_values=np.hstack(matrices) if matrices else None,
+    )
 
 
-def _create_columns(features: FeatureSpec) -> dict[str, list[str | list[str]]]:
+def _create_matrix(field: Field) -> Floats:
+    """Return vectors around the center of `field`. Some are missing, and some exceed the norm."""
+    rows = np.arange(len(TEXTS))[:, None]
+    offsets = (rows + 1) * (np.arange(field.vector.length) + 3) % 17 / 8 - 1
+    offsets *= np.where(rows % 7 == 6, 20, 2) * field.vector.scale / np.sqrt(field.vector.length)
+    limit = np.finfo(np.float32).max
+    vectors = np.clip(field.vector.center + offsets, -limit, limit)
+    return np.where(rows % 5 == 0, np.nan, vectors).astype(np.float32)
+
+
+def _create_columns(features: FeatureSpec) -> dict[str, list[Any]]:
     numeric_names = {field.name for field in features.fields if field.kind == "numeric"}
     names = [name for field in features.fields for name in field.members or [field.name]]
     list_names = {field.name for field in features.list_fields}
+    vector_fields = {field.name: field for field in features.vector_fields}
 
-    def create_column(name: str, first_index: int) -> list[str | list[str]]:
+    def create_column(name: str, first_index: int) -> list[Any]:
+        if name in vector_fields:
+            return [row[~np.isnan(row)].tolist() for row in _create_matrix(vector_fields[name])]
         if name in numeric_names:
             texts = _list_number_texts(features.get_value_rules(name).time_unit)
         else:
@@ -105,9 +129,9 @@ def _list_number_texts(time_unit: int) -> list[str]:
     return ["", *(f"{time_unit * (FIRST_INSTANT_SECONDS + 3600 * hour):.15g}" for hour in hours)]
 
 
-def _hash_field(
-    field: Field, features: FeatureSpec, columns: Mapping[str, list[str | list[str]]]
-) -> HashLists:
+def _hash_field(field: Field, features: FeatureSpec, columns: Mapping[str, list[Any]]) -> HashLists:
+    if field.kind == "vector":
+        return wrap_in_lists(hash_presence(field, _create_matrix(field)))
     if field.kind == "numeric":
         numbers = np.array([NUMBERS.get(str(text), text) for text in columns[field.name]], float)
         return wrap_in_lists(hash_numeric_field(field, numbers))

@@ -123,12 +123,20 @@ class MappedTable:
     def gather_rows(self, batch: RowBatch) -> tuple[Floats, RowBatch]:
         """Return the rows that `batch` uses, and `batch` with the hashes that select them there."""
         hashes: Indices = batch.hashes.reshape(-1)
+        if dimensions := batch.vector_dimensions:
+            hashes = np.concatenate([hashes, dimensions.hashes])
+        first_element = len(hashes)
         if batch.list_hashes is not None:
             hashes = np.concatenate([hashes, batch.list_hashes])
-        table, hashes = _gather_rows(*self._layout, view_read_only(hashes), batch.hashes.size)
-        list_hashes = None if batch.list_hashes is None else hashes[batch.hashes.size :]
-        hashes = hashes[: batch.hashes.size].reshape(batch.hashes.shape)
-        return table, replace(batch, hashes=hashes, list_hashes=list_hashes)
+        table, hashes = _gather_rows(*self._layout, view_read_only(hashes), first_element)
+        if dimensions:
+            dimensions = dimensions._replace(hashes=hashes[batch.hashes.size : first_element])
+        return table, replace(
+            batch,
+            hashes=hashes[: batch.hashes.size].reshape(batch.hashes.shape),
+            list_hashes=None if batch.list_hashes is None else hashes[first_element:],
+            vector_dimensions=dimensions,
+        )
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy has other addresses than those in `_layout`."""

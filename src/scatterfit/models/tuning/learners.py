@@ -22,6 +22,7 @@ from scatterfit.models.families.fm.shape import LINEAR_SHAPE, create_fm_shape
 from scatterfit.models.families.fm.step_sizes import derive_step_settings
 from scatterfit.models.families.fm.training import train_batch
 from scatterfit.models.families.fm.undo_log import create_undo_log
+from scatterfit.models.families.fm.vectors import VectorEncoder
 from scatterfit.models.interface.composite import get_intercept_learner
 
 
@@ -35,6 +36,7 @@ class TableLearner:
         self._table = allocate_rows(hash_bucket_count, shape.min_column_count)
         initialize_values(self._table, range(hash_bucket_count), shape, training.seed)
         self._log = create_undo_log(self._table, shape)
+        self._encode_vectors = VectorEncoder(summary.vector_fields).encode_vectors
         self._row_index = 0
         self._sample_block = partial(_sample_block, training, summary)
 
@@ -42,13 +44,15 @@ class TableLearner:
         row_index = self._row_index
         self._row_index += rows.row_count
         unsampled: list[Statistics] = []
+        batches = collect_unsampled_totals(self._sample_block(rows, row_index), unsampled)
         parts = [
             train_batch(self._table, self._shape, batch, self._settings, row_index, self._log)
-            for batch in collect_unsampled_totals(self._sample_block(rows, row_index), unsampled)
+            for batch in map(self._encode_vectors, batches)
         ]
         return sum_statistics(parts + unsampled)
 
     def compute_logits(self, rows: RowBatch) -> Floats:
+        rows = self._encode_vectors(rows)
         return compute_logits(self._table, self._shape, float(self._settings.bias), rows)
 
 

@@ -144,6 +144,7 @@ def _isolate_keys(config: DataConfig) -> DataConfig:
         weight=None,
         numeric=(),
         categorical=(str(config.row_id),),
+        vectors=(),
         numeric_field_count=CRITEO_FIELD_COUNTS[0],
         categorical_field_count=CRITEO_FIELD_COUNTS[1],
         crosses=(),

@@ -78,6 +78,7 @@ def format_first_job(
         roles[role if len(roles[role]) < MAX_FIELD_COUNT else "too many"].append(field.name)
     if events:
         data |= _describe_join(rows, events)
+    _remove_invalid_vectors(data, roles, rows, inspect_table)
     findings, data = _choose_row_id(data, roles, rows, inspect_table)
     for name in findings.outcome_names if findings else ():
         _move_column(roles, name, OUTCOME_ROLE)
@@ -153,6 +154,15 @@ def _describe_time(stream: DescribedInput) -> Table:
         raise InvalidInputError(f"{stream.file_name}: a join needs times, but no column has any")
     is_clear = len(names) == 1 and not pa.types.is_integer(fields[names[0]].type)
     return {"time": names[0]} if is_clear else {}
+
+
+def _remove_invalid_vectors(
+    data: Table, roles: dict[str, list[str]], rows: DescribedInput, inspect_table: InspectTable
+) -> None:
+    """A type does not tell whether all lists of a column have one length, but a sample does."""
+    for name in list(roles.get("vectors", ())):
+        if inspect_table(data | _describe_features({"vectors": [name]}, rows)) is None:
+            _move_column(roles, name, "lists of numbers that are no vectors of one length")
 
 
 def _choose_row_id(

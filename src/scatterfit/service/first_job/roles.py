@@ -10,7 +10,7 @@ from scatterfit.data.date_notations import find_time_unit, is_date_value, is_tim
 from scatterfit.data.formats.stored_schema import SERIALIZED_LIST_TYPE
 from scatterfit.data.schema import fold_name, parse_partitions
 
-FEATURE_ROLES = ("numeric", "categorical")
+FEATURE_ROLES = ("numeric", "categorical", "vectors")
 OUTCOME_ROLE = "known only after the impression"
 TIME_ROLE = "times (see data.time)"
 ROW_ID_ROLE = "row ids (see data.row_id)"
@@ -83,9 +83,9 @@ def choose_role(field: pa.Field) -> str:
     if kind == SERIALIZED_LIST_TYPE:
         return "serialized lists (split them in data.derived)"
     if pa.types.is_nested(kind):
-        is_plain_list = hasattr(kind, "value_type") and not pa.types.is_nested(kind.value_type)
-        is_category_list = is_plain_list and not _is_fraction_type(kind.value_type)
-        return "categorical" if is_category_list else "unsupported types"
+        if not hasattr(kind, "value_type") or pa.types.is_nested(kind.value_type):
+            return "unsupported types"
+        return "vectors" if _is_fraction_type(kind.value_type) else "categorical"
     if pa.types.is_null(kind):
         return "unsupported types"
     if pa.types.is_decimal(kind) and kind.scale == 0:

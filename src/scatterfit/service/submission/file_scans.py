@@ -212,6 +212,7 @@ def _rename_shadowing_columns(config: DataConfig, filters: Sequence[RowFilter]) 
         label=labels[0] if isinstance(config.label, str) else labels,
         numeric=config.numeric and tuple(map(rename_column, config.numeric)),
         categorical=config.categorical and tuple(map(rename_column, config.categorical)),
+        vectors=tuple(map(rename_column, config.vectors)),
     )
 
 

@@ -30,7 +30,7 @@ def add_rate_model(
     if not (is_sampled and needs_rate_model(job.training, summary)):
         return train
     row_count = POSITIVE_COUNT / summary.select_head(0).positive_rate
-    row_count = int(min(row_count, MAX_VALUE_COUNT / summary.mean_value_count))
+    row_count = int(min(row_count, MAX_VALUE_COUNT / summary.mean_hash_bucket_count))
     samples = _read_samples(train, inspection, labelling, row_count)
     model = fit_rate_model(samples, _list_logged_fields(train))
     return replace(train, summary=replace(summary, rate_model=model))

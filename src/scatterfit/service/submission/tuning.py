@@ -154,7 +154,7 @@ def _choose_count_sample_size(job: Job, train: Dataset) -> int:
         return 0
     summary = train.summary
     max_row_count = summary.row_count if train.is_exact else _choose_sample_size(summary)
-    row_work = epoch_count * (summary.mean_value_count + ROW_OVERHEAD)
+    row_work = epoch_count * (summary.mean_hash_bucket_count + ROW_OVERHEAD)
     row_count = min(max_row_count, int(MAX_COUNT_WORK / row_work))
     is_informative = row_count * summary.mean_weight >= MIN_ROW_COUNT
     return row_count * (is_informative and row_count >= MIN_SAMPLE_FRACTION * summary.row_count)
@@ -240,7 +240,7 @@ def _resolve_head(trials: Trials, candidate: Candidate) -> TunedHead:
 
 
 def _choose_sample_size(summary: InputSummary) -> int:
-    row_work = summary.mean_value_count + ROW_OVERHEAD
+    row_work = summary.mean_hash_bucket_count + ROW_OVERHEAD
     work = SAMPLE_FRACTION * summary.row_count * row_work
     work = min(max(work, MIN_SAMPLE_WORK), MAX_SAMPLE_WORK)
     return min(summary.row_count, int(work / row_work))
@@ -283,7 +283,7 @@ def _list_reductions(
     job: Job, summary: InputSummary, row_count: int, is_representative: bool
 ) -> Sequence[float]:
     """Counts have none, since each of their rows is a combination that no earlier row has."""
-    work = row_count * (summary.mean_value_count + ROW_OVERHEAD)
+    work = row_count * (summary.mean_hash_bucket_count + ROW_OVERHEAD)
     has_one_epoch = (job.training.epoch_count or 1) == 1
     if job.training.linear_learning_rate or job.data.weight_kind == "count" or not has_one_epoch:
         return ()
@@ -303,9 +303,13 @@ def _limit_rates(job: Job, space: SearchSpace) -> SearchSpace:
 
 
 def _list_crossed_indices(train: Dataset) -> list[int]:
-    """A cross names its members, so a column that is two fields cannot be one."""
+    """A cross names its members, so a column that is two fields cannot be one, nor a vector."""
     if train.config.crosses:
         return []
     features = get_features(train.config)
     names = [fold_name(field.name) for field in features.fields]
-    return [index for index in range(len(features.scalar_fields)) if names.count(names[index]) == 1]
+    return [
+        index
+        for index, field in enumerate(features.scalar_fields)
+        if names.count(names[index]) == 1 and field.kind != "vector"
+    ]

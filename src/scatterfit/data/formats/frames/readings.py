@@ -70,7 +70,7 @@ def _changes_features(
 
 def _encode_features(rows: RowBatch) -> list[bytes]:
     labelled = (rows.labels, rows.label_flags, rows.weights, rows.segment_hashes)
-    arrays = (compute_field_hashes(rows), rows.numeric_values, *labelled)
+    arrays = (compute_field_hashes(rows), rows.numeric_values, rows.vector_values, *labelled)
     return [array.tobytes() for array in arrays if array is not None]
 
 

@@ -1,12 +1,15 @@
 """A deep and cross network (DCN-V2) on hashed features. Its builder is an ordinary one."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 
+from scatterfit.config.features import VectorSpec
 from scatterfit.core.rows import InputSummary
+from scatterfit.data.features.vectors import MAX_SCALED_NORM
 from scatterfit.models.families.fm.initialization import compute_bias
 from scatterfit.models.families.pytorch.type_settings import LayerSizes
 
@@ -37,10 +40,34 @@ class CrossLayer(nn.Module):
         return (left[:, :-1] * right[:, :-1]).sum(1, keepdim=True) + left[:, -1:] + right[:, -1:]
 
 
+class VectorProjection(nn.Module):
+    """Maps the vectors of one field to an embedding. They are scaled as for type `fm`."""
+
+    center: Tensor
+
+    def __init__(self, spec: VectorSpec, width: int) -> None:
+        super().__init__()
+        self.scale = spec.scale
+        self.register_buffer("center", torch.tensor(spec.center))
+        self.linear = nn.Linear(spec.length, width, bias=False)
+
+    def forward(self, vectors: Tensor) -> Tensor:
+        offsets = torch.nan_to_num(vectors.double() - self.center)
+        divisors = (offsets.norm(dim=1, keepdim=True) / MAX_SCALED_NORM).clamp(min=self.scale)
+        embeddings: Tensor = self.linear((offsets / divisors).float())
+        return embeddings
+
+
 class DeepCrossNetwork(nn.Module):
     """Cross layers and a multilayer perceptron, side by side on one embedding table."""
 
-    def __init__(self, embeddings: Tensor, field_count: int, sizes: LayerSizes) -> None:
+    def __init__(
+        self,
+        embeddings: Tensor,
+        field_count: int,
+        sizes: LayerSizes,
+        vector_specs: Sequence[VectorSpec] = (),
+    ) -> None:
         super().__init__()
         width = field_count * sizes.embedding_width
         self.embedding = nn.Embedding(len(embeddings), sizes.embedding_width, _weight=embeddings)
@@ -54,12 +81,21 @@ class DeepCrossNetwork(nn.Module):
             width = hidden_width
         self.deep.append(nn.Linear(width, 1, bias=False))
         self._initialize_as_factorization_machine(layers[0], field_count)
+        self.vector_lengths = [spec.length for spec in vector_specs]
+        self.projections = nn.ModuleList(
+            VectorProjection(spec, sizes.embedding_width) for spec in vector_specs
+        )
 
-    def forward(self, numeric: Tensor, hashes: Tensor, *lists: Tensor) -> Tensor:
+    def forward(
+        self, numeric: Tensor, hashes: Tensor, *lists: Tensor, vectors: Tensor | None = None
+    ) -> Tensor:
         """Return one logit per row. `hashes` includes the binned numeric columns."""
         features = self._embed_hashes(hashes).flatten(1)
         if lists:
             features = torch.cat([features, self._pool_lists(*lists).view(len(hashes), -1)], 1)
+        if vectors is not None:
+            pairs = zip(self.projections, torch.split(vectors, self.vector_lengths, 1), strict=True)
+            features = torch.cat([features, *(project(values) for project, values in pairs)], 1)
         state = features
         for layer in self.inner_cross:
             state = layer(features, state)
@@ -105,6 +141,7 @@ def build_dcn(
     # Scaled integers have the same bits on every CPU, so the initial table is never transferred.
     levels = np.random.default_rng(torch.initial_seed()).integers(-128, 128, shape, np.int8)
     embeddings = torch.from_numpy(levels * np.float32(MAX_INITIAL_EMBEDDING / 128))
-    network = DeepCrossNetwork(embeddings, summary.total_field_count, sizes)
+    vector_specs = [field.vector for field in summary.vector_fields]
+    network = DeepCrossNetwork(embeddings, summary.total_field_count, sizes, vector_specs)
     nn.init.constant_(network.cross_output.bias, compute_bias(summary.positive_rate))
     return network, nn.BCEWithLogitsLoss()

@@ -12,7 +12,11 @@ from scatterfit.models.families.deepfm.row_step import (
 )
 from scatterfit.models.families.fm.any_rank import FIRST_FACTOR
 from scatterfit.models.families.fm.flat_rows import Lists
-from scatterfit.models.families.fm.logits import compute_element_value
+from scatterfit.models.families.fm.logits import (
+    count_pooled_fields,
+    get_element_value,
+    get_pooled_length,
+)
 from scatterfit.models.families.fm.row_step import Row
 from scatterfit.models.families.fm.step_sizes import StepSettings, StepSize
 
@@ -30,8 +34,9 @@ def embed_row(
         length = _get_length(row, lists, field)
         values = inputs[field * width : (field + 1) * width]
         values[:] = 0
-        scale = compute_element_value(length)
-        for hash_bucket in row.hash_buckets[start : start + length].flat:
+        for element in range(start, start + length):
+            scale = _get_value(row, lists, field, element)
+            hash_bucket = row.hash_buckets[element]
             for column in range(width):
                 values[column] += scale * table[hash_bucket, column]
         logit += values[0]
@@ -92,13 +97,16 @@ def _fill_slopes(
     start = 0
     for field in range(_count_fields(row, lists)):
         length = _get_length(row, lists, field)
-        scale = compute_element_value(length)
         values, network_slopes = inputs[field * width :], derivatives[field * width :]
         for column in range(width):
             slope = (sums[column] - values[column] if column else ONE) + network_slopes[column]
             product_sum += slope * values[column]
-            for element in range(start, start + length):
-                slopes[element, column] = scale * slope
+            slopes[start, column] = slope
+        # The first element is last, because its row has the slopes of the field.
+        for element in range(start + length - 1, start - 1, -1):
+            scale = _get_value(row, lists, field, element)
+            for column in range(width):
+                slopes[element, column] = scale * slopes[start, column]
         start += length
     return product_sum
 
@@ -119,15 +127,22 @@ def shrink_row(
 @inline_kernel_without_refcounts
 def _count_fields(row: Row, lists: Lists | None) -> int:
     if lists is not None:
-        return int(row.field_count + lists.lengths.shape[1])
+        return int(row.field_count + count_pooled_fields(lists))
     return row.field_count
 
 
 @inline_kernel_without_refcounts
 def _get_length(row: Row, lists: Lists | None, field: int) -> int:
     if lists is not None and field >= row.field_count:
-        return int(lists.lengths[row.number, field - row.field_count])
+        return get_pooled_length(lists, row.number, field - row.field_count)
     return 1
+
+
+@inline_kernel_without_refcounts
+def _get_value(row: Row, lists: Lists | None, field: int, element: int) -> np.float32:
+    if lists is not None and field >= row.field_count:
+        return get_element_value(lists, row.number, field - row.field_count, element)
+    return ONE
 
 
 @inline_kernel_without_refcounts

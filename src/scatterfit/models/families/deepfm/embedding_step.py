@@ -74,6 +74,15 @@ def fill_slopes(
             for element in range(start, start + length):
                 store_vector(slopes, element, 0, slope)
             start += length
+        first = 0
+        for vector_index, length in enumerate(lists.vector_lengths):
+            field = row.field_count + lists.lengths.shape[1] + vector_index
+            slope, values = _compute_slope(minibatch, derivatives, index, field, sums)
+            products = products + slope * values
+            for dimension in range(np.uint32(first), np.uint32(first + length)):
+                value = lists.vector_values[row.number, dimension]
+                store_vector(slopes, start + dimension, 0, slope * value)
+            first += length
     for offset in range(PAIR_COUNT - 1):
         store_vector(slopes, len(row.hash_buckets) + offset, 0, fill_vector(ZERO, ZERO))
     return products

@@ -143,7 +143,7 @@ class DeepFmLearner:
 def _choose_block_row_count(spec: DeepFmSpec) -> int:
     row_count = min(
         MAX_BLOCK_ROW_COUNT,
-        int(MAX_BLOCK_HASH_COUNT / max(spec.heads[0].summary.mean_value_count, 1)),
+        int(MAX_BLOCK_HASH_COUNT / max(spec.heads[0].summary.mean_hash_bucket_count, 1)),
         MAX_BLOCK_PRODUCT_COUNT // len(spec.initial_network.parameters),
     )
     return max(row_count, MIN_BLOCK_ROW_COUNT)

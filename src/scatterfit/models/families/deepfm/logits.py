@@ -1,7 +1,8 @@
 """The forward pass: the logit of type `fm` plus the network's output.
 
 The network's input is the linear weight and the factors of every field. A list is one field, pooled
-as in type `fm`. A row's logit does not depend on the other rows of its minibatch.
+as in type `fm`, and so are the dimensions of a vector. A row's logit does not depend on the other
+rows of its minibatch.
 """
 
 from collections.abc import Iterable, Iterator
@@ -147,6 +148,16 @@ def _embed_row(
             store_vector(minibatch.activations, row, FM_WIDTH * (field_count + index), values)
             sums, squares = sums + values, squares + values * values
             start += length
+        first = 0
+        for index, length in enumerate(lists.vector_lengths):
+            values = fill_vector(ZERO, ZERO)
+            for dimension in range(np.uint32(first), np.uint32(first + length)):
+                parameters = load_vector(table, hash_buckets.flat[start + dimension], 0)
+                values = values + parameters * lists.vector_values[first_row + row, dimension]
+            field = field_count + lists.lengths.shape[1] + index
+            store_vector(minibatch.activations, row, FM_WIDTH * field, values)
+            sums, squares = sums + values, squares + values * values
+            first += length
     store_vector(minibatch.field_sums, row, 0, sums)
     minibatch.logits[row] = combine_sums(sums, squares)
 

@@ -22,6 +22,7 @@ from scatterfit.models.families.deepfm.layers import Network, initialize_layers
 from scatterfit.models.families.deepfm.learner import DeepFmLearner, DeepFmSpec
 from scatterfit.models.families.deepfm.merge_rule import DeepFmRule
 from scatterfit.models.families.deepfm.settings import select_head_training
+from scatterfit.models.families.fm.model import HashedModel
 from scatterfit.models.families.fm.settings import derive_encoding_settings
 from scatterfit.models.families.fm.shape import RowShape
 from scatterfit.models.families.fm.step_sizes import derive_step_settings
@@ -34,7 +35,7 @@ MIN_FACTOR_RATE_RATIO = 0.65
 """Many large shards take shorter factor steps. See journal/network-schedule.md."""
 
 
-class _HeadsModel(TableModel):
+class _HeadsModel(HashedModel):
     def list_keys(self, batches: Iterable[RowBatch]) -> Sequence[Buffer]:
         return super().list_keys(iterate_table_batches(batches))
 
@@ -87,7 +88,7 @@ def create_deepfm_model(
     spec = DeepFmSpec(
         training=training,
         table=create_table_spec(
-            shape, hash_bucket_count, training, grid, rule, encoding, SparseTableExchange
+            shape, hash_bucket_count, training, summary, grid, rule, encoding, SparseTableExchange
         ),
         rule=rule,
         plans=plans,
@@ -103,6 +104,7 @@ def create_deepfm_model(
         combine_bins=compute_reliability,
         intercept_name="bias",
         requests=spec.table.requests,
+        vectors=spec.table.vectors,
         create_compact_learner=lambda responses: DeepFmLearner(spec, responses),
         exported_column_count=shape.parameter_count,
         has_row_checksum=spec.table.has_row_checksum,

@@ -43,7 +43,13 @@ from scatterfit.models.families.deepfm.logits import (
     get_kernel_width,
 )
 from scatterfit.models.families.deepfm.row_step import RowTerms, StepScratch, allocate_step_scratch
-from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
+from scatterfit.models.families.fm.flat_rows import (
+    FlatRows,
+    Lists,
+    count_dimensions,
+    flatten_rows,
+    get_offset,
+)
 from scatterfit.models.families.fm.progressive_loss import (
     Predictions,
     add_progressive_sums,
@@ -189,10 +195,26 @@ def _update_table(
             update_embeddings(table, settings, row.hash_buckets, terms, products, scratch)
         if settings.l2_regularization:
             penalty = step_scale * sample.weights[first_row + index] * settings.l2_regularization
-            if width is not None:
-                shrink_row(table, width, settings, row.hash_buckets, penalty)
-            else:
-                shrink_embeddings(table, settings, row.hash_buckets, penalty)
+            first_dimension = len(row.hash_buckets) - count_dimensions(lists)
+            _shrink_rows(table, width, settings, row.hash_buckets[:first_dimension], penalty)
+            if lists is not None:  # A dimension has the same share of the penalty as of the loss.
+                for dimension, value in enumerate(lists.vector_values[row.number]):
+                    hash_buckets = row.hash_buckets[first_dimension + dimension :][:1]
+                    _shrink_rows(table, width, settings, hash_buckets, value * value * penalty)
+
+
+@inline_kernel_without_refcounts
+def _shrink_rows(
+    table: Floats,
+    width: int | None,
+    settings: StepSettings,
+    hash_buckets: Indices,
+    penalty: np.float32,
+) -> None:
+    if width is not None:
+        shrink_row(table, width, settings, hash_buckets, penalty)
+    else:
+        shrink_embeddings(table, settings, hash_buckets, penalty)
 
 
 @inline_kernel_without_refcounts

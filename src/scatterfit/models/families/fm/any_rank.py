@@ -6,8 +6,13 @@ from scatterfit.kernels.arithmetic import ONE, ZERO, prefetch_row
 from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.kernels.decorators import inline_kernel_without_refcounts
 from scatterfit.models.families.fm.flat_rows import Lists
-from scatterfit.models.families.fm.logits import compute_element_value, compute_logit_of_any_rank
-from scatterfit.models.families.fm.row_step import Row, RowScratch
+from scatterfit.models.families.fm.logits import (
+    compute_logit_of_any_rank,
+    count_pooled_fields,
+    get_element_value,
+    get_pooled_length,
+)
+from scatterfit.models.families.fm.row_step import Row, RowScratch, StepTerms, scale_terms
 from scatterfit.models.families.fm.shape import CACHE_LINE_COLUMN_COUNT
 from scatterfit.models.families.fm.step_sizes import StepSettings
 from scatterfit.models.families.fm.undo_log import UndoLog
@@ -66,15 +71,16 @@ def _fill_gradients(row: Row, lists: Lists | None, fields: RowScratch) -> None:
             gradients[field, column] = totals[0, column] - parents[field, column]
     if lists is not None:
         start = row.field_count
-        for length in lists.lengths[row.number]:
-            value = compute_element_value(length)
+        for index in range(count_pooled_fields(lists)):
+            length = get_pooled_length(lists, row.number, index)
             elements = fields.field_indices[start : start + length]
             totals[2] = 0
             for element in elements.flat:
+                value = get_element_value(lists, row.number, index, int(element))
+                fields.values[0, element] = value
                 for column in range(width):
                     totals[2, column] += value * parents[element, column]
             for element in elements.flat:
-                fields.values[0, element] = value
                 for column in range(width):
                     gradients[element, column] = totals[0, column] - totals[2, column]
             start += length
@@ -104,15 +110,19 @@ def sum_fields(
 def apply_steps(
     table: Floats,
     settings: StepSettings,
-    terms: tuple[np.float32, np.float32, np.float32],
+    terms: StepTerms,
     hash_buckets: Indices,
+    dimension_count: int,
     fields: RowScratch,
 ) -> None:
-    """`terms` are the row's weighted error, curvature and L2 penalty."""
-    error, curvature, penalty = terms
+    """The last `dimension_count` of `hash_buckets` are the dimensions of vectors."""
     width = np.uint32(fields.gradients.shape[1])
     curvature_column = width if settings.is_sequential else width + 2
     for field in range(len(hash_buckets)):
+        is_dimension = field >= len(hash_buckets) - dimension_count
+        error, curvature, penalty, penalty_curvature = scale_terms(
+            terms, fields.values[0, field] if is_dimension else ONE
+        )
         values = table[hash_buckets[field]]
         weight = values[0] - fields.linear_steps[0, field] * (error + penalty * values[0])
         step = fields.factor_steps[0, field]
@@ -120,5 +130,5 @@ def apply_steps(
             gradient = error * fields.gradients[field, column] + penalty * values[column]
             values[column] -= step * gradient
         values[0] = weight
-        values[curvature_column] += curvature + penalty
-        values[curvature_column + 1] += curvature * fields.norms[0, field] + penalty
+        values[curvature_column] += curvature + penalty_curvature
+        values[curvature_column + 1] += curvature * fields.norms[0, field] + penalty_curvature

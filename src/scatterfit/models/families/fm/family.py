@@ -79,7 +79,7 @@ class HashedFamily(ModelFamily):
         sizes = self.estimate_sizes(model, training)
         shape = self.create_shape(model.rank)
         time_ratio = TIME_RATIO_OF_ANY_RANK + TIME_RATIO_PER_FACTOR * model.rank
-        value_count = summary.mean_value_count * (1 if shape.is_specialized else time_ratio)
+        value_count = summary.mean_hash_bucket_count * (1 if shape.is_specialized else time_ratio)
         # Each group has a scale and an accumulator of one byte, and each factor takes 4 bits.
         quantized_size = 2 * shape.group_count + shape.parameter_count // 2
         miss_fraction = max(0.0, 1 - CACHE_SIZE / (sizes.resident_size * sizes.hash_bucket_count))

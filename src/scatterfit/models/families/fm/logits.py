@@ -1,7 +1,8 @@
 """The logit of a hashed model. `RowShape` has the columns.
 
 A list is one field. Its parameters are the sum of those of its `n` distinct hash buckets over
-`sqrt(n)`, so the elements of one list do not interact (`journal/lists-and-weights.md`).
+`sqrt(n)`, so the elements of one list do not interact (`journal/lists-and-weights.md`). The
+dimensions of a vector are one field too, and each is multiplied by its value (`vectors.py`).
 """
 
 import numpy as np
@@ -102,16 +103,32 @@ def pool_list(parameters: Floats, start: int, length: int) -> Vector:
 
 
 @inline_kernel_without_refcounts
+def project_vector(parameters: Floats, start: int, values: Floats) -> Vector:
+    """Return the parameters of the vector `values`, whose dimensions have `parameters[start:]`."""
+    total = fill_vector(ZERO, ZERO)
+    for index in range(len(values)):
+        total = total + load_vector(parameters, np.uint32(start + index), 0) * values.flat[index]
+    return total
+
+
+@inline_kernel_without_refcounts
 def add_lists(
     sums: Vector, squares: Vector, parameters: Floats, start: int, lists: Lists | None, row: int
 ) -> tuple[Vector, Vector]:
-    """Add the lists of `row` to both sums. Their elements have `parameters[start:]`."""
+    """Add the lists and vectors of `row` to both sums. They have `parameters[start:]`."""
     if lists is not None:
         for length in lists.lengths[row]:
             pooled = pool_list(parameters, start, length)
             sums = sums + pooled
             squares = squares + pooled * pooled
             start += length
+        first = 0
+        for length in lists.vector_lengths:
+            values = lists.vector_values[row, first : first + length]
+            projected = project_vector(parameters, start + first, values)
+            sums = sums + projected
+            squares = squares + projected * projected
+            first += length
     return sums, squares
 
 
@@ -163,6 +180,30 @@ def _compute_logit(
 
 
 @inline_kernel_without_refcounts
+def count_pooled_fields(lists: Lists) -> int:
+    """Return the number of lists and vectors, which the kernels for any rank treat alike."""
+    return int(lists.lengths.shape[1] + len(lists.vector_lengths))
+
+
+@inline_kernel_without_refcounts
+def get_pooled_length(lists: Lists, row: int, index: int) -> int:
+    """Return the number of hash buckets of a list or a vector."""
+    list_count = lists.lengths.shape[1]
+    if index < list_count:
+        return int(lists.lengths[row, index])
+    return int(lists.vector_lengths[index - list_count])
+
+
+@inline_kernel_without_refcounts
+def get_element_value(lists: Lists, row: int, index: int, element: int) -> np.float32:
+    """Return what multiplies the hash bucket `element` of `row`, of the list or vector `index`."""
+    if index < lists.lengths.shape[1]:
+        return compute_element_value(lists.lengths[row, index])
+    first_dimension = lists.offsets[row + 1] - lists.offsets[row] - lists.vector_values.shape[1]
+    return np.float32(lists.vector_values[row, element - first_dimension])
+
+
+@inline_kernel_without_refcounts
 def compute_logit_of_any_rank(
     table: Floats,
     hash_buckets: Indices,
@@ -181,12 +222,13 @@ def compute_logit_of_any_rank(
             totals[1, column] += parameter * parameter
     if lists is not None:
         start = field_count
-        for length in lists.lengths[row]:
-            value = compute_element_value(length)
+        for index in range(count_pooled_fields(lists)):
+            length = get_pooled_length(lists, row, index)
             totals[2] = 0
-            for hash_bucket in hash_buckets[start : start + length].flat:
+            for element in range(start, start + length):
+                value = get_element_value(lists, row, index, element)
                 for column in range(width):
-                    totals[2, column] += value * table[hash_bucket, column]
+                    totals[2, column] += value * table[hash_buckets[element], column]
             for column in range(width):
                 totals[0, column] += totals[2, column]
                 totals[1, column] += totals[2, column] * totals[2, column]

@@ -5,6 +5,9 @@ Sums over the fields run in field order, and the order of every operation is par
 Each element of a list has an entry like a field, with the gradient and the full curvature of its
 list. Only its step is scaled by its value. So a list of any length moves a logit as far as one
 field does, also if its elements always occur together.
+
+A vector's dimension has such an entry too, but only its share of the curvature: the square of its
+value. A one-hot vector then trains exactly like a categorical field.
 """
 
 from typing import NamedTuple
@@ -25,7 +28,7 @@ from scatterfit.kernels.vector import (
     store_vector,
     sum_rest,
 )
-from scatterfit.models.families.fm.flat_rows import Lists
+from scatterfit.models.families.fm.flat_rows import Lists, count_dimensions
 from scatterfit.models.families.fm.logits import (
     BLOCK_ROW_COUNT,
     add_lists,
@@ -33,6 +36,7 @@ from scatterfit.models.families.fm.logits import (
     compute_element_value,
     load_parameters,
     pool_list,
+    project_vector,
 )
 from scatterfit.models.families.fm.shape import (
     FM_VALUE_COUNT,
@@ -62,7 +66,7 @@ class RowScratch(NamedTuple):
     logit_sensitivities: Floats
     """The logit's change by the field's step on an error of -1."""
     values: Floats
-    """Only for rows with lists: 1 for a field, and `compute_element_value` for an element."""
+    """Only for rows with `Lists`: what multiplies the parameters of each field or element."""
     field_indices: Indices
     totals: Floats
     """Both are for `any_rank.py`: the rows of `base_parameters`, and the sums over them."""
@@ -72,9 +76,20 @@ class Row(NamedTuple):
     hash_buckets: Indices
     """Followed by `LANE_COUNT` valid ones."""
     field_count: int
-    """The number of scalar fields. The other hash buckets are the elements of lists."""
+    """The number of scalar fields. The other hash buckets belong to lists and vectors."""
     number: int
     """The index into the arrays of `Lists`."""
+
+
+class StepTerms(NamedTuple):
+    """Those of one row, multiplied by its weight."""
+
+    error: np.float32
+    curvature: np.float32
+    penalty: np.float32
+    """The L2 penalty."""
+    penalty_curvature: np.float32
+    """The same, except for a vector's dimension."""
 
 
 def create_row_scratch(max_value_count: int, width: int) -> RowScratch:
@@ -139,6 +154,16 @@ def fill_gradients(
                 store_vector(fields.gradients, element, 0, gradient)
                 fields.values[0, element] = value
             start += length
+        first = 0
+        for length in lists.vector_lengths:
+            values = lists.vector_values[row.number, first : first + length]
+            projected = project_vector(fields.base_parameters, start, values)
+            gradient = blend_vectors(ones, sums - projected)
+            for index in range(length):
+                store_vector(fields.gradients, np.uint32(start + index), 0, gradient)
+                fields.values[0, np.uint32(start + index)] = values.flat[index]
+            start += length
+            first += length
     group_count = (len(row.hash_buckets) + LANE_COUNT - 1) // LANE_COUNT
     for group in range(group_count if has_factors else 0):
         norms = _compute_norms(fields.gradients, group * LANE_COUNT)
@@ -227,34 +252,60 @@ def sum_fields(
 
 
 @inline_kernel_without_refcounts
+def scale_terms(terms: StepTerms, value: np.float32) -> StepTerms:
+    """Return the terms of a vector's dimension, whose step sizes already include its `value`."""
+    share = value * value
+    penalty = terms.penalty
+    return StepTerms(terms.error, share * terms.curvature, value * penalty, share * penalty)
+
+
+@inline_kernel_without_refcounts
 def apply_steps(
     table: Floats,
     has_factors: bool,
     has_penalty: bool,
     settings: StepSettings,
-    terms: tuple[np.float32, np.float32, np.float32],
+    terms: StepTerms,
     hash_buckets: Indices,
+    lists: Lists | None,
     fields: RowScratch,
 ) -> None:
-    """`terms` are the row's weighted error, curvature and L2 penalty."""
-    error, curvature, penalty = terms
-    _, gradients, norms, linear_steps, factor_steps = fields[:5]
     column = FM_WIDTH if has_factors else LINEAR_WIDTH
     if not settings.is_sequential:
         column = FM_VALUE_COUNT if has_factors else LINEAR_VALUE_COUNT
-    for field in range(len(hash_buckets)):
-        hash_bucket = hash_buckets[field]
-        linear_step = linear_steps[0, field]
-        if has_factors:
-            steps = fill_vector(linear_step, factor_steps[0, field])
-            increment = curvature * norms[0, field]
-            parameters = load_vector(table, hash_bucket, 0)
-            gradient = error * load_vector(gradients, field, 0)
-            if has_penalty:
-                increment = increment + penalty
-                gradient = gradient + penalty * parameters
-            store_vector(table, hash_bucket, 0, parameters - steps * gradient)
-            table[hash_bucket, column + 1] += increment
-        else:
-            table[hash_bucket, 0] -= linear_step * (error + penalty * table[hash_bucket, 0])
-        table[hash_bucket, column] += curvature + penalty
+    first_dimension = len(hash_buckets) - count_dimensions(lists)
+    for field in range(first_dimension):
+        _apply_step(table, has_factors, has_penalty, column, terms, hash_buckets, field, fields)
+    if lists is not None:
+        for field in range(first_dimension, len(hash_buckets)):
+            own = scale_terms(terms, fields.values[0, field])
+            _apply_step(table, has_factors, has_penalty, column, own, hash_buckets, field, fields)
+
+
+@inline_kernel_without_refcounts
+def _apply_step(
+    table: Floats,
+    has_factors: bool,
+    has_penalty: bool,
+    curvature_column: int,
+    terms: StepTerms,
+    hash_buckets: Indices,
+    field: int,
+    fields: RowScratch,
+) -> None:
+    error, curvature, penalty, penalty_curvature = terms
+    hash_bucket = hash_buckets[field]
+    linear_step = fields.linear_steps[0, field]
+    if has_factors:
+        steps = fill_vector(linear_step, fields.factor_steps[0, field])
+        increment = curvature * fields.norms[0, field]
+        parameters = load_vector(table, hash_bucket, 0)
+        gradient = error * load_vector(fields.gradients, field, 0)
+        if has_penalty:
+            increment = increment + penalty_curvature
+            gradient = gradient + penalty * parameters
+        store_vector(table, hash_bucket, 0, parameters - steps * gradient)
+        table[hash_bucket, curvature_column + 1] += increment
+    else:
+        table[hash_bucket, 0] -= linear_step * (error + penalty * table[hash_bucket, 0])
+    table[hash_bucket, curvature_column] += curvature + penalty_curvature

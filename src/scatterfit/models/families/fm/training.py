@@ -35,7 +35,14 @@ from scatterfit.kernels.arrays import Floats, Indices, view_read_only
 from scatterfit.kernels.decorators import inline_kernel, inline_kernel_without_refcounts, kernel
 from scatterfit.kernels.vector import LANE_COUNT, load_vector, store_vector
 from scatterfit.models.families.fm import any_rank
-from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
+from scatterfit.models.families.fm.flat_rows import (
+    FlatRows,
+    Lists,
+    count_dimensions,
+    create_empty_lists,
+    flatten_rows,
+    get_offset,
+)
 from scatterfit.models.families.fm.logits import BLOCK_ROW_COUNT, prefetch_block
 from scatterfit.models.families.fm.progressive_loss import (
     Predictions,
@@ -45,6 +52,7 @@ from scatterfit.models.families.fm.progressive_loss import (
 from scatterfit.models.families.fm.row_step import (
     Row,
     RowScratch,
+    StepTerms,
     apply_steps,
     create_row_scratch,
     fill_gradients,
@@ -114,8 +122,7 @@ def train_batch(
         row_indices = row_indices[has_weight]
     rows, lists = flatten_rows(batch, len(table))
     if lists is None and batch.weights is not None:  # The fastest kernel ignores weights too.
-        offsets = rows.field_count * np.arange(rows.row_count + 1)
-        lists = Lists(np.empty((rows.row_count, 0), np.int32), offsets)
+        lists = create_empty_lists(rows)
     width = shape.parameter_count
     block_size = BLOCK_ROW_COUNT * rows.max_value_count
     block = np.zeros(block_size + LANE_COUNT, np.uint32)
@@ -269,13 +276,13 @@ def _update_row(
     # An implicit step does not overshoot its row, however large the step sizes are.
     weight = np.float32(min(FINAL_DECAY + decay, 1.0))
     weight = row_weight * weight / (ONE + weight * stiffness * response)
-    terms = weight * error, weight * curvature, weight * l2
+    terms = StepTerms(weight * error, weight * curvature, weight * l2, weight * l2)
     if not is_specialized:
-        any_rank.apply_steps(table, settings, terms, hash_buckets, fields)
-    elif has_factors and terms[2] == 0:  # A constant keeps this test out of the loop.
-        apply_steps(table, has_factors, False, settings, terms, hash_buckets, fields)
+        any_rank.apply_steps(table, settings, terms, hash_buckets, count_dimensions(lists), fields)
+    elif has_factors and terms.penalty == 0:  # A constant keeps this test out of the loop.
+        apply_steps(table, has_factors, False, settings, terms, hash_buckets, lists, fields)
     else:
-        apply_steps(table, has_factors, True, settings, terms, hash_buckets, fields)
+        apply_steps(table, has_factors, True, settings, terms, hash_buckets, lists, fields)
 
 
 @inline_kernel_without_refcounts

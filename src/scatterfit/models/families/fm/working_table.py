@@ -7,7 +7,7 @@ from functools import partial
 from scatterfit.config.model import ResolvedTraining
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.grid import Grid
-from scatterfit.core.rows import RowBatch
+from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.core.statistics import Statistics, sum_statistics
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.partition import TablePartition, partition_table, split_into_blocks
@@ -30,6 +30,7 @@ from scatterfit.models.families.fm.undo_log import (
     save_all_rows,
     undo_changes,
 )
+from scatterfit.models.families.fm.vectors import VectorEncoder
 
 RESTORED_BLOCK_ROW_COUNT = 2**15
 
@@ -46,6 +47,7 @@ class TableSpec:
     is_sequential: bool
     exchange: TableExchange
     requests: RowRequests
+    vectors: VectorEncoder
 
     @property
     def has_row_checksum(self) -> bool:
@@ -56,6 +58,7 @@ def create_table_spec(
     shape: RowShape,
     hash_bucket_count: int,
     training: ResolvedTraining,
+    summary: InputSummary,
     grid: Grid,
     rule: TableRule,
     encoding: EncodingSettings,
@@ -72,7 +75,8 @@ def create_table_spec(
         partition, grid, rule, shape.value_encodings, initialize_rows, encoding, training.seed
     )
     requests = RowRequests(partition, grid, exchange.layout)
-    return TableSpec(shape, partition, training.shard_count == 1, exchange, requests)
+    vectors = VectorEncoder(summary.vector_fields)
+    return TableSpec(shape, partition, training.shard_count == 1, exchange, requests, vectors)
 
 
 class WorkingTable:
@@ -99,6 +103,7 @@ class WorkingTable:
     def translate_batch(self, batch: RowBatch) -> RowBatch:
         """Return `batch` with hashes that select its rows of `get_rows`."""
         self._table.wait_until_filled()
+        batch = self._spec.vectors.encode_vectors(batch)
         return self._pack_batch(batch) if self._table.is_packed else batch
 
     def train_shard(
@@ -116,6 +121,7 @@ class WorkingTable:
             _, rows = self._table.list_packed_rows(range(self._spec.partition.row_count))
             log = save_all_rows(table[: len(rows)], shape, log)
         statistics = Statistics()
+        batches = map(self._spec.vectors.encode_vectors, batches)
         if self._table.is_packed:
             batches = map(self._pack_batch, batches)
         else:
@@ -141,6 +147,9 @@ class WorkingTable:
 
     def _pack_batch(self, batch: RowBatch) -> RowBatch:
         batch = replace(batch, hashes=self._table.pack_hashes(batch.hashes))
+        if dimensions := batch.vector_dimensions:
+            dimensions = dimensions._replace(hashes=self._table.pack_hashes(dimensions.hashes))
+            batch = replace(batch, vector_dimensions=dimensions)
         if batch.list_hashes is None:
             return batch
         return replace(batch, list_hashes=self._table.pack_hashes(batch.list_hashes))

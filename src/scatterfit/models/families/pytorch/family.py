@@ -110,6 +110,7 @@ class NetworkFamily(ModelFamily):
         weight_count += 2 * sizes.cross_layer_count * sizes.cross_rank * input_width
         row_seconds = weight_count * TORCH_SECONDS_PER_MULTIPLY_ADD
         row_seconds += summary.mean_value_count * TORCH_SECONDS_PER_FIELD
+        row_seconds += summary.dimension_count * width * TORCH_SECONDS_PER_MULTIPLY_ADD
         vector_size = 1 + math.ceil(width / 2)
         step_seconds = TORCH_SECONDS_PER_STEP / NetworkSettings.read(training).batch_size
         return ModelProfile(

@@ -61,7 +61,10 @@ class Network:
         values = batch.numeric_values
         numeric = torch.empty(row_count, 0) if values is None else torch.tensor(values)
         hashes = torch.tensor(batch.hashes, dtype=torch.int64)
-        outputs = self.module(numeric, hashes, *_convert_lists(batch))
+        keywords = {}
+        if batch.vector_values is not None:
+            keywords["vectors"] = torch.tensor(batch.vector_values)
+        outputs = self.module(numeric, hashes, *_convert_lists(batch), **keywords)
         if not isinstance(outputs, Tensor):
             raise ModelError(f"the module returned {type(outputs).__name__}, expected a Tensor")
         shape = tuple(outputs.shape)
@@ -156,13 +159,25 @@ def _convert_lists(batch: RowBatch) -> tuple[Tensor, ...]:
     return torch.tensor(batch.list_hashes, dtype=torch.int64), lengths.cumsum(0) - lengths
 
 
-def _check_accepts_lists(module: nn.Module) -> None:
+def _check_forward_signature(module: nn.Module, summary: InputSummary) -> None:
+    """Raise `ModelError` unless `module` accepts the arguments for the job's lists and vectors."""
+    names = ["numeric", "hashes"]
+    keywords: dict[str, None] = {}
+    kinds = []
+    if summary.list_count:
+        names += ["list_hashes", "list_offsets"]
+        kinds.append("list columns")
+    if summary.vector_fields:
+        keywords["vectors"] = None
+        kinds.append("data.vectors")
+    if not kinds:
+        return
     try:
-        inspect.signature(module.forward).bind("numeric", "hashes", "list_hashes", "list_offsets")
+        inspect.signature(module.forward).bind(*names, **keywords)
     except TypeError:
         raise ModelError(
-            "the job has list columns, so the module's forward must accept (numeric, hashes, "
-            "list_hashes, list_offsets)"
+            f"the job has {' and '.join(kinds)}, so the module's forward must accept "
+            f"({', '.join([*names, *keywords])})"
         ) from None
 
 
@@ -190,8 +205,7 @@ def create_network_factory(
         ):
             match source.builder(summary, **config.arguments):
                 case (nn.Module() as module, loss) if callable(loss):
-                    if summary.list_count:
-                        _check_accepts_lists(module)
+                    _check_forward_signature(module, summary)
                     return Network(module, loss, config, read_settings() | fixed_settings)
         raise ModelError(f"model.builder {config.builder!r} must return (nn.Module, loss function)")
 

@@ -18,6 +18,7 @@ from scatterfit.config.model import ModelConfig
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.batches import select_rows
 from scatterfit.errors import ModelError, WorkerImageError
+from scatterfit.kernels.arrays import Floats
 from scatterfit.models.families.pytorch.global_state import (
     apply_settings,
     seed_random_state,
@@ -200,4 +201,13 @@ def generate_probe_rows(summary: InputSummary) -> RowBatch:
         list_hashes=random.randint(2**32, size=lengths.size, dtype=np.uint32)
         if lengths.size
         else None,
+        vector_values=_generate_vectors(summary, random) if summary.vector_fields else None,
     )
+
+
+def _generate_vectors(summary: InputSummary, random: np.random.RandomState) -> Floats:
+    matrices = [
+        spec.center + spec.scale * random.randn(PROBE_ROW_COUNT, spec.length) / spec.length**0.5
+        for spec in (field.vector for field in summary.vector_fields)
+    ]
+    return np.hstack(matrices).astype(np.float32)
