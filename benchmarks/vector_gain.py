@@ -67,12 +67,16 @@ class ClickTruth:
         for index, context_effects in enumerate(self._context_effects):
             columns[f"context{index}"] = random.integers(len(context_effects), size=row_count)
             logits += context_effects[columns[f"context{index}"]]
-        for name, matrix in zip(VECTOR_NAMES, (self._items[items], self._users[users]), strict=True):
+        for name, matrix in zip(
+            VECTOR_NAMES, (self._items[items], self._users[users]), strict=True
+        ):
             matrix = 0.2 * matrix + 1  # Neither centered nor scaled.
             columns[name] = pa.FixedSizeListArray.from_arrays(matrix.ravel(), matrix.shape[1])
             columns |= {f"{name}{index}": column for index, column in enumerate(matrix.T)}
         probabilities = 1 / (1 + np.exp(-logits))
-        return pa.table(columns | {"label": random.random(row_count) < probabilities}), probabilities
+        return pa.table(
+            columns | {"label": random.random(row_count) < probabilities}
+        ), probabilities
 
 
 def list_encodings(length):

@@ -20,6 +20,7 @@ DEEPFM_PROBABILITY = 0.25
 RAMPED_PROBABILITY = 0.5
 TIME_PROBABILITY = 0.4
 JOIN_PROBABILITY = 0.25
+VECTOR_PROBABILITY = 0.3
 ROW_DIGEST = "md5(concat(c0, c1, c2, c3, c4))"
 """A SQL expression that varies in every file, whereas one column can be constant in a small one."""
 Table = dict[str, Any]
@@ -75,7 +76,22 @@ def draw_job(
         logs = dataclasses.replace(logs, streams=streams)
         tables["data"] = _draw_join(join_random, model["type"], input_prefix)
         training["epoch_count"] = math.gcd(epoch_count, round_count)
+    vector_random = Random(f"{training['seed']}/vectors")
+    if "categorical" in tables["data"] and vector_random.random() < VECTOR_PROBABILITY:
+        _add_vectors(vector_random, tables["data"], logs.streams is not None)
     return RandomJob(tables, logs)
+
+
+def _add_vectors(random: Random, data: Table, has_streams: bool) -> None:
+    """Derive one or two vectors, which some rows lack, so that every format can have them."""
+    digest = "md5(serial::VARCHAR)" if has_streams else ROW_DIGEST
+    derived = {}
+    for index in range(random.randint(1, 2)):
+        offsets = range(2 + index, 2 + index + random.choice([1, 3, 9]))
+        elements = ", ".join(f"ascii(substr(digest, {offset}, 1)) / 64" for offset in offsets)
+        derived[f"vector{index}"] = f"CASE WHEN digest < 'e' THEN [{elements}] END"
+    data["vectors"] = list(derived)
+    data["derived"] = data.get("derived", {}) | {"digest": digest} | derived
 
 
 def _draw_join(random: Random, model_type: str, input_prefix: str) -> Table:

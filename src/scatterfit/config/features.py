@@ -112,6 +112,8 @@ class Field(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """For a cross, the names of the columns that it combines."""
     vector: VectorSpec = VectorSpec()
     """For a vector field, whose one hash only tells whether a row has a vector."""
+    is_looked_up: bool = False
+    """Whether it depends on `data.lookups`, so that it is no part of a row's identity."""
 
     def get_bin_indices(self) -> tuple[int, ...] | range:
         """Return what is hashed for the bin before each boundary, and for the last bin."""
@@ -259,6 +261,11 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     def vector_fields(self) -> tuple[Field, ...]:
         """The scalar fields whose dimensions are the columns of `RowBatch.vector_values`."""
         return tuple(field for field in self.fields if field.kind == "vector")
+
+    @property
+    def logged_hash_keys(self) -> frozenset[int]:
+        """Those of the fields whose values no update of a lookup table changes."""
+        return frozenset(field.hash_key for field in self.fields if not field.is_looked_up)
 
     @property
     def cross_only_names(self) -> tuple[str, ...]:
