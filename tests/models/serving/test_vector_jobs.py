@@ -112,7 +112,7 @@ def test_table_shards_predict_the_same_bits(monkeypatch):
 def test_a_module_gets_the_stored_values():
     pytest.importorskip("torch")
     Path("vector_module.py").write_text(BUILDER)
-    model = train_model({"type": "torch", "builder": "vector_module:build_model"})
+    model = train_model({"type": "torch", "builder": "vector_module:build_model"}, 60_000)
     rows, _ = generate_rows(50, seed=1)
     matrix = np.array([vector or [5] * LENGTH for vector in rows["embedding"].to_pylist()])
     logits = (matrix - 5) @ model.tensors["head.weight"][0] + model.tensors["head.bias"]
@@ -123,8 +123,8 @@ def test_holdout_fraction_splits_by_the_vectors_alone():
     rows = generate_rows(2000)[0].drop_null()
     data = {"train": pa.concat_tables([rows, rows]), "vectors": ["embedding"]}
     result = scatterfit.train_reference({"data": data | {"holdout_fraction": 0.2}})
-    assert result.holdout_row_count % 2 == 0
-    assert result.holdout_row_count == pytest.approx(0.4 * len(rows), rel=0.2)
+    assert result.row_count % 2 == 0
+    assert result.row_count == pytest.approx(1.6 * len(rows), rel=0.05)
 
 
 def test_init_proposes_only_lists_of_one_length():

@@ -49,7 +49,7 @@ def add_vectors(batch, values, lengths):
 
 def generate_rows():
     random = np.random.default_rng(0)
-    indices = random.integers(0, 10, (ROW_COUNT, 3)) + [0, 10, 20]
+    indices = random.integers(0, 10, (ROW_COUNT, 3)) + 10 * np.arange(3)
     return RowBatch(np.float32(random.random(ROW_COUNT) < 0.3), hash_rows(indices)), indices
 
 
