@@ -72,7 +72,7 @@ class InputType(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class VectorSpec(msgspec.Struct, frozen=True):
-    """The vectors of one field. A model with a hashed table reads `(vector - center) / scale`."""
+    """The vectors of one field. The built-in models center and scale them by these values."""
 
     center: tuple[float, ...] = ()
     """One value per dimension. Empty until inspection has seen a vector."""

@@ -16,8 +16,11 @@ from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
 
 MAX_VECTOR_LENGTH = 4096
-MAX_SCALED_NORM = 4.0
-"""A longer scaled vector is shortened to this norm, so that an outlier cannot dominate a step."""
+MAX_DISTANCE_RATIO = 4.0
+"""The limit on a vector's distance from the center, in units of `VectorSpec.scale`. A more distant
+one is moved inward, so that an outlier cannot dominate a step."""
+SCALED_NORM = 3.0
+"""The typical norm of a scaled vector. With 1, the projection grows too slowly from near 0."""
 
 
 def list_vector_slices(features: FeatureSpec) -> list[slice]:
@@ -77,7 +80,7 @@ def _scale_vectors(
             for column in range(start, end):
                 offset = values[row, column] - centers[column]
                 square_sum += offset * offset
-            multiplier = 1 / max(scales[index], np.sqrt(square_sum) / MAX_SCALED_NORM)
+            multiplier = SCALED_NORM / max(scales[index], np.sqrt(square_sum) / MAX_DISTANCE_RATIO)
             for column in range(start, end):
                 scaled[row, column] = (values[row, column] - centers[column]) * multiplier
     return scaled

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, VectorSpec
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.features.vectors import MAX_SCALED_NORM, list_vector_slices
+from scatterfit.data.features.vectors import MAX_DISTANCE_RATIO, list_vector_slices
 from scatterfit.data.row_sampling import draw_row_indices
 from scatterfit.errors import InvalidInputError
 
@@ -51,7 +51,7 @@ def _describe_vectors(vectors: NDArray[np.float32]) -> VectorSpec:
         norm = math.sqrt(math.fsum(np.square(median).tolist()))
         return VectorSpec(tuple(median.tolist()), norm if norm >= MIN_SCALE else 1.0)
     # Most rows may have one default vector, which says nothing about the spread of the others.
-    max_distance = MAX_SCALED_NORM * np.median(distances[distances > 0])
+    max_distance = MAX_DISTANCE_RATIO * np.median(distances[distances > 0])
     offsets *= (max_distance / np.maximum(distances, max_distance))[:, None]
     mean = _sum_rows(offsets) / len(offsets)
     squares = _sum_rows(np.square(offsets - mean).T)[distances > 0]

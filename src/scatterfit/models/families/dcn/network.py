@@ -9,7 +9,7 @@ from torch import Tensor, nn
 
 from scatterfit.config.features import VectorSpec
 from scatterfit.core.rows import InputSummary
-from scatterfit.data.features.vectors import MAX_SCALED_NORM
+from scatterfit.data.features.vectors import MAX_DISTANCE_RATIO
 from scatterfit.models.families.fm.initialization import compute_bias
 from scatterfit.models.families.pytorch.type_settings import LayerSizes
 
@@ -41,7 +41,7 @@ class CrossLayer(nn.Module):
 
 
 class VectorProjection(nn.Module):
-    """Maps the vectors of one field to an embedding. They are scaled as for type `fm`."""
+    """Maps the vectors of one field to an embedding. It centers and scales them first."""
 
     center: Tensor
 
@@ -53,7 +53,7 @@ class VectorProjection(nn.Module):
 
     def forward(self, vectors: Tensor) -> Tensor:
         offsets = torch.nan_to_num(vectors.double() - self.center)
-        divisors = (offsets.norm(dim=1, keepdim=True) / MAX_SCALED_NORM).clamp(min=self.scale)
+        divisors = (offsets.norm(dim=1, keepdim=True) / MAX_DISTANCE_RATIO).clamp(min=self.scale)
         embeddings: Tensor = self.linear((offsets / divisors).float())
         return embeddings
 
