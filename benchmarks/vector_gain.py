@@ -46,7 +46,7 @@ class ClickTruth:
         self._context_effects = [0.15 * random.standard_normal(size) for size in CONTEXT_SIZES]
         self._scales = None
 
-    def draw_rows(self, row_count, first_item):
+    def draw_rows(self, row_count, first_item, has_dimension_columns):
         """Return rows with items from `first_item` on, and their true probabilities."""
         random = self._random
         users = (ENTITY_COUNT * random.random(row_count) ** 3).astype(np.int32)
@@ -72,7 +72,8 @@ class ClickTruth:
         ):
             matrix = 0.2 * matrix + 1  # Neither centered nor scaled.
             columns[name] = pa.FixedSizeListArray.from_arrays(matrix.ravel(), matrix.shape[1])
-            columns |= {f"{name}{index}": column for index, column in enumerate(matrix.T)}
+            if has_dimension_columns:
+                columns |= {f"{name}{index}": column for index, column in enumerate(matrix.T)}
         probabilities = 1 / (1 + np.exp(-logits))
         return pa.table(
             columns | {"label": random.random(row_count) < probabilities}
@@ -115,15 +116,16 @@ def main():
     parser.add_argument("--encodings", nargs="+", default=["ids", "bins", "vectors"])
     arguments = parser.parse_args()
     encodings = list_encodings(arguments.length)
+    has_bins = "bins" in arguments.encodings
     for decay in arguments.decays:
         for seed in arguments.seeds:
             truth = ClickTruth(seed, arguments.length, decay)
             with tempfile.TemporaryDirectory() as name:
                 directory = Path(name)
-                train_rows, _ = truth.draw_rows(arguments.row_count, 0)
+                train_rows, _ = truth.draw_rows(arguments.row_count, 0, has_bins)
                 pq.write_table(train_rows, directory / "train.parquet", row_group_size=20_000)
                 del train_rows
-                test_rows, probabilities = truth.draw_rows(TEST_ROW_COUNT, ENTITY_COUNT)
+                test_rows, probabilities = truth.draw_rows(TEST_ROW_COUNT, ENTITY_COUNT, has_bins)
                 for model_type in arguments.types:
                     losses = {
                         encoding: [

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import accumulate, pairwise
 from typing import Literal
 
 import msgspec
@@ -78,6 +79,8 @@ class VectorSpec(msgspec.Struct, frozen=True):
     """One value per dimension. Empty until inspection has seen a vector."""
     scale: float = 0.0
     """The root mean square distance from `center`. 0 until inspection has read its sample."""
+    norm: float = 1.0
+    """The norm that a model with a hashed table gives to a vector at the distance `scale`."""
 
     @property
     def length(self) -> int:
@@ -261,6 +264,12 @@ class FeatureSpec(msgspec.Struct, frozen=True, kw_only=True):
     def vector_fields(self) -> tuple[Field, ...]:
         """The scalar fields whose dimensions are the columns of `RowBatch.vector_values`."""
         return tuple(field for field in self.fields if field.kind == "vector")
+
+    def list_vector_columns(self) -> list[tuple[Field, slice]]:
+        """Return each vector field with its columns of `RowBatch.vector_values`."""
+        ends = accumulate((field.vector.length for field in self.vector_fields), initial=0)
+        slices = (slice(start, end) for start, end in pairwise(ends))
+        return list(zip(self.vector_fields, slices, strict=True))
 
     @property
     def logged_hash_keys(self) -> frozenset[int]:

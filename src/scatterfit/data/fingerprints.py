@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from scatterfit.config.features import FeatureSpec, HoldoutKey
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import append_list_sums
-from scatterfit.data.features.vectors import list_vector_slices
 from scatterfit.data.hash_columns import sum_columns
 from scatterfit.kernels.arithmetic import mix_bits
 from scatterfit.kernels.decorators import kernel
@@ -62,7 +61,7 @@ def _hash_vectors(
 ) -> Fingerprints:
     """The hash of a vector field only tells whether a row has a vector."""
     sums = np.zeros(len(values), np.uint64)
-    for field, columns in zip(features.vector_fields, list_vector_slices(features), strict=True):
+    for field, columns in features.list_vector_columns():
         if field.vector.length and (hash_keys is None or field.hash_key in hash_keys):
             vectors = np.nan_to_num(values[:, columns] + np.float32(0))
             multipliers = _draw_dimension_multipliers(field.hash_key, field.vector.length)

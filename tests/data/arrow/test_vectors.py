@@ -96,6 +96,15 @@ def test_outliers_and_a_default_vector_do_not_decide_the_scale():
     np.testing.assert_allclose(field.vector.center, 3, atol=0.01)
 
 
+@pytest.mark.parametrize(("rank", "expected"), [(1, 0.5), (16, 1.0)])
+def test_correlated_dimensions_get_a_smaller_norm(rank, expected):
+    random = np.random.default_rng(0)
+    basis = np.linalg.qr(random.standard_normal((256, rank)))[0]
+    write_rows((random.standard_normal((2000, rank)) @ basis.T).tolist(), "parquet")
+    (field,) = inspect_rows()[0].summary.vector_fields
+    assert field.vector.norm == pytest.approx(expected, rel=0.1)
+
+
 @pytest.mark.parametrize(
     "array",
     [

@@ -5,12 +5,11 @@ dimensions also has a hash, which is the same in all rows. See journal/vectors.m
 """
 
 from collections.abc import Sequence
-from itertools import accumulate, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
-from scatterfit.config.features import FeatureSpec, Field
+from scatterfit.config.features import Field
 from scatterfit.data.features.profiles import hash_flag, hash_text
 from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
@@ -19,14 +18,6 @@ MAX_VECTOR_LENGTH = 4096
 MAX_DISTANCE_RATIO = 4.0
 """The limit on a vector's distance from the center, in units of `VectorSpec.scale`. A more distant
 one is moved inward, so that an outlier cannot dominate a step."""
-SCALED_NORM = 3.0
-"""The typical norm of a scaled vector. With 1, the projection grows too slowly from near 0."""
-
-
-def list_vector_slices(features: FeatureSpec) -> list[slice]:
-    """Return the columns of `RowBatch.vector_values` that each vector field has."""
-    ends = accumulate((field.vector.length for field in features.vector_fields), initial=0)
-    return [slice(start, end) for start, end in pairwise(ends)]
 
 
 def hash_presence(field: Field, vectors: Floats) -> NDArray[np.uint32]:
@@ -53,11 +44,12 @@ class VectorScaler:
         self.lengths = np.array([field.vector.length for field in fields], np.int32)
         self._centers = np.array([value for field in fields for value in field.vector.center])
         self._scales = np.array([field.vector.scale for field in fields])
+        self._norms = np.array([field.vector.norm for field in fields])
 
     def scale_vectors(self, values: Floats) -> Floats:
         """Return zeros for a missing vector."""
         values = np.require(values, np.float32, ("C", "W"))
-        return _scale_vectors(values, self.lengths, self._centers, self._scales)
+        return _scale_vectors(values, self.lengths, self._centers, self._scales, self._norms)
 
 
 @kernel
@@ -66,6 +58,7 @@ def _scale_vectors(
     lengths: NDArray[np.int32],
     centers: NDArray[np.float64],
     scales: NDArray[np.float64],
+    norms: NDArray[np.float64],
 ) -> Floats:
     """In float64, the square of no float32 overflows."""
     scaled = np.zeros(values.shape, np.float32)
@@ -80,7 +73,7 @@ def _scale_vectors(
             for column in range(start, end):
                 offset = values[row, column] - centers[column]
                 square_sum += offset * offset
-            multiplier = SCALED_NORM / max(scales[index], np.sqrt(square_sum) / MAX_DISTANCE_RATIO)
+            multiplier = norms[index] / max(scales[index], np.sqrt(square_sum) / MAX_DISTANCE_RATIO)
             for column in range(start, end):
                 scaled[row, column] = (values[row, column] - centers[column]) * multiplier
     return scaled

@@ -12,12 +12,16 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, VectorSpec
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.features.vectors import MAX_DISTANCE_RATIO, list_vector_slices
+from scatterfit.data.features.vectors import MAX_DISTANCE_RATIO
 from scatterfit.data.row_sampling import draw_row_indices
 from scatterfit.errors import InvalidInputError
 
 MAX_SAMPLED_VALUE_COUNT = 1 << 21
 MIN_SCALE = float(np.finfo(np.float32).tiny)
+MAX_NORM = 3.0
+"""Of a typical scaled vector. With 1, the projection grows too slowly from near 0."""
+MAX_JOINT_STEP = 8.0
+"""How far correlated dimensions may move their field, in units of one hash bucket's step."""
 
 
 def choose_vector_scales(features: FeatureSpec, batches: Sequence[RowBatch]) -> FeatureSpec:
@@ -26,7 +30,7 @@ def choose_vector_scales(features: FeatureSpec, batches: Sequence[RowBatch]) -> 
     Raises `InvalidInputError` for a column without any vector, whose length is then unknown.
     """
     specs = {}
-    for field, columns in zip(features.vector_fields, list_vector_slices(features), strict=True):
+    for field, columns in features.list_vector_columns():
         if field.vector.scale:
             continue
         arrays = [b.vector_values[:, columns] for b in batches if b.vector_values is not None]
@@ -54,9 +58,27 @@ def _describe_vectors(vectors: NDArray[np.float32]) -> VectorSpec:
     max_distance = MAX_DISTANCE_RATIO * np.median(distances[distances > 0])
     offsets *= (max_distance / np.maximum(distances, max_distance))[:, None]
     mean = _sum_rows(offsets) / len(offsets)
-    squares = _sum_rows(np.square(offsets - mean).T)[distances > 0]
-    scale = math.sqrt(math.fsum(squares.tolist()) / len(squares))
-    return VectorSpec(tuple((median + mean).tolist()), max(scale, MIN_SCALE))
+    offsets = (offsets - mean)[distances > 0]
+    scale = max(math.sqrt(_average_products(offsets, offsets, power=1)), MIN_SCALE)
+    return VectorSpec(tuple((median + mean).tolist()), scale, _choose_norm(offsets / scale))
+
+
+def _choose_norm(offsets: NDArray[np.float64]) -> float:
+    """Return a norm at which the dimensions cannot overshoot together. `offsets` have norm 1.
+
+    The mean squared product of two random rows is the sum of the squared variances of the principal
+    components, so its root bounds the largest variance.
+    """
+    others = np.roll(offsets, len(offsets) // 2, axis=0)
+    largest_variance = min(math.sqrt(_average_products(offsets, others, power=2)), 1.0)
+    correlated_count = max(largest_variance * offsets.shape[1], 1.0)
+    return min(MAX_NORM, MAX_JOINT_STEP / math.sqrt(correlated_count))
+
+
+def _average_products(left: NDArray[np.float64], right: NDArray[np.float64], power: int) -> float:
+    """Return the mean of the dot products of corresponding rows, or that of their squares."""
+    products = _sum_rows((left * right).T)
+    return math.fsum((products * products if power == 2 else products).tolist()) / len(products)
 
 
 def _sum_rows(matrix: NDArray[np.float64]) -> NDArray[np.float64]:

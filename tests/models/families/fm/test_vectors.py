@@ -9,7 +9,7 @@ from scatterfit.config.features import Field, VectorSpec
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.rows import InputSummary, RowBatch, VectorDimensions
-from scatterfit.data.features.vectors import SCALED_NORM, VectorScaler, hash_dimensions
+from scatterfit.data.features.vectors import VectorScaler, hash_dimensions
 from scatterfit.models.factory import create_model
 from scatterfit.models.families.fm.logits import compute_logits
 from scatterfit.models.families.fm.shape import LINEAR_SHAPE, create_fm_shape
@@ -24,7 +24,7 @@ ROW_COUNT = 300
 
 
 def create_field(length, hash_key=0, center=0.0, scale=1.0):
-    spec = VectorSpec((center,) * length, scale)
+    spec = VectorSpec((center,) * length, scale, norm=2.0)
     return Field(name=f"v{hash_key}", kind="vector", hash_key=hash_key, vector=spec)
 
 
@@ -125,7 +125,7 @@ def test_scaling_centers_limits_the_norm_and_zeroes_a_missing_vector():
     scaler = VectorScaler([create_field(2, center=1.0, scale=0.5), create_field(1, 1)])
     values = np.float32([[1.5, 0, 2], [np.nan, np.nan, -3e38], [31, 41, np.nan]])
     expected = [[1, -2, 2], [0, 0, -4], [2.4, 3.2, 0]]
-    np.testing.assert_allclose(scaler.scale_vectors(values) / SCALED_NORM, expected, rtol=1e-6)
+    np.testing.assert_allclose(scaler.scale_vectors(values) / 2, expected, rtol=1e-6)
 
 
 @pytest.mark.parametrize("length", [1, 2, 3, 100, 4096])
