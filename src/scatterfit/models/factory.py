@@ -4,11 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 
+from scatterfit.config.features import Field, VectorSpec
 from scatterfit.config.model import ModelConfig, ResolvedTraining, TrainingConfig
 from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.model import Model
 from scatterfit.core.rows import InputSummary, RowBatch
-from scatterfit.data.features.vectors import VectorScaler
 from scatterfit.exchange.columns import EncodingSettings
 from scatterfit.exchange.float32_rows import compile_float32_kernels
 from scatterfit.kernels.digests import sum_row_hashes
@@ -17,6 +17,7 @@ from scatterfit.models.evaluation.logit_sums import sum_totals
 from scatterfit.models.evaluation.metrics import (
     compute_probabilities,
 )
+from scatterfit.models.families.fm.vectors import VectorEncoder
 from scatterfit.models.interface.defaults import resolve_model
 from scatterfit.models.interface.family import load_family
 
@@ -43,7 +44,8 @@ def compile_kernels(model: ModelConfig) -> None:
     lengths = np.ones((2, 1), np.int32)
     elements = np.zeros(2, np.uint32)
     _run_round(model, replace(batch, list_lengths=lengths, list_hashes=elements), list_count=1)
-    VectorScaler([]).scale_vectors(np.empty((0, 0), np.float32))
+    field = Field(name="", kind="vector", hash_key=0, vector=VectorSpec((0.0,), 1.0))
+    VectorEncoder([field]).encode_vectors(replace(batch, vector_values=np.ones((2, 1), np.float32)))
     compute_probabilities(batch.labels)
     sum_totals([]).shift_logits(0)
     compile_float32_kernels()
