@@ -8,7 +8,7 @@ WEIGHT_DECAY = 0.002
 
 
 def list_hash_buckets(batch, hash_bucket_count):
-    """Return the distinct hash buckets of each field of each row."""
+    """Return the distinct hash buckets of each field of each row, and their weights."""
     fields = (batch.hashes.astype(np.int64) * hash_bucket_count >> 32)[..., np.newaxis]
     rows = [list(row) for row in fields]
     if batch.list_hashes is not None:
@@ -17,6 +17,12 @@ def list_hash_buckets(batch, hash_bucket_count):
         indices = np.repeat(range(batch.row_count), batch.list_lengths.shape[1])
         for index, values in zip(indices, lists, strict=True):
             rows[index].append(np.unique(values))
+    rows = [[(field, np.ones(len(field)) / max(len(field), 1) ** 0.5) for field in r] for r in rows]
+    if dimensions := batch.vector_dimensions:
+        ends = dimensions.lengths.cumsum()[:-1]
+        vectors = np.split(dimensions.hashes.astype(np.int64) * hash_bucket_count >> 32, ends)
+        for row, values in zip(rows, np.float64(batch.vector_values), strict=True):
+            row += zip(vectors, np.split(values, ends), strict=True)
     return rows
 
 
@@ -47,10 +53,7 @@ class Oracle:
 
     def run_forward_pass(self, batch):
         rows = list_hash_buckets(batch, len(self.parameters))
-        pooled = [
-            [self.parameters[field].sum(0) / max(len(field), 1) ** 0.5 for field in row]
-            for row in rows
-        ]
+        pooled = [[values @ self.parameters[field] for field, values in row] for row in rows]
         fields = torch.tensor(np.array(pooled), requires_grad=True)
         layers = {name: torch.tensor(v, requires_grad=True) for name, v in self.layers.items()}
         return rows, fields, layers, compute_logits(fields, layers, float(self.settings.bias))
@@ -80,8 +83,9 @@ class Oracle:
         errors = weights * chain_factors * (probabilities - labels)
         curvatures = weights * chain_factors**2 * probabilities * (1 - probabilities)
         old_parameters = self.parameters.copy()
+        dimension_count = len(batch.vector_dimensions.hashes) if batch.vector_dimensions else 0
         for row, *terms in zip(rows, slopes, errors, curvatures, weights, strict=True):
-            self._update_row(row, *terms, step_scale, old_parameters)
+            self._update_row(row, *terms, step_scale, old_parameters, dimension_count)
 
         torch.nn.functional.binary_cross_entropy_with_logits(
             sampled_logits, torch.tensor(labels), torch.tensor(weights), reduction="sum"
@@ -95,11 +99,13 @@ class Oracle:
             )
             values -= step_scale * dense_step_size * direction
 
-    def _update_row(self, row, slopes, error, curvature, weight, step_scale, old_parameters):
+    def _update_row(
+        self, row, slopes, error, curvature, weight, step_scale, old_parameters, dimension_count
+    ):
         """Take an implicit AdaGrad step on the row's error, linearized at `old_parameters`."""
-        indices = np.concatenate(row)
-        lengths = np.array([len(field) for field in row])
-        slopes = np.repeat(slopes / np.sqrt(lengths.clip(1))[:, np.newaxis], lengths, axis=0)
+        indices, values = map(np.concatenate, zip(*row, strict=True))
+        lengths = [len(field) for field, _ in row]
+        slopes = np.repeat(slopes, lengths, axis=0) * values[:, np.newaxis]
         sizes = np.empty_like(slopes)
         for value, (index, slope) in enumerate(zip(indices, slopes, strict=True)):
             self.curvatures[index] += curvature * np.array([slope[0] ** 2, np.mean(slope[1:] ** 2)])
@@ -108,8 +114,9 @@ class Oracle:
         error /= 1 + curvature * np.sum(sizes * slopes**2)
         np.subtract.at(self.parameters, indices, error * sizes * slopes)
         penalty = step_scale * weight * self.settings.l2_regularization
-        for index in indices:
-            self.parameters[index] /= 1 + penalty * self._compute_step_sizes(index)
+        is_dimension = np.arange(len(indices)) >= len(indices) - dimension_count
+        for index, share in zip(indices, np.where(is_dimension, values**2, 1), strict=True):
+            self.parameters[index] /= 1 + share * penalty * self._compute_step_sizes(index)
 
     def _compute_step_sizes(self, index):
         groups = zip(
