@@ -20,7 +20,8 @@ from scatterfit.kernels.page_pool import PagePool
 Words = NDArray[np.uint64]
 
 HEADER = struct.Struct("<II")
-PREFETCH_DISTANCE = 128
+PREFETCH_DISTANCE = 512
+"""Most hashes of a row are frequent ones, so few of these many prefetches miss the cache."""
 IDENTITY_SCALE = 2**32
 """A value selects the key `value * scale >> 32`, so this scale makes it its own key."""
 _SHIFT = np.uint64(32)
