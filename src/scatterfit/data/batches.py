@@ -122,8 +122,8 @@ def select_rows(batch: RowBatch, rows: RowSelection, skipped_row_count: int = 0)
     """
     if isinstance(rows, np.ndarray) and rows.dtype == np.bool_:
         rows = np.flatnonzero(rows)
-    selected: dict[str, Any] = {  # `take` copies a short row several times faster than an index.
-        name: np.ascontiguousarray(array[rows]) if isinstance(rows, slice) else array.take(rows, 0)
+    selected: dict[str, Any] = {
+        name: _select_array_rows(array, rows)
         for name in _ROW_ARRAY_NAMES
         if (array := getattr(batch, name)) is not None
     }
@@ -143,6 +143,14 @@ def count_dropped_rows(batch: RowBatch, source: RowBatch) -> RowBatch:
         excluded_row_count=source.excluded_row_count,
         observations=source.observations,
     )
+
+
+def _select_array_rows(array: NDArray[Any], rows: RowSelection) -> NDArray[Any]:
+    if isinstance(rows, slice):
+        return np.ascontiguousarray(array[rows])
+    if 0 in array.shape[1:]:  # `take` needs five times as long for an empty row as for a number.
+        return np.empty((len(rows), *array.shape[1:]), array.dtype)
+    return array.take(rows, 0)  # This copies a short row several times faster than an index.
 
 
 def _select_list_values(batch: RowBatch, rows: RowSelection) -> slice | NDArray[np.int64]:

@@ -15,12 +15,14 @@ from numpy.typing import NDArray
 from scatterfit.core.rows import HashColumn
 from scatterfit.kernels.arrays import Indices
 from scatterfit.kernels.decorators import kernel
+from scatterfit.kernels.intrinsics import prefetch_address
 from scatterfit.kernels.transposition import transpose_matrix
 
 BLOCK_VALUE_COUNT = 1 << 19
 """The hashes that are looked up before they are transposed or summed, while they are in a cache."""
 MAX_COMPARED_ENTRY_COUNT = 4
 """Comparing all indices with this many entries is faster than looking them up."""
+_PREFETCH_SIZE = 2048
 _SUMMED_ROW_COUNT = 2048
 
 
@@ -110,7 +112,10 @@ def _gather_entries(
 ) -> bool:
     """Return whether any of `rows` has entry 0."""
     has_first_entry = False
+    address = int(np.int64(indices.ctypes.data))
     for index in range(len(rows)):
+        # The other columns have evicted these indices since they were decoded.
+        prefetch_address(address + indices.itemsize * np.int64(rows[index]) + _PREFETCH_SIZE)
         entry = indices[rows[index]]
         has_first_entry |= entry == 0
         output[index] = entries[entry]

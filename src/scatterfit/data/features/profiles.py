@@ -1,6 +1,7 @@
 """Field profiles: what a sample of the training rows shows about each field."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 
 import numpy as np
 from msgspec.structs import replace
@@ -28,6 +29,7 @@ def create_string_column(text: bytes) -> tuple[NDArray[np.int64], NDArray[np.uin
     return np.array([0, len(text)]), np.frombuffer(text + bytes(8), np.uint8).copy()
 
 
+@lru_cache(maxsize=1024)  # Each column of each row group needs that of the missing value.
 def hash_text(hash_key: int, text: bytes, mask: int = 0) -> int:
     """Return the hash of a categorical value. Empty text is the missing value."""
     result = hash_strings(hash_key, mask, *create_string_column(text), False)[0]

@@ -282,7 +282,15 @@ class PageDecoder:
         return row_count
 
     def _convert_integers(self, entries: Entries) -> NDArray[np.int64]:
-        return columns.view_numbers(self._decode_entries(entries)).astype(np.int64, copy=False)
+        """Return the entry for null, which is 0, and the others."""
+        assert self._value_size
+        stored = entries.values[: entries.count * self._value_size].view(f"<u{self._value_size}")
+        code = "i" if pa.types.is_signed_integer(self._type) else "u"
+        width = self._type.byte_width
+        integers = np.empty(1 + entries.count, np.int64)
+        integers[0] = 0
+        integers[1:] = stored.astype(f"<u{width}", copy=False).view(f"<{code}{width}")
+        return integers
 
     def _hash_entries(
         self, plain_field: PlainField, entries: Entries
@@ -295,6 +303,11 @@ class PageDecoder:
             if results.max() < INVALID_TEXT:
                 return results.astype(np.uint32), extract_codes(results) if is_watched else None
             raise InvalidEntryError
+        if has_plain_integers(plain_field, self._type):
+            integers = self._convert_integers(entries)
+            hashes = columns.hash_integers(field.hash_key, integers, self._type != pa.uint64())
+            hashes[0] = hash_text(field.hash_key, b"")
+            return hashes, None
         array = self._decode_entries(entries)
         with suppress(columns.ColumnTypeError, pa.ArrowNotImplementedError):
             if field.kind == "numeric":
