@@ -5,7 +5,6 @@ and its rows: either float32, or the maximum of each field and then one plane pe
 The gaps and the planes are entropy-coded.
 """
 
-import struct
 from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate
 from typing import NamedTuple
@@ -15,10 +14,15 @@ import xxhash
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.errors import ModelError
-from scatterfit.exchange import quantization
+from scatterfit.exchange.block_kernels import (
+    HEADER_SIZE,
+    add_quantized_block,
+    decode_indices,
+    encode_indices,
+    encode_quantized_block,
+)
 from scatterfit.exchange.columns import ColumnEncodings, EncodingSettings, Kind, count_columns
 from scatterfit.exchange.float32_rows import scatter_rows
-from scatterfit.exchange.packing import pack_planes, unpack_planes
 from scatterfit.kernels.arrays import (
     Bytes,
     Floats,
@@ -30,8 +34,7 @@ from scatterfit.kernels.arrays import (
 )
 from scatterfit.kernels.pages import map_pages
 
-HEADER = struct.Struct("<II")
-EMPTY_BLOCK = HEADER.pack(0, 0)
+EMPTY_BLOCK = bytes(HEADER_SIZE)
 SHORT_MANTISSA_BIT_COUNTS = {Kind.SIGNED: 2, Kind.NON_NEGATIVE: 0, Kind.VECTOR: 3}
 MAX_COPIED_SIZE = 4 * 2**20
 """A payload that turns out larger gets pages of its own, into which its blocks are written."""
@@ -56,14 +59,14 @@ class PayloadReader:
             raise ModelError(f"a payload of {len(self._data)} bytes is truncated")
         return self._data[start : self._offset]
 
-    def read_planes(self, plane_count: int, length: int) -> Bytes:
-        """Return the next result of `pack_planes`, unpacked."""
-        planes = np.empty((plane_count, length), np.uint8)
-        size = unpack_planes(self._data[self._offset :], planes)
+    def get_unread_bytes(self) -> Bytes:
+        return self._data[self._offset :]
+
+    def skip_decoded(self, size: int) -> None:
+        """Consume what a kernel has decoded of `get_unread_bytes`. It reports an error as -1."""
         if size < 0:
             raise ModelError(f"a payload of {len(self._data)} bytes is truncated or malformed")
         self._offset += size
-        return planes
 
     @property
     def is_consumed(self) -> bool:
@@ -121,26 +124,21 @@ class RowCodec:
         """
         if not len(indices):
             return EMPTY_BLOCK
-        gaps = np.empty(len(indices) + int(indices[-1]) // quantization.LONG_GAP, np.uint8)
-        gaps = gaps[: quantization.encode_gaps(indices, gaps)]
-        header = HEADER.pack(len(indices), len(gaps)) + pack_planes(gaps[np.newaxis]).data
         if not self._is_quantized:
             check_finite(rows, description)
-            return b"".join((header, view_bytes(rows)))
-        maxima = np.zeros(2 * len(self._fields), np.uint8)
-        planes = np.zeros((self._plane_count, len(indices)), np.uint8)
+            return b"".join((encode_indices(indices).data, view_bytes(rows)))
         columns = np.ascontiguousarray(rows.T)
-        fields = self._fields
-        if not quantization.quantize_columns(
-            columns, fields, self._bit_count, seed, maxima, planes
-        ):
+        block = encode_quantized_block(
+            indices, columns, self._fields, self._bit_count, self._plane_count, seed
+        )
+        if not len(block):
             raise create_non_finite_error(description)
-        return b"".join((header, maxima.data, pack_planes(planes).data))
+        return block.tobytes()
 
     def join_blocks(self, blocks: Sequence[range], encode: Callable[[range], bytes]) -> Buffer:
         """Return the payload of `encode(block)` for each range of table rows, called in order."""
         row_size = 1 + (self._plane_count if self._is_quantized else 4 * self.column_count)
-        header_size = HEADER.size + 2 * len(self._fields) + row_size  # One byte for each plane.
+        header_size = HEADER_SIZE + 2 * len(self._fields) + row_size  # One byte for each plane.
         max_size = sum(header_size + len(block) * row_size for block in blocks)
         encoded = map(encode, blocks)
         parts: list[bytes] = []
@@ -171,11 +169,9 @@ class RowCodec:
         if not self._is_quantized:
             scatter_rows(table, indices, self._read_float32_rows(len(indices), reader), True)
         elif len(indices):
-            maxima = reader.read_bytes(2 * len(self._fields))
-            planes = reader.read_planes(self._plane_count, len(indices))
-            quantization.add_quantized_rows(
-                table, indices, self._fields, self._bit_count, maxima, planes, 16 * is_bfloat16
-            )
+            layout = (self._fields, self._bit_count, self._plane_count)
+            data = reader.get_unread_bytes()
+            reader.skip_decoded(add_quantized_block(table, indices, data, *layout, is_bfloat16))
 
     def read_float32_block(self, row_count: int, reader: PayloadReader) -> tuple[Indices, Floats]:
         """Return the indices and rows of the next block, which is not quantized."""
@@ -188,13 +184,10 @@ class RowCodec:
 
 
 def _read_indices(row_count: int, reader: PayloadReader) -> Indices:
-    entry_count, size = HEADER.unpack(reader.read_bytes(HEADER.size).data)
-    if size > row_count:
-        raise ModelError(f"a block has {size} bytes of gaps for a range of {row_count} rows")
-    gaps = reader.read_planes(int(size > 0), size).ravel()
-    indices = np.empty(size, np.uint32)
-    if quantization.decode_gaps(gaps, indices) != entry_count:
+    indices, entry_count, size = decode_indices(reader.get_unread_bytes(), row_count)
+    reader.skip_decoded(size)
+    if len(indices) != entry_count:
         raise ModelError(f"the gaps of a block do not encode {entry_count} row indices")
-    if entry_count and (last_index := indices[entry_count - 1]) >= row_count:
+    if len(indices) and (last_index := indices[-1]) >= row_count:
         raise ModelError(f"a block has row index {last_index} in a range of {row_count} rows")
-    return indices[:entry_count]
+    return indices

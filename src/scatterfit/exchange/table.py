@@ -39,8 +39,8 @@ from scatterfit.exchange.sparse_rows import (
 from scatterfit.kernels.arrays import Floats, Indices, check_finite, view_read_only
 
 MAX_BLOCK_VALUE_COUNT = 2**19
-MAX_SPAN_COUNT = 256
-"""A table with many more blocks has few entries in each, so their update is computed together."""
+SPAN_VALUE_COUNT = 2**16
+"""The update of consecutive blocks is computed together until it has about this many values."""
 MAX_SPARSE_ENTRY_FRACTION = 0.5
 """A block with fewer entries per row is summed in a matrix of only the rows that have one."""
 
@@ -127,12 +127,18 @@ class TableExchange:
             is_empty = entries.start == entries.stop
             return None if is_empty else (indices[entries], compute_local_update(entries))
 
-        return self.stream_sections(build_rows, shard_index)
+        return self.stream_sections(build_rows, shard_index, len(indices))
 
     def stream_sections(
-        self, build_rows: Callable[[range], tuple[Indices, Floats] | None], shard_index: int
+        self,
+        build_rows: Callable[[range], tuple[Indices, Floats] | None],
+        shard_index: int,
+        max_entry_count: int,
     ) -> list[Buffer]:
-        """Like `build_sections`. `build_rows` returns the indices and update of a range, if any."""
+        """Like `build_sections`. `build_rows` returns the indices and update of a range, if any.
+
+        `max_entry_count` bounds the indices of all ranges, and affects no result.
+        """
         column = self._rule.squared_error_column
         settings = self._settings
         threshold = settings.sampling_threshold * (settings.is_quantized and column is not None)
@@ -151,12 +157,15 @@ class TableExchange:
                 rows = local_update[start:end]
                 yield self._encode_update(offsets, rows, threshold, derive_seed(rows), description)
 
+        blocks = list(chain.from_iterable(self._blocks))
+        value_count = max(max_entry_count, 1) * self._update_codec.column_count
+        span_length = max(len(blocks) * SPAN_VALUE_COUNT // value_count, 1)
+        spans = split_into_blocks(range(len(blocks)), span_length)
+        encoded = chain.from_iterable(encode_span(blocks[s.start : s.stop]) for s in spans)
+
         def encode_section(group: range) -> Buffer:
-            blocks = [block for index in group for block in self._blocks[index]]
-            span_length = max(sum(map(len, self._blocks)) // MAX_SPAN_COUNT, 1)
-            spans = split_into_blocks(range(len(blocks)), span_length)
-            encoded = chain.from_iterable(encode_span(blocks[s.start : s.stop]) for s in spans)
-            return self._update_codec.join_blocks(blocks, lambda _: next(encoded))
+            group_blocks = [block for index in group for block in self._blocks[index]]
+            return self._update_codec.join_blocks(group_blocks, lambda _: next(encoded))
 
         return list(map(encode_section, self._grid.slice_groups))
 

@@ -126,7 +126,8 @@ class WorkingTable:
                 flush_undo_log(log, is_listed=not self._table.is_packed)
                 statistics = sum_statistics((statistics, part))
             extract_block = partial(self._extract_block, log, compute_update)
-            sections = self._spec.exchange.stream_sections(extract_block, shard_index)
+            count = len(rows) if log.is_complete else int(log.counts[0])
+            sections = self._spec.exchange.stream_sections(extract_block, shard_index, count)
         except BaseException:
             flush_undo_log(log)
             hash_buckets = range(self._spec.partition.row_count)
