@@ -41,9 +41,10 @@ class EventsConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True)
     """The events' column or derived column with each event's time."""
     window_seconds: tuple[WindowBound, WindowBound]
     """The least and the greatest value of the event's time minus the row's, both included."""
-    trains_open_rows: bool = True
-    """Whether the head of a conditional label also trains on rows whose window is open, with the
-    events that they have so far. Set it to false if events arrive long after their `time`."""
+    lateness_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e10)] = 86_400
+    """How long after its `time` an event may arrive. The head of a conditional label trains on rows
+    whose window is open with their events until this long before the cutoff. A value of at least
+    the window's end trains only on closed rows."""
     filter: str | None = None
     """A SQL expression, which may have `{date}`. Only events for which it is true are used."""
     derived: dict[str, str] = msgspec.field(default_factory=dict)
@@ -69,6 +70,11 @@ class EventsConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True)
     def window_microseconds(self) -> tuple[int, int]:
         """`window_seconds` in the unit of all times."""
         return round(self.window_seconds[0] * 1e6), round(self.window_seconds[1] * 1e6)
+
+    @property
+    def lateness_microseconds(self) -> int:
+        """`lateness_seconds` in the unit of all times."""
+        return round(self.lateness_seconds * 1e6)
 
 
 class LookupConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True):
@@ -166,6 +172,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     categorical: ColumnNames = ()
     """The names of the categorical columns: also lists, struct fields such as `device.os`, and
     derived columns."""
+    vectors: ColumnNames = ()
+    """The names of the columns with lists of numbers of one length, such as embeddings."""
     derived: dict[str, str] = msgspec.field(default_factory=dict)
     """Further columns by name, each a SQL expression on one row."""
     column_types: dict[str, ColumnType] = msgspec.field(default_factory=dict)
@@ -219,7 +227,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
             raise ValueError("numeric_field_count and categorical_field_count are both 0")
         if len(set(self.segments)) < len(self.segments):
             raise ValueError("segments lists a column more than once")
-        for names in (self.numeric, self.categorical):
+        for names in (self.numeric, self.categorical, self.vectors):
             if repeated := [name for name in names if names.count(name) > 1]:
                 raise ValueError(f"the column {repeated[0]!r} is listed more than once")
             if labels := [name for name in self.label_names if name in names]:
@@ -232,6 +240,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
                 )
         self._check_labels()
         self._check_crosses()
+        self._check_vectors()
         categorical_names = {*self.list_feature_columns(), *self.segments} - {*self.numeric}
         if unknown := self.spellings.keys() - categorical_names - {*self.categorical}:
             raise ValueError(f"spellings has {min(unknown)!r}, which is no categorical column")
@@ -263,6 +272,18 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
             if member_sets.count(members) > 1:
                 raise ValueError(f"the cross {list(cross)} is listed more than once")
 
+    def _check_vectors(self) -> None:
+        scalar_uses = {
+            "numeric": self.numeric,
+            "categorical": self.categorical,
+            "crosses": [name for cross in self.crosses for name in cross],
+            "segments": self.segments,
+            "spellings": self.spellings,
+        }
+        for key, names in scalar_uses.items():
+            if shared_names := [name for name in self.vectors if name in names]:
+                raise ValueError(f"{key} has {shared_names[0]!r}, which is listed in vectors")
+
     @property
     def label_names(self) -> tuple[str, ...]:
         """The labels in the order of the model's heads."""
@@ -281,7 +302,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     def create_stream_config(self, name: str) -> "DataConfig":
         """Return the table that reads `events[name]`: as `train`, with the key as `row_id`."""
         keys = msgspec.structs.asdict(self.events[name])
-        del keys["window_seconds"], keys["trains_open_rows"]
+        del keys["window_seconds"], keys["lateness_seconds"]
         keys["table_schemas"] = self.table_schemas
         keys["optional_columns"] = tuple({keys["key"]}.intersection(self.optional_columns))
         return DataConfig(train=keys.pop("input"), row_id=keys.pop("key"), **keys)
@@ -310,6 +331,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         """Whether a row is just its label and one column per feature."""
         has_expressions = self.filter is not None or self.derived
         has_other_columns = has_expressions or self.weight or self.crosses or self.segments
+        has_other_columns = has_other_columns or self.vectors
         has_other_inputs = self.events or self.lookups
         return not (has_other_columns or has_other_inputs or len(self.label_names) > 1)
 
@@ -321,7 +343,7 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
     @property
     def has_column_names(self) -> bool:
         """Whether the job names its feature columns."""
-        return bool(self.numeric or self.categorical)
+        return bool(self.numeric or self.categorical or self.vectors)
 
     def get_field_counts(self) -> tuple[int, int]:
         """Return the number of numeric and of categorical fields."""
@@ -334,8 +356,8 @@ class DataConfig(ConfigSection, frozen=True, kw_only=True):
         return [*self.list_field_names(), *(name for cross in self.crosses for name in cross)]
 
     def list_field_names(self) -> list[str]:
-        """Return the column name of each field, the numeric ones first."""
+        """Return the column name of each field: numeric ones, categorical ones, then vectors."""
         if self.has_column_names:
-            return [*self.numeric, *self.categorical]
+            return [*self.numeric, *self.categorical, *self.vectors]
         counts = zip("IC", self.get_field_counts(), strict=True)
         return [f"{prefix}{index + 1}" for prefix, count in counts for index in range(count)]

@@ -44,7 +44,13 @@ from scatterfit.models.families.deepfm.logits import (
     get_kernel_width,
 )
 from scatterfit.models.families.deepfm.row_step import RowTerms, StepScratch, allocate_step_scratch
-from scatterfit.models.families.fm.flat_rows import FlatRows, Lists, flatten_rows, get_offset
+from scatterfit.models.families.fm.flat_rows import (
+    FlatRows,
+    Lists,
+    count_dimensions,
+    flatten_rows,
+    get_offset,
+)
 from scatterfit.models.families.fm.progressive_loss import (
     Predictions,
     add_progressive_sums,
@@ -61,6 +67,7 @@ MIN_MOMENT_STEP_COUNT = 1000.0
 MAX_MOMENT_STEP_COUNT = 50_000.0
 """RMSProp's second moments average this many steps of all shards, and at least two rounds. With
 fewer, a rarely active unit follows the sign of its gradient and drifts: see journal/deepfm.md."""
+MIN_MEAN_SHARE = 1e-4
 
 
 class _Workspace(NamedTuple):
@@ -235,10 +242,26 @@ def _update_table(
             update_embeddings(table, settings, row.hash_buckets, terms, products, scratch)
         if settings.l2_regularization:
             penalty = step_scale * sample.weights[first_row + index] * settings.l2_regularization
-            if width is not None:
-                shrink_row(table, width, settings, row.hash_buckets, penalty)
-            else:
-                shrink_embeddings(table, settings, row.hash_buckets, penalty)
+            first_dimension = len(row.hash_buckets) - count_dimensions(lists)
+            _shrink_rows(table, width, settings, row.hash_buckets[:first_dimension], penalty)
+            if lists is not None:  # A dimension has the same share of the penalty as of the loss.
+                for dimension, value in enumerate(lists.vector_values[row.number]):
+                    hash_buckets = row.hash_buckets[first_dimension + dimension :][:1]
+                    _shrink_rows(table, width, settings, hash_buckets, value * value * penalty)
+
+
+@inline_kernel_without_refcounts
+def _shrink_rows(
+    table: Floats,
+    width: int | None,
+    settings: StepSettings,
+    hash_buckets: Indices,
+    penalty: np.float32,
+) -> None:
+    if width is not None:
+        shrink_row(table, width, settings, hash_buckets, penalty)
+    else:
+        shrink_embeddings(table, settings, hash_buckets, penalty)
 
 
 @inline_kernel_without_refcounts
@@ -251,6 +274,24 @@ def _compute_moment_weight(plan: RoundPlan, first_index: int, last_index: int) -
     max_count = min(max(max_count, MIN_MOMENT_STEP_COUNT), MAX_MOMENT_STEP_COUNT)
     count = min(plan.earlier_step_count + (last_index + 1) / plan.batch_size, max_count)
     return np.float32(min((last_index + 1 - first_index) / plan.batch_size / count, 1.0))
+
+
+@inline_kernel_without_refcounts
+def _normalize_exposure(
+    step: RmsPropStep, sample: _Sample, start: int, end: int, errors: Floats
+) -> RmsPropStep:
+    """Keep the second moments in units of whole windows, and scale `errors` for the result.
+
+    RMSProp would otherwise take full steps on short intervals, whose gradients are mostly noise.
+    """
+    total = np.float32(0)
+    for row in range(start, end):
+        total += sample.end_shares[row] - sample.start_shares[row]
+    share = np.float32(max(float(total) / (end - start), MIN_MEAN_SHARE))
+    root = np.float32(np.sqrt(share))
+    for row in range(end - start):
+        errors[0, row] /= root
+    return RmsPropStep(step.step_size * root, step.moment_weight * share)
 
 
 @kernel_without_refcounts
@@ -282,5 +323,7 @@ def _train_rows(
         _update_table(table, width, settings, scale, sample, lists, start, count, dense, workspace)
         moment_weight = _compute_moment_weight(plan, row_indices[start], row_indices[end - 1])
         step = RmsPropStep(np.float32(scale * plan.dense_step_size), moment_weight)
+        if len(sample.end_shares):
+            step = _normalize_exposure(step, sample, start, end, workspace.errors)
         update_layers(dense, activations, workspace.errors, step)
     return True
