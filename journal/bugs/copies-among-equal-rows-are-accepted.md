@@ -7,7 +7,8 @@
 **Cause:** A group of equal rows keeps only its highest label, so the copy of a negative row with a positive twin counted as a conflict of labels.
 
 **Fix:** Only a label that no row of the group can have is a conflict. A large sampled job compares only one of 16 training rows, so a copy's match
-can be its twin. There, the sample of all positive rows decides instead.
+can be its twin. There, the sample of all positive rows decides instead. That first ignored conflicts altogether, and so refused a new day of the same users if over half of
+those who clicked did so again. A positive match without any positive training row now counts as one.
 
 **Still open:** Without sampling, a holdout of which half are copies passes at 87% unique rows, because the chance matches of its new rows are conflicts.
 

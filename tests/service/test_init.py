@@ -315,3 +315,15 @@ def test_streams_that_cannot_be_joined_are_refused():
     Path("other.csv").write_text("token,time\n1,2026-03-01\n")
     with pytest.raises(InvalidInputError, match="share no column"):
         scatterfit.init("impressions.parquet", events={"clicked": "other.csv"})
+
+
+def test_stream_keeps_its_spelling_of_the_key_and_a_label_column_shows_outcomes():
+    rows = generate_rows(4000).assign(ts=pd.date_range("2026-03-01", "2026-03-05", 4000, unit="s"))
+    rows.assign(stay_ms=rows.price * rows.Clicked).to_parquet("rows")
+    orders = rows.loc[rows.Clicked == 1, ["impression_id", "ts"]]
+    orders.rename(columns=str.upper).to_json(
+        "orders", orient="records", lines=True, date_format="iso"
+    )
+    job = tomllib.loads(scatterfit.init("rows", "clicked", events={"ordered": "orders"}))
+    assert job["data"]["events"]["ordered"]["key"] == "IMPRESSION_ID"
+    assert "stay_ms" not in job["data"]["numeric"]

@@ -37,6 +37,19 @@ def test_sampled_job_decides_by_its_positive_rows(is_copied, monkeypatch):
     check_holdout(50_000, 400_000, holdout_start, is_copied, negative_sampling_rate=0.2)
 
 
+def test_sampled_job_accepts_a_new_day_of_users_who_mostly_click_again(monkeypatch):
+    monkeypatch.setattr("scatterfit.core.set_aside.FINGERPRINT_COUNT", 20_000)
+    random = np.random.default_rng(0)
+    for name in ("train", "holdout"):
+        users = random.permutation(400_000)
+        labels = random.random(len(users)) < np.where(users % 25 == 0, 0.7, 0.002)
+        pd.DataFrame({"user": users, "label": labels}).to_parquet(name)
+    data = {"train": "train", "holdout": "holdout", "categorical": ["user"]}
+    training = {"tune": False, "negative_sampling_rate": 0.3}
+    job = {"data": data, "model": {"type": "linear"}, "training": training}
+    assert scatterfit.train_reference(job).state == "succeeded"
+
+
 @pytest.mark.xfail(strict=True, reason="the chance matches of the new rows count as conflicts")
 def test_holdout_of_copies_and_new_rows_is_refused():
     check_holdout(4000, 60_000, 57_000, is_refused=True)

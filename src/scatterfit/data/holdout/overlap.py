@@ -147,9 +147,9 @@ def check_overlap(
     labels = matches.holdout_labels
     conflict_count = _count_conflicts(matches.train_groups, labels)
     expected_count = _count_conflicts(np.roll(matches.train_groups, 1), labels)
-    # With a stride, the match of a copy may be another row with its features. All positive rows
-    # are sampled, though, so only they decide.
-    has_same_labels = stride > 1 or conflict_count <= MAX_CONFLICT_RATIO * expected_count
+    if stride > 1:
+        conflict_count, expected_count = _count_positive_conflicts(matches, train.positives)
+    has_same_labels = conflict_count <= MAX_CONFLICT_RATIO * expected_count
     if stride > 1 or expected_count < MIN_EXPECTED_CONFLICT_COUNT:
         positives = _match_groups(train.positives, holdout.positives, size_ratio)
         has_same_labels &= positives.excess_share >= MIN_POSITIVE_MATCH_RATIO * matches.excess_share
@@ -168,6 +168,21 @@ def _count_conflicts(groups: RowGroups, labels: NDArray[np.float32]) -> int:
     """Count the `labels` that no row of their group can have. Only its highest one is known."""
     is_lower = (labels < groups["max_label"]) & (groups["row_count"] == 1)
     return int(np.count_nonzero(is_lower | (labels > groups["max_label"])))
+
+
+def _count_positive_conflicts(matches: _Matches, positives: _GroupSample) -> tuple[int, int]:
+    """Count the positive matches without a positive training row, and those of unrelated labels.
+
+    With a stride, the match of a copy may be another row with its features, whose label says
+    nothing. The stride skips no positive row, though.
+    """
+    known = positives.merge_groups()["fingerprint"]
+    fingerprints = matches.train_groups["fingerprint"]
+    is_sampled = select_lowest(fingerprints, positives.fraction)
+    is_negative = ~np.isin(fingerprints[is_sampled], known)
+    is_positive = matches.holdout_labels[is_sampled] > 0
+    conflict_count = int(np.count_nonzero(is_positive & is_negative))
+    return conflict_count, int(np.count_nonzero(is_positive & np.roll(is_negative, 1)))
 
 
 def _match_groups(train: _GroupSample, holdout: _GroupSample, size_ratio: float) -> _Matches:

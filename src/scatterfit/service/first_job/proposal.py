@@ -138,7 +138,7 @@ def _describe_join(rows: DescribedInput, events: Mapping[str, DescribedInput]) -
     tables = {
         name: {
             "input": stream.pattern,
-            "key": keys[0],
+            "key": list(stream.get_fields())[finders[name].find_index(keys[0]) or 0],
             **_describe_time(stream),
             "window_seconds": (
                 CLICK_WINDOW_SECONDS if "click" in name.lower() else OTHER_WINDOW_SECONDS

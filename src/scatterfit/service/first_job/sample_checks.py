@@ -39,7 +39,7 @@ def inspect_proposal(
     except InvalidInputError:
         return None
     features = get_features(dataset.config)
-    outcome_names = [] if config.events else _list_outcomes(rows, features)
+    outcome_names = [] if config.first_label in config.events else _list_outcomes(rows, features)
     return SampleFindings(dataset.is_exact, _has_shared_ids(rows, features), outcome_names)
 
 
