@@ -9,6 +9,7 @@ from typing import NoReturn
 
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.buffers import Buffer, encode_part_sizes, join_parts, split_parts
+from scatterfit.core.concurrency import TaskScope
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.order.revision import InputRevision
@@ -22,6 +23,7 @@ from scatterfit.worker.exceptions import PhaseEnded, StagesComplete
 from scatterfit.worker.rounds.large_tasks import LargeTasks
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
+from scatterfit.worker.rounds.slow_sources import replace_slow_worker
 from scatterfit.worker.rounds.step_order import StepOrder
 from scatterfit.worker.rounds.tasks import RowFunction, translate_corruption
 from scatterfit.worker.rounds.waiting import QUEUE_CONCURRENCY
@@ -59,6 +61,8 @@ class KeyedExchangeRound(Round):
         self._stealer = WorkStealer(worker, self.outputs, self._waiter)
         self._stealing: dict[Step, asyncio.Task[None]] = {}
         self._launch_phase = worker.supervisor.control.phase
+        is_launched = not (worker.invocation.elapsed_seconds or self._launch_phase)
+        self._needs_speed_check = self._stage.spec.has_phases and is_launched
 
     @abstractmethod
     def create_exchange(self) -> KeyedExchange: ...
@@ -163,7 +167,9 @@ class KeyedExchangeRound(Round):
 
         async def write_keys() -> None:
             sections: list[Buffer]
-            sections, _ = await self._operations.scan_rows(task, get_function)
+            async with TaskScope() as scope:
+                self._watch_speed(scope)
+                sections, _ = await self._operations.scan_rows(task, get_function)
             if len(sections[-1]) <= MAX_CACHED_SIZE:
                 self._retained[task.shard_index] = sections[-1]
             with self._large_tasks.mark_upload():
@@ -173,6 +179,12 @@ class KeyedExchangeRound(Round):
             if not await self._stealer.is_stored(task):
                 self._large_tasks.free_unused_memory()
                 await self._stealer.run_until_stored(task, write_keys())
+
+    def _watch_speed(self, scope: TaskScope) -> None:
+        """Only the first sources of a launch start together, so that their speeds compare."""
+        if self._needs_speed_check:
+            self._needs_speed_check = False
+            scope.start(replace_slow_worker(self._worker, lambda: self._operations.work.size))
 
     async def _relay_keys(self, task: Task) -> None:
         read_input = partial(self._read_sections, task)
