@@ -13,6 +13,7 @@ from scatterfit.core.billing import compute_cost
 from scatterfit.planner.join import SLOT_MARGIN
 from scatterfit.preparation.keyed_exchange import Answer, Split
 from scatterfit.protocol.topology import Step
+from scatterfit.worker.rounds.slow_sources import SLOW_RATIO
 from simulation.inputs import InputFiles
 from simulation.resources import Link
 from simulation.scenario import Scenario, Workload
@@ -26,7 +27,6 @@ RECORD_SIZE = 13.3
 REPLY_BYTES_PER_ROW = 0.15
 INPUT_BYTES_PER_ROW = 38
 """The stored key and time."""
-PARSE_SECONDS_PER_ROW = 0.22e-6
 SPLIT_SECONDS_PER_ROW = 0.055e-6
 OWNER_SECONDS_PER_ROW = 0.05e-6
 INPUT_BUCKET_COUNT = 16
@@ -90,7 +90,7 @@ def simulate_exchange(options):
         input_bytes=INPUT_BYTES_PER_ROW * task_row_count,
         chunk_bytes=8e6,
         import_seconds=1.0,
-        parse_seconds=PARSE_SECONDS_PER_ROW * task_row_count,
+        parse_seconds=options.parse_ns * 1e-9 * task_row_count,
         train_seconds=SPLIT_SECONDS_PER_ROW * task_row_count,
     )
     scenario = Scenario(
@@ -106,7 +106,10 @@ def simulate_exchange(options):
         bucket_bytes_per_second=FAST_BUCKET_BYTES_PER_SECOND if has_slow_bucket else 0,
         has_recorded_speeds=options.host_speeds == "recorded",
         has_phases=options.phases,
-        constants={"scatterfit.protocol.outputs.MIN_SLOT_SIZE": 1024 // BYTE_SCALE},
+        constants={
+            "scatterfit.protocol.outputs.MIN_SLOT_SIZE": 1024 // BYTE_SCALE,
+            "scatterfit.worker.rounds.slow_sources.SLOW_RATIO": options.slow_ratio,
+        },
     )
     with (
         patch("simulation.clients.create_spec", create_sized_spec),
@@ -128,6 +131,8 @@ def main():
     parser.add_argument("--host-speeds", default="even", choices=["even", "recorded"])
     parser.add_argument("--slow-input-mb-s", type=float, help="of one of 16 input buckets")
     parser.add_argument("--slow-store-mb-s", type=float, help="of one of 8 buckets of the run")
+    parser.add_argument("--parse-ns", type=float, default=220, help="CPU per row to read the logs")
+    parser.add_argument("--slow-ratio", type=float, default=SLOW_RATIO, help="inf repeats no source")
     parser.add_argument("--seed", type=int, default=0)
     world = simulate_exchange(parser.parse_args())
     time, usage, request_counts = world.commit_snapshots[0]

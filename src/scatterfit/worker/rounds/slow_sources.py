@@ -11,7 +11,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
-from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.concurrency import get_monotonic_time
 from scatterfit.errors import StoreError
 from scatterfit.protocol.speeds import SpeedLog
@@ -29,12 +28,11 @@ MIN_REFERENCE_COUNT = 3
 SLOW_RATIO = 1.45
 """A successor starts about half a task late, so it would not overtake a faster worker."""
 MAX_DOWNLOADING_FRACTION = 0.9
-"""A worker that always has a pending download waits for a bucket, which a repeat would only load."""
+"""A worker that always has a pending download is limited by its link or by a bucket."""
 
 
 class _Speed(NamedTuple):
     row_bytes_per_second: float
-    downloaded_bytes_per_second: float
     downloading_fraction: float
 
 
@@ -52,7 +50,7 @@ async def replace_slow_worker(worker: WorkerContext, get_row_bytes: Callable[[],
     with suppress(StoreError):
         if index % stride == 0 and speed.row_bytes_per_second:
             await log.write_seconds(str(index), [1 / speed.row_bytes_per_second])
-        if not _may_have_slow_host(speed):
+        if speed.downloading_fraction > MAX_DOWNLOADING_FRACTION:
             return
         await asyncio.sleep(LISTING_DELAY_SECONDS)
         references = [values[0] for values in (await log.list_seconds()).values()]
@@ -62,24 +60,13 @@ async def replace_slow_worker(worker: WorkerContext, get_row_bytes: Callable[[],
             worker.scope.start(worker.claim_manager.hand_over(has_progressed=True))
 
 
-def _may_have_slow_host(speed: _Speed) -> bool:
-    """No peer is `SLOW_RATIO` times as fast as a worker that uses most of its link."""
-    has_idle_link = SLOW_RATIO * speed.downloaded_bytes_per_second < WORKER_BYTES_PER_SECOND
-    return has_idle_link and speed.downloading_fraction < MAX_DOWNLOADING_FRACTION
-
-
 async def _measure_speed(worker: WorkerContext, get_row_bytes: Callable[[], int]) -> _Speed:
     client = worker.run.client
     start_time = get_monotonic_time()
     row_bytes = get_row_bytes()
-    downloaded_bytes = client.usage.downloaded_bytes
     downloading_count = 0
     for _ in range(TICK_COUNT):
         await asyncio.sleep(SAMPLE_SECONDS / TICK_COUNT)
         downloading_count += bool(client.pending_reads)
     seconds = get_monotonic_time() - start_time
-    return _Speed(
-        (get_row_bytes() - row_bytes) / seconds,
-        (client.usage.downloaded_bytes - downloaded_bytes) / seconds,
-        downloading_count / TICK_COUNT,
-    )
+    return _Speed((get_row_bytes() - row_bytes) / seconds, downloading_count / TICK_COUNT)
