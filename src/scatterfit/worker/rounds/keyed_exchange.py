@@ -2,14 +2,13 @@
 
 import asyncio
 from abc import abstractmethod
-from collections.abc import Iterable
-from contextlib import ExitStack
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from functools import cached_property, partial
 from typing import NoReturn
 
 from scatterfit.config.platform import WORKER_BYTES_PER_SECOND
 from scatterfit.core.buffers import Buffer, encode_part_sizes, join_parts, split_parts
-from scatterfit.core.concurrency import TaskScope
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.order.revision import InputRevision
@@ -167,8 +166,7 @@ class KeyedExchangeRound(Round):
 
         async def write_keys() -> None:
             sections: list[Buffer]
-            async with TaskScope() as scope:
-                self._watch_speed(scope)
+            with self._watch_speed():
                 sections, _ = await self._operations.scan_rows(task, get_function)
             if len(sections[-1]) <= MAX_CACHED_SIZE:
                 self._retained[task.shard_index] = sections[-1]
@@ -180,11 +178,15 @@ class KeyedExchangeRound(Round):
                 self._large_tasks.free_unused_memory()
                 await self._stealer.run_until_stored(task, write_keys())
 
-    def _watch_speed(self, scope: TaskScope) -> None:
+    @contextmanager
+    def _watch_speed(self) -> Iterator[None]:
         """Only the first sources of a launch start together, so that their speeds compare."""
-        if self._needs_speed_check:
-            self._needs_speed_check = False
-            scope.start(replace_slow_worker(self._worker, lambda: self._operations.work.size))
+        with ExitStack() as stack:
+            if self._needs_speed_check:
+                self._needs_speed_check = False
+                check = replace_slow_worker(self._worker, lambda: self._operations.work.size)
+                stack.callback(self._scope.start(check).cancel)
+            yield
 
     async def _relay_keys(self, task: Task) -> None:
         read_input = partial(self._read_sections, task)

@@ -49,11 +49,11 @@ async def replace_slow_worker(worker: WorkerContext, get_row_bytes: Callable[[],
     stride = max(1, worker.supervisor.control.launched_count // REFERENCE_COUNT)
     with suppress(StoreError):
         if index % stride == 0 and speed.row_bytes_per_second:
-            await log.write_seconds(str(index), [1 / speed.row_bytes_per_second])
+            await log.write_seconds(str(index), 1 / speed.row_bytes_per_second)
         if speed.downloading_fraction > MAX_DOWNLOADING_FRACTION:
             return
         await asyncio.sleep(LISTING_DELAY_SECONDS)
-        references = [values[0] for values in (await log.list_seconds()).values()]
+        references = list((await log.list_seconds()).values())
         if len(references) < MIN_REFERENCE_COUNT:
             return
         if SLOW_RATIO * speed.row_bytes_per_second * statistics.median(references) < 1:
