@@ -81,7 +81,7 @@ def test_a_worker_of_a_long_phase_sends_few_requests_besides_those_of_its_task()
     world = simulate_and_check(SCENARIO, workload=Workload(train_seconds=12))
     reports = [worker.report for worker in list_workers(world, 0) if worker.report]
     others = [report for report in reports if report.worker_index >= CORE_WORKER_COUNT]
-    assert {report.usage.requests.list for report in others} == {0}
+    assert sum(report.usage.requests.list for report in others if report.launch_epoch) == 0
     heartbeats = list_writes(world, "liveness/0/12/heartbeat")
     assert len(heartbeats) == 3  # In 21 s, because a worker has 0.58 cores.
 
@@ -108,6 +108,41 @@ def test_a_slow_source_is_repeated_unless_its_neighbors_are_slow_too(indices, ma
     world = simulate_and_check(SCENARIO, *faults, workload=workload)
     repeat_count = count_source_attempts(world) - WIDE_FLEET[0]
     assert (len(indices) == 1) <= repeat_count <= max_repeat_count
+
+
+LONG_SOURCES = Workload(byte_scale=4096, input_bytes=900e6, chunk_bytes=8e6, parse_seconds=6)
+
+
+@pytest.mark.parametrize("index", [0, 1, 12])
+@pytest.mark.parametrize("shard_count", [16, 32])
+def test_a_source_on_a_slow_host_is_overtaken_by_a_successor(index, shard_count):
+    changes = {"workload": LONG_SOURCES, "exchange_shard_count": shard_count}
+    fault = Fault("slow_cpu", f"0/{index}/claim-0.json", speed_factor=0.3)
+    even, uneven = (simulate_and_check(SCENARIO, *faults, **changes) for faults in ([], [fault]))
+    assert count_source_attempts(even) == WIDE_FLEET[0] == count_source_attempts(uneven) - 1
+    assert list_launches(uneven) == LAUNCHES
+    # The slow worker would need over 20 s more for each of its sources.
+    assert get_write_time(uneven, "control/0001") < get_write_time(even, "control/0001") + 12
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [Fault("slow_cpu", "liveness/0/*/claim-0.json", speed_factor=0.3, max_count=math.inf)],
+        [Fault("slow_link", f"0/{i}/claim-0.json", speed_factor=0.6) for i in (11, 12, 13)],
+    ],
+)
+def test_no_successor_starts_if_all_hosts_are_slow_or_the_downloads_are(faults):
+    world = simulate_and_check(SCENARIO, *faults, workload=LONG_SOURCES)
+    assert count_source_attempts(world) == WIDE_FLEET[0]
+
+
+@pytest.mark.parametrize("key", ["0/12/claim-1.json", "keys-0012", "speeds/sources-0/"])
+def test_a_kill_beside_a_successor_only_delays_the_phase(key):
+    slowdown = Fault("slow_cpu", "0/12/claim-0.json", speed_factor=0.3)
+    kill = Fault("kill", key, WRITES)
+    world = simulate_and_check(SCENARIO, slowdown, kill, workload=LONG_SOURCES)
+    assert list_launches(world) == LAUNCHES
 
 
 @pytest.mark.parametrize("timing", ["before", "after"])
