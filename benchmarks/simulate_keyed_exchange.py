@@ -132,7 +132,9 @@ def main():
     parser.add_argument("--slow-input-mb-s", type=float, help="of one of 16 input buckets")
     parser.add_argument("--slow-store-mb-s", type=float, help="of one of 8 buckets of the run")
     parser.add_argument("--parse-ns", type=float, default=220, help="CPU per row to read the logs")
-    parser.add_argument("--slow-ratio", type=float, default=SLOW_RATIO, help="inf repeats no source")
+    parser.add_argument(
+        "--slow-ratio", type=float, default=SLOW_RATIO, help="inf repeats no source"
+    )
     parser.add_argument("--seed", type=int, default=0)
     world = simulate_exchange(parser.parse_args())
     time, usage, request_counts = world.commit_snapshots[0]

@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.platforms.interface import Platform
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.worker.liveness.supervisor import CORE_WORKER_COUNT
 from simulation.chaos import LAST_PHASE_WORKER_COUNT
@@ -137,7 +138,7 @@ def test_no_successor_starts_if_all_hosts_are_slow_or_the_downloads_are(faults):
     assert count_source_attempts(world) == WIDE_FLEET[0]
 
 
-@pytest.mark.parametrize("key", ["0/12/claim-1.json", "keys-0012", "speeds/sources-0/"])
+@pytest.mark.parametrize("key", ["0/12/claim-1.json", "keys-0012", "speeds/sources-0/*"])
 def test_a_kill_beside_a_successor_only_delays_the_phase(key):
     slowdown = Fault("slow_cpu", "0/12/claim-0.json", speed_factor=0.3)
     kill = Fault("kill", key, WRITES)
@@ -204,6 +205,18 @@ def test_a_resume_continues_its_phase(run):
     run.operate(cancel_run)
     run.assert_reference_result(run.resume())
     assert list_launches(run.world)[3:] == [NARROW_FLEET, TRAINING_FLEET]
+
+
+def test_the_records_of_a_cancelled_exchange_are_billed_for_a_day(run):
+    def read_usage():
+        return run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run))
+
+    run.wait_for_key("control/0002")
+    run.operate(cancel_run)
+    run.wait_until(run.world.functions.is_idle)
+    assert read_usage().short_lived_bytes == run.world.store.short_lived_bytes == 0
+    run.resume()
+    assert read_usage().short_lived_bytes > 0.9 * run.world.store.short_lived_bytes > 0
 
 
 @with_each_damage

@@ -5,6 +5,7 @@ An entry has the amount in its key, so one listing gives the run's bill. Its bod
 """
 
 import re
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -16,6 +17,7 @@ from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.records import read_record
 from scatterfit.protocol.reports import InvocationReport, read_reports
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.stages import StageKind
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.interface import Location
 
@@ -98,8 +100,22 @@ async def read_usage_records(run: Run) -> list[InvocationReport | UsageSnapshot]
     reports = await read_reports(run)
     for report in reports:
         report.usage.peak_memory_mb = report.peak_memory_mb
+    await _include_remaining_records(run, reports)
     reported_ids = {report.invocation_id for report in reports}
     entries = await list_usage_entries(run.client, run.keys, requires_body=True)
     unreported = (e for e in entries if e.launcher_id not in reported_ids)
     snapshots = await map_concurrently(lambda entry: read_snapshot(run, entry), unreported)
     return [*reports, *filter(None, snapshots)]
+
+
+async def _include_remaining_records(run: Run, reports: list[InvocationReport]) -> None:
+    """A worker that exits before an exchange's commit assumes that this will delete its outputs."""
+    if run.get_open_round_index() <= 0:
+        with suppress(CorruptObjectError):
+            await run.find_latest_commit()
+    if run.get_open_stage().kind is not StageKind.KEYED_EXCHANGE:
+        return
+    round_index = run.get_open_round_index()
+    for report in reports:
+        if any(span.round_index == round_index and span.uploaded_bytes for span in report.spans):
+            report.usage.short_lived_bytes = 0
