@@ -9,10 +9,11 @@ from scatterfit.config.job import LimitsConfig
 from scatterfit.platforms.interface import Platform
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.worker.liveness.supervisor import CORE_WORKER_COUNT
+from scatterfit.worker.rounds.large_tasks import OwnerReadAhead
 from simulation.chaos import LAST_PHASE_WORKER_COUNT
 from simulation.faults import WRITES, Fault
 from simulation.scenario import Workload
-from simulation.stages import install_stages
+from simulation.stages import DuplicateSearchRound, install_stages
 from tests.simulation import test_stage_fleets
 from tests.simulation.test_blocked_writes import block_writes, simulate_stall
 from tests.simulation.test_repair import SimulatedRun, with_each_damage
@@ -109,6 +110,23 @@ def test_a_slow_source_is_repeated_unless_its_neighbors_are_slow_too(indices, ma
     world = simulate_and_check(SCENARIO, *faults, workload=workload)
     repeat_count = count_source_attempts(world) - WIDE_FLEET[0]
     assert (len(indices) == 1) <= repeat_count <= max_repeat_count
+
+
+def test_an_owner_downloads_ahead_and_reads_no_section_twice(monkeypatch):
+    """With one task in memory, the next owner's first sections arrive before it is admitted."""
+    counts = []
+    take_sections = OwnerReadAhead.take_sections
+
+    async def count_sections(read_ahead, task):
+        sections = await take_sections(read_ahead, task)
+        counts.append(len(sections))
+        return sections
+
+    monkeypatch.setattr(OwnerReadAhead, "take_sections", count_sections)
+    monkeypatch.setattr(DuplicateSearchRound, "estimate_task_size", lambda _: 256 << 20)
+    world = simulate_and_check(SCENARIO, exchange_shard_count=32)
+    assert sorted(counts) == [0] * 16 + [16] * 16
+    assert 32**2 <= world.store.request_counts["keys", "get", 200] < 1.1 * 32**2
 
 
 LONG_SOURCES = Workload(byte_scale=4096, input_bytes=900e6, chunk_bytes=8e6, parse_seconds=6)

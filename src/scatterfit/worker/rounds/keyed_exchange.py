@@ -2,8 +2,8 @@
 
 import asyncio
 from abc import abstractmethod
-from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Iterable
+from contextlib import ExitStack
 from functools import cached_property, partial
 from typing import NoReturn
 
@@ -19,10 +19,10 @@ from scatterfit.protocol.sections import Coverage, Header, Payloads, PayloadSize
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import PhaseEnded, StagesComplete
-from scatterfit.worker.rounds.large_tasks import LargeTasks
+from scatterfit.worker.rounds.large_tasks import LargeTasks, OwnerReadAhead
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scheduler import TaskFunction, TaskRunner
-from scatterfit.worker.rounds.slow_sources import replace_slow_worker
+from scatterfit.worker.rounds.slow_sources import SpeedCheck
 from scatterfit.worker.rounds.step_order import StepOrder
 from scatterfit.worker.rounds.tasks import RowFunction, translate_corruption
 from scatterfit.worker.rounds.waiting import QUEUE_CONCURRENCY
@@ -31,7 +31,7 @@ from scatterfit.worker.rounds.work_stealing import WorkStealer
 MIN_READ_GAP_SECONDS = 1.0
 RECORD_STEPS = (Step.RELAYED_KEYS, Step.REPLIES)
 """Those that read large inputs."""
-SCAN_MARGIN_BYTES = 128 << 20
+SCAN_MARGIN_BYTES = 160 << 20
 """For the downloads that are ahead of a source when it pauses."""
 MAX_CACHED_SIZE = 1 << 16
 """If a source retains no more bytes than this, its answer need not download them."""
@@ -53,6 +53,8 @@ class KeyedExchangeRound(Round):
         super().__init__(worker)
         memory_mb = worker.supervisor.control.fleet.memory_mb
         self._large_tasks = LargeTasks(memory_mb, self.estimate_task_size())
+        fraction = self._large_tasks.read_ahead_fraction
+        self._read_ahead = OwnerReadAhead(self.outputs, self._scope, fraction)
         self._owner_read_lock = asyncio.Lock()
         self._answer_lock = asyncio.Lock()
         self._retained: dict[int, Buffer] = {}
@@ -60,8 +62,7 @@ class KeyedExchangeRound(Round):
         self._stealer = WorkStealer(worker, self.outputs, self._waiter)
         self._stealing: dict[Step, asyncio.Task[None]] = {}
         self._launch_phase = worker.supervisor.control.phase
-        is_launched = not (worker.invocation.elapsed_seconds or self._launch_phase)
-        self._needs_speed_check = self._stage.spec.has_phases and is_launched
+        self._speed_check = SpeedCheck(worker, self._scope, self._operations.work.rows)
 
     @abstractmethod
     def create_exchange(self) -> KeyedExchange: ...
@@ -149,7 +150,8 @@ class KeyedExchangeRound(Round):
 
     def _start_stealing(self, step: Step, function: TaskFunction) -> None:
         """Help other workers with a long step, once this worker has finished its own tasks."""
-        if step in (Step.KEYS, Step.REPLIES) and step not in self._stealing:
+        is_long = step in (Step.KEYS, Step.REPLIES)
+        if is_long and step not in self._stealing and not self._speed_check.is_replaced():
             self._stealing[step] = self._scope.start(self._stealer.steal_tasks(step, function))
 
     async def _scatter_keys(self, task: Task) -> None:
@@ -166,7 +168,7 @@ class KeyedExchangeRound(Round):
 
         async def write_keys() -> None:
             sections: list[Buffer]
-            with self._watch_speed():
+            with self._speed_check.watch_source():
                 sections, _ = await self._operations.scan_rows(task, get_function)
             if len(sections[-1]) <= MAX_CACHED_SIZE:
                 self._retained[task.shard_index] = sections[-1]
@@ -174,19 +176,9 @@ class KeyedExchangeRound(Round):
                 await self._operations.write_shard_output(task, sections, Statistics())
 
         async with self._large_tasks.admit_source():
-            if not await self._stealer.is_stored(task):
+            if not (self._speed_check.is_replaced() or await self._stealer.is_stored(task)):
                 self._large_tasks.free_unused_memory()
                 await self._stealer.run_until_stored(task, write_keys())
-
-    @contextmanager
-    def _watch_speed(self) -> Iterator[None]:
-        """Only the first sources of a launch start together, so that their speeds compare."""
-        with ExitStack() as stack:
-            if self._needs_speed_check:
-                self._needs_speed_check = False
-                check = replace_slow_worker(self._worker, lambda: self._operations.work.size)
-                stack.callback(self._scope.start(check).cancel)
-            yield
 
     async def _relay_keys(self, task: Task) -> None:
         read_input = partial(self._read_sections, task)
@@ -207,10 +199,15 @@ class KeyedExchangeRound(Round):
     async def _reply_to_sources(self, task: Task) -> None:
         async def read_records() -> list[Buffer] | None:
             async with self._owner_read_lock:
+                sections = await self._read_ahead.take_sections(task)
                 if await self._stealer.is_stored(task):
                     return None
+                while sections:
+                    self._operations.sections.add_section(sections.pop())
                 self._large_tasks.free_unused_memory()
-                return (await self._read_parts(task))[1]
+                records = (await self._read_parts(task))[1]
+                self._read_ahead.start_next_task()
+                return records
 
         async def compute_replies(records: list[Buffer] | None) -> list[Buffer] | None:
             if records is None:
@@ -220,6 +217,7 @@ class KeyedExchangeRound(Round):
             records.clear()
             return self._pack_parts(task, list(replies))
 
+        self._read_ahead.add_task(task)
         if sections := await self._large_tasks.run_reader(task.step, read_records, compute_replies):
             await self._operations.write_shard_output(task, sections, Statistics())
 

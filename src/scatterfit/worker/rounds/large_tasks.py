@@ -9,13 +9,17 @@ import asyncio
 import gc
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from scatterfit.core.concurrency import TaskScope
+from scatterfit.core.concurrency import TaskScope, map_concurrently
 from scatterfit.core.memory import has_free_memory, trim_heap
-from scatterfit.protocol.topology import Step
+from scatterfit.errors import CorruptObjectError, StoreError
+from scatterfit.protocol.outputs import RoundOutputs
+from scatterfit.protocol.sections import Section
+from scatterfit.protocol.topology import Step, Task
+from scatterfit.worker.rounds.waiting import QUEUE_CONCURRENCY
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -28,6 +32,10 @@ of the next one that is read during its upload."""
 MAX_STEP_TASK_COUNT = 2
 """One transfers records while the other computes."""
 UPLOAD_POLL_SECONDS = 0.05
+OWNER_READ_AHEAD_BYTES = 128 << 20
+"""The part of `RESERVED_BYTES` that only a scan needs."""
+MAX_READ_AHEAD_FRACTION = 0.5
+"""A source needs no tables, so it still fits beside this much of an owner's records."""
 
 _STEP_INDICES = {step: index for index, step in enumerate(Step)}
 
@@ -51,6 +59,9 @@ class LargeTasks:
 
     def __init__(self, memory_mb: int, task_size: float) -> None:
         self._capacity = max(1, get_max_task_size(memory_mb) // max(1, task_size))
+        fraction = min(MAX_READ_AHEAD_FRACTION, OWNER_READ_AHEAD_BYTES / max(1, task_size))
+        self.read_ahead_fraction = fraction if self._capacity == 1 else 0.0
+        """The share of its records that an owner may download before it is admitted."""
         self._task_memory_size = int(TASK_MEMORY_FACTOR * task_size)
         self._waiting: list[_Entry] = []
         self._admitted: list[_Entry] = []
@@ -126,3 +137,45 @@ class LargeTasks:
             if other.reading and entry.precedes(other):
                 other.reading.cancel()
         return False
+
+
+class OwnerReadAhead:
+    """Downloads a `fraction` of the next owner's sections while the previous owner computes."""
+
+    def __init__(self, outputs: RoundOutputs, scope: TaskScope, fraction: float) -> None:
+        self._outputs = outputs
+        self._scope = scope
+        self._fraction = fraction
+        self._queued_tasks: list[Task] = []
+        self._downloads: dict[Task, asyncio.Task[list[Section | None]]] = {}
+
+    def add_task(self, task: Task) -> None:
+        self._queued_tasks.append(task)
+
+    def start_next_task(self) -> None:
+        """Call this once an owner has read all its sections, so that those of the next exist."""
+        if not self._queued_tasks or self._downloads:
+            return
+        task = self._queued_tasks[0]
+        sources = self._outputs.graph.list_inputs(task)
+        index = self._outputs.graph.get_node(task).input_section_index
+
+        async def try_read(source: Task) -> Section | None:
+            with suppress(
+                CorruptObjectError, StoreError
+            ):  # The task repeats it, and handles those.
+                return await self._outputs.read_section(source, index)
+            return None
+
+        # Owners start at different sources, so that no object or bucket gets all their requests.
+        start = task.shard_index % len(sources)
+        selected = (2 * sources)[start : start + int(self._fraction * len(sources))]
+        reads = map_concurrently(try_read, selected, QUEUE_CONCURRENCY)
+        self._downloads[task] = self._scope.start(reads)
+
+    async def take_sections(self, task: Task) -> list[Section]:
+        """Return the sections that were downloaded for `task`, which is no longer queued."""
+        self._queued_tasks = [other for other in self._queued_tasks if other != task]
+        if (download := self._downloads.pop(task, None)) is None:
+            return []
+        return list(filter(None, await download))

@@ -7,14 +7,14 @@ The slow worker keeps its environment meanwhile, so the platform has to choose a
 
 import asyncio
 import statistics
-from collections.abc import Callable
-from contextlib import suppress
-from typing import NamedTuple
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 
-from scatterfit.core.concurrency import get_monotonic_time
+from scatterfit.core.concurrency import TaskScope, get_monotonic_time
 from scatterfit.errors import StoreError
 from scatterfit.protocol.speeds import SpeedLog
 from scatterfit.worker.context import WorkerContext
+from scatterfit.worker.liveness.speed import Work
 
 START_SECONDS = 2.0
 """A source first loads its reader and fills its read-ahead."""
@@ -29,44 +29,67 @@ SLOW_RATIO = 1.45
 """A successor starts about half a task late, so it would not overtake a faster worker."""
 MAX_DOWNLOADING_FRACTION = 0.9
 """A worker that always has a pending download is limited by its link or by a bucket."""
+MAX_SHARD_COUNT = 2
+"""Of a worker. If it has more, thieves relieve it as soon as a successor would."""
 
 
-class _Speed(NamedTuple):
-    row_bytes_per_second: float
-    downloading_fraction: float
+class SpeedCheck:
+    """Compares the first sources of a launch, which start together. `rows` is what they consume."""
 
+    def __init__(self, worker: WorkerContext, scope: TaskScope, rows: Work) -> None:
+        self._worker = worker
+        self._scope = scope
+        self._rows = rows
+        is_launched = not (worker.invocation.elapsed_seconds or worker.supervisor.control.phase)
+        has_few_shards = len(worker.get_shards(worker.claim_manager.own_index)) <= MAX_SHARD_COUNT
+        self._is_due = worker.stage.spec.has_phases and is_launched and has_few_shards
+        self._has_successor = False
 
-async def replace_slow_worker(worker: WorkerContext, get_row_bytes: Callable[[], int]) -> None:
-    """Hand over if this worker's CPU makes it consume rows far more slowly than its peers.
+    @contextmanager
+    def watch_source(self) -> Iterator[None]:
+        """Run the check while the block scans a source, unless an earlier block has."""
+        with ExitStack() as stack:
+            if self._is_due:
+                self._is_due = False
+                stack.callback(self._scope.start(self._hand_over_if_slow()).cancel)
+            yield
 
-    Call this when the first source of a launch starts, and cancel it when that ends.
-    """
-    await asyncio.sleep(START_SECONDS)
-    speed = await _measure_speed(worker, get_row_bytes)
-    index = worker.claim_manager.own_index
-    group = f"sources-{worker.invocation.launch_epoch}"
-    log = SpeedLog(worker.run.client, worker.run.keys, group)
-    stride = max(1, worker.supervisor.control.launched_count // REFERENCE_COUNT)
-    with suppress(StoreError):
-        if index % stride == 0 and speed.row_bytes_per_second:
-            await log.write_seconds(str(index), 1 / speed.row_bytes_per_second)
-        if speed.downloading_fraction > MAX_DOWNLOADING_FRACTION:
-            return
-        await asyncio.sleep(LISTING_DELAY_SECONDS)
-        references = list((await log.list_seconds()).values())
-        if len(references) < MIN_REFERENCE_COUNT:
-            return
-        if SLOW_RATIO * speed.row_bytes_per_second * statistics.median(references) < 1:
-            worker.scope.start(worker.claim_manager.hand_over(has_progressed=True))
+    def is_replaced(self) -> bool:
+        """Return whether the successor has claimed the index, and so owes all further tasks."""
+        return self._has_successor and not self._worker.claim_manager.list_current_indices()
 
+    async def _hand_over_if_slow(self) -> None:
+        worker = self._worker
+        await asyncio.sleep(START_SECONDS)
+        bytes_per_second, downloading_fraction = await self._measure_speed()
+        index = worker.claim_manager.own_index
+        group = f"sources-{worker.invocation.launch_epoch}"
+        log = SpeedLog(worker.run.client, worker.run.keys, group)
+        stride = max(1, worker.supervisor.control.launched_count // REFERENCE_COUNT)
+        with suppress(StoreError):
+            if index % stride == 0 and bytes_per_second:
+                await log.write_seconds(str(index), [1 / bytes_per_second])
+            if downloading_fraction > MAX_DOWNLOADING_FRACTION:
+                return
+            await asyncio.sleep(LISTING_DELAY_SECONDS)
+            byte_seconds = [values[0] for values in (await log.list_seconds()).values()]
+            if len(byte_seconds) < MIN_REFERENCE_COUNT:
+                return
+            if SLOW_RATIO * bytes_per_second < (reference := 1 / statistics.median(byte_seconds)):
+                worker.timeline.record_decision(
+                    f"starts a successor: its source consumes {bytes_per_second / 1e6:.0f} MB/s of "
+                    f"rows, and the median one {reference / 1e6:.0f} MB/s"
+                )
+                self._has_successor = True
+                worker.scope.start(worker.claim_manager.hand_over(has_progressed=True))
 
-async def _measure_speed(worker: WorkerContext, get_row_bytes: Callable[[], int]) -> _Speed:
-    client = worker.run.client
-    start_time = get_monotonic_time()
-    row_bytes = get_row_bytes()
-    downloading_count = 0
-    for _ in range(TICK_COUNT):
-        await asyncio.sleep(SAMPLE_SECONDS / TICK_COUNT)
-        downloading_count += bool(client.pending_reads)
-    seconds = get_monotonic_time() - start_time
-    return _Speed((get_row_bytes() - row_bytes) / seconds, downloading_count / TICK_COUNT)
+    async def _measure_speed(self) -> tuple[float, float]:
+        """Return the bytes of rows per second, and the fraction of the time with a download."""
+        start_time = get_monotonic_time()
+        start_size = self._rows.size
+        downloading_count = 0
+        for _ in range(TICK_COUNT):
+            await asyncio.sleep(SAMPLE_SECONDS / TICK_COUNT)
+            downloading_count += bool(self._worker.run.client.pending_reads)
+        seconds = get_monotonic_time() - start_time
+        return (self._rows.size - start_size) / seconds, downloading_count / TICK_COUNT
