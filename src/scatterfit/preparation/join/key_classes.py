@@ -35,6 +35,8 @@ class KeyClasses(NamedTuple):
 
 def count_key_classes(keys: NDArray[np.uint64]) -> KeyClasses:
     magnitudes, is_negative = recover_integers(keys)
+    if magnitudes.max(initial=0) <= 2**32:  # As for all text.
+        return KeyClasses(0, 0, 0, 0, 0, 0)
     large = magnitudes[magnitudes > 2**53]
     masks = (
         is_negative & (magnitudes > 2**32),

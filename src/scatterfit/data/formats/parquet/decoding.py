@@ -46,6 +46,10 @@ MAX_STRING_BATCH_SIZE = 8 << 20
 """A batch ends when its decoded strings reach this size."""
 MAX_STEP_ROW_COUNT = 1024
 """Bounds the one step in which strings suddenly become longer."""
+MAX_NARROW_COLUMN_COUNT = 3
+NARROW_QUEUE_FACTOR = 2.25
+"""Scales `MAX_QUEUED_SIZE` for so few columns, such as the keys of a join. Otherwise Python would
+take a quarter of their time. The decoded pages must stay below `MIN_MAPPED_SIZE`."""
 MIN_PAGED_ROW_COUNT = 2000
 """pyarrow decodes smaller row groups faster, because its batches span several of them."""
 MAX_DICTIONARY_SIZE_PER_VALUE = 4
@@ -118,6 +122,8 @@ class SpanDecoder:
         row_counts = [group.num_rows for group in groups]
         self._row_count = sum(row_counts)
         self._min_batch_size = min(batch_size, self._row_count)
+        is_narrow = len(leaves) <= MAX_NARROW_COLUMN_COUNT and not span.buffer_size
+        self._queue_factor = NARROW_QUEUE_FACTOR if is_narrow else 1
         self._is_buffered = span.buffer_size > 0
         self._openers: dict[str, Callable[[], PageDecoder]] = {}
         is_paged = len(groups) == 1 and self._row_count >= MIN_PAGED_ROW_COUNT
@@ -172,7 +178,7 @@ class SpanDecoder:
         self._advance_decoders(first - self._row_index, row_count)
         for name, decoder in self._decoders.items():
             if name not in self._plain_fields:
-                row_count = decoder.load_rows(row_count)
+                row_count = decoder.load_rows(row_count, self._queue_factor)
         try:
             plain = self._hash_rows(row_count) if self._plain_fields else None
         except InvalidEntryError:

@@ -200,14 +200,15 @@ class PageDecoder:
         """Return whether the next `row_count` rows need no further page."""
         return sum(page.row_count for page in self._pages) >= row_count
 
-    def load_rows(self, max_row_count: int) -> int:
+    def load_rows(self, max_row_count: int, size_factor: float = 1) -> int:
         """Decompress pages, and return the number of rows that `decode_rows` can then decode."""
+        max_size = size_factor * MAX_QUEUED_SIZE
         is_buffered = self._buffer_size >= self._chunk.total_compressed_size
-        if is_buffered and self._chunk.total_uncompressed_size <= MAX_QUEUED_SIZE:
+        if is_buffered and self._chunk.total_uncompressed_size <= max_size:
             return max_row_count
         row_count = sum(page.row_count for page in self._pages)
         size = sum(len(page.values) for page in islice(self._pages, 1, None))
-        while row_count < max_row_count and size < MAX_QUEUED_SIZE:
+        while row_count < max_row_count and size < max_size:
             page_count = len(self._pages)
             self._read_page(0)
             if len(self._pages) > page_count:
