@@ -61,7 +61,9 @@ def bind_lookups(
         return replace(config, lookups=lookups)
     # In a holdout, the latest versions could leak the labels, so the missing column is an error.
     if accepts_any_format(config, is_prediction):
-        lookups = {name: replace(lookup, time=None) for name, lookup in lookups.items()}
+        lookups = {
+            name: replace(lookup, time=None, delay_seconds=0) for name, lookup in lookups.items()
+        }
     needs_time = any(lookup.time for lookup in lookups.values())
     return replace(config, lookups=lookups, time=config.time if needs_time else None)
 

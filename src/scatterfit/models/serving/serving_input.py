@@ -1,10 +1,11 @@
 """The rows that a model scores. No row is skipped, so the output aligns with the input."""
 
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from functools import partial
 from pathlib import Path
+from types import MappingProxyType
 from typing import Any, NamedTuple, Protocol, get_args
 
 from msgspec.structs import replace
@@ -12,10 +13,13 @@ from msgspec.structs import replace
 from scatterfit.config.data import DataConfig, Quoting
 from scatterfit.config.local_paths import expand_local_path
 from scatterfit.core.input_files import FileSource, InputFile
+from scatterfit.core.lookups import LookupRows
 from scatterfit.core.rows import DEFAULT_OPTIONS, RowBatch, RowOptions
 from scatterfit.data.features.columns import get_columns, get_features
+from scatterfit.data.formats.frames.object_columns import TABLE_NAME
 from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.formats.interface import RowRequest, open_cursor
+from scatterfit.data.lookups.binding import bind_lookups
 from scatterfit.data.sources.content import (
     FIRST_READ_SIZE,
     SequentialContent,
@@ -39,6 +43,7 @@ PredictionInput = (
 )
 
 URL_SCHEMES = ("s3:", "iceberg:")
+NO_TABLES: Mapping[str, LookupRows] = MappingProxyType({})
 
 
 class ListedFiles(NamedTuple):
@@ -65,6 +70,7 @@ def iterate_input_batches(
     quoting: Quoting | None = None,
     open_files: FileOpener = open_local_files,
     max_list_value_count: int | None = None,
+    lookup_tables: Mapping[str, LookupRows] = NO_TABLES,
 ) -> Iterator[RowBatch]:
     """Yield the rows of a table, or of the files that `open_files` lists, in order.
 
@@ -72,8 +78,8 @@ def iterate_input_batches(
     row, if the files have no row at all, and if the lists of a table exceed `max_list_value_count`.
     """
     config = prepare_config(config)
-    columns = get_columns(config, options)
-    source = convert_rows(source, config)
+    columns = get_columns(config, options)._replace(lookup_tables=lookup_tables)
+    source = convert_short_forms(source, config, lookup_tables)
     if is_table(source):
         from scatterfit.data.formats.tables import iterate_table_batches
 
@@ -92,6 +98,33 @@ def iterate_input_batches(
                     yield batch
     if is_empty:
         raise InvalidInputError(f"{', '.join(patterns)}: the input is empty (no rows)")
+
+
+def convert_short_forms(
+    source: Any, config: DataConfig, tables: Mapping[str, LookupRows], has_label: bool = False
+) -> Any:
+    """Like `convert_rows`, which must know which of the lookups the rows themselves supply."""
+    if not config.lookups:
+        return convert_rows(source, config, has_label)
+    if isinstance(source, list | tuple) and source and isinstance(source[0], Mapping):
+        names = {str(key) for row in source if isinstance(row, Mapping) for key in row}
+        columns = get_columns(config)._replace(lookup_tables=tables)
+        prepared = prepare_config(config)
+        bound = bind_lookups(prepared, sorted(names), columns, TABLE_NAME, not has_label)
+        config = replace(config, lookups=bound.lookups, time=bound.time)
+    else:  # A matrix has no names, so it has the keys of exactly the lookups that have a table.
+        config = select_latest_versions(config, tables)
+    return convert_rows(source, config, has_label)
+
+
+def select_latest_versions(config: DataConfig, names: Collection[str]) -> DataConfig:
+    """Return `config` with only the lookups `names`, which then read no time of the rows."""
+    lookups = {
+        name: replace(lookup, time=None, delay_seconds=0.0)
+        for name, lookup in config.lookups.items()
+        if name in names
+    }
+    return replace(config, lookups=lookups)
 
 
 def is_table(source: PredictionInput) -> bool:

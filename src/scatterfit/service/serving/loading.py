@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from scatterfit.config.local_paths import expand_local_path
 from scatterfit.models.serving import export
 from scatterfit.models.serving.export import TrainedModel, check_trust
+from scatterfit.models.serving.lookup_tables import LookupInputs
 from scatterfit.models.serving.serving_input import (
     ListedFiles,
     PathLike,
@@ -22,13 +23,21 @@ if TYPE_CHECKING:
 
 
 def load_model(
-    path: PathLike, *, trust_code: bool = False, platform: "PlatformSource" = None
+    path: PathLike,
+    *,
+    lookups: LookupInputs | None = None,
+    trust_code: bool = False,
+    platform: "PlatformSource" = None,
 ) -> TrainedModel:
     """Load the export in a directory or at an s3:// URL.
 
     Raises `InvalidInputError` if it is missing or damaged. `platform` also has the URLs that the
     model predicts. A model of type `torch` imports and calls the builder that its file names, so
     it is refused unless `trust_code` is true.
+
+    `lookups` has paths, URLs or a data frame by the name of a lookup. Those tables are read into
+    memory, and joined as in training to the rows that lack their columns. Rows without the
+    `data.time` column get the latest versions.
     """
     (name,) = resolve_patterns([path])
     if is_url(name):
@@ -39,11 +48,12 @@ def load_model(
         check_trust(model.description.model, name, trust_code)
     else:
         model = export.load_model(expand_local_path(path), trust_code=trust_code)
-    return replace(model, open_files=partial(_open_files, platform))
+    return replace(model, open_files=partial(open_files, platform)).attach_lookups(lookups or {})
 
 
 @contextmanager
-def _open_files(platform: "PlatformSource", patterns: Sequence[str]) -> Iterator[ListedFiles]:
+def open_files(platform: "PlatformSource", patterns: Sequence[str]) -> Iterator[ListedFiles]:
+    """With a `platform`, this is the `FileOpener` for both local files and URLs."""
     if any(map(is_url, patterns)):
         from scatterfit.service.serving.store_access import open_store_access
 

@@ -18,9 +18,11 @@ from scatterfit.core.grid import MAX_ONE_LEVEL_SHARD_COUNT
 from scatterfit.core.output_paths import OutputPath, parse_output_url
 from scatterfit.core.versions import KERNEL_VERSION, LAYOUT_VERSION
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.schema import list_lookup_columns
 from scatterfit.errors import InvalidJobError
 from scatterfit.fleet.deaths import DeathWatcher
 from scatterfit.models.serving.export import check_trust
+from scatterfit.models.serving.lookup_tables import LookupPaths, check_lookup_names
 from scatterfit.models.serving.serving_input import (
     PathLike,
     apply_quoting,
@@ -55,6 +57,7 @@ def score(
     output_directory: OutputPath,
     *,
     keep_columns: Sequence[str] = (),
+    lookups: LookupPaths | None = None,
     overrides: Overrides | None = None,
     quoting: Quoting | None = None,
     trust_code: bool = False,
@@ -66,6 +69,8 @@ def score(
     The Parquet files there have each row once, with `keep_columns` and `prediction`, or
     `prediction_LABEL` for several labels. They are complete once `_SUCCESS` exists. `overrides`
     sets keys of `[workers]`, `[limits]` and `[emulator]`, as in `{"workers.count": 8}`.
+    `lookups` has the tables for rows that lack their columns, as in `load_model`. Each worker holds
+    them in memory.
     """
     start_time = time.monotonic()
     parse_output_url(output_directory)
@@ -78,7 +83,13 @@ def score(
         description = export.description
         check_trust(description.model, model_name, trust_code)
         config = _keep_columns(apply_quoting(prepare_config(description.data), quoting), kept_names)
-        return export, sample_input(description, config, access.list_files(job.data.train))
+        check_lookup_names(lookups or {}, config.lookups)
+        tables = {
+            name: access.list_files(resolve_patterns(lookups[name]))
+            for name in list_lookup_columns(config, has_label=False)
+            if lookups and name in lookups
+        }
+        return export, sample_input(description, config, access.list_files(job.data.train), tables)
 
     async def submit_and_finish(connection: Connection) -> RunResult:
         await check_output(connection.client, output)
@@ -112,10 +123,10 @@ async def _prepare_spec(
     connection: Connection, job: Job, export: StoredExport, sample: InputSample, output: str
 ) -> RunSpec:
     environment = connection.platform.describe_environment(job.emulator)
-    planned, shard_offsets = plan_scoring(job, export, sample.dataset, environment)
+    planned, shard_offsets = plan_scoring(job, export, sample, environment)
     workers = planned.workers
     check_function_exists(connection.platform.function, workers.memory_mb, workers.lifetime_seconds)
-    inputs = Inputs(sample.dataset, None, model_files=export.files)
+    inputs = Inputs(sample.dataset, None, model_files=export.files, lookups=sample.tables)
     while True:
         run_id = create_run_id(planned)
         keys = KeyLayout(run_id, connection.buckets)
