@@ -28,7 +28,7 @@ BLOCK_ROW_COUNT = 250_000
 
 def count_block(workload, start):
     indices = np.arange(start, min(start + BLOCK_ROW_COUNT, workload.row_count))
-    table = generate_labelled_table(workload, indices)
+    table = generate_labelled_table(workload, indices, has_features=False)
     copy_counts = np.bincount(create_schedule(workload.seed, "impressions").residues)
     return Counter(
         row_count=len(table),

@@ -51,6 +51,7 @@ if TYPE_CHECKING:
     from scatterfit.synthetic.logs import generate_logs as generate_logs
     from scatterfit.synthetic.retail_workload import RetailWorkload as RetailWorkload
     from scatterfit.synthetic.streams.workload import StreamWorkload as StreamWorkload
+    from scatterfit.synthetic.wide.workload import WideWorkload as WideWorkload
     from scatterfit.synthetic.workload import Workload as Workload
 
 # Every worker imports this package at its cold start, so the API loads on first use.
@@ -59,6 +60,7 @@ _NAMES_BY_MODULE = {
     "synthetic.logs": ["generate_logs"],
     "synthetic.retail_workload": ["RetailWorkload"],
     "synthetic.streams.workload": ["StreamWorkload"],
+    "synthetic.wide.workload": ["WideWorkload"],
     "synthetic.workload": ["Workload"],
     "errors": ["InvalidInputError", "InvalidJobError", "ScatterfitError"],
     "models.serving.exact_metrics": ["EvaluationResult"],

@@ -23,6 +23,7 @@ from scatterfit.platforms.selection import (
 )
 from scatterfit.synthetic.retail_workload import RetailWorkload
 from scatterfit.synthetic.streams.workload import StreamWorkload
+from scatterfit.synthetic.wide.workload import WideWorkload
 from scatterfit.synthetic.workload import Workload
 
 DEFAULT = Workload()
@@ -65,12 +66,15 @@ def generate_logs(
         Literal["time", "campaign"], typer.Option(help="The sort key: time or campaign.")
     ] = DEFAULT.row_order,
     workload_name: Annotated[
-        Literal["criteo", "retail", "streams"],
-        typer.Option("--workload", help="Criteo text, a shop's nested Parquet, or raw streams."),
+        Literal["criteo", "retail", "streams", "wide"],
+        typer.Option(
+            "--workload",
+            help="Criteo text, a shop's nested Parquet, raw streams, or those with lookup tables.",
+        ),
     ] = "criteo",
     day_count: Annotated[
         int | None,
-        typer.Option(help="The days with training rows. Default: 7 for retail, 14 for streams."),
+        typer.Option(help="The days with training rows. Default: 7 for retail, otherwise 14."),
     ] = None,
     negative_rate: Annotated[
         float, typer.Option(help="For retail: the kept fraction of training rows without a click.")
@@ -93,6 +97,7 @@ def generate_logs(
         "criteo": workload,
         "retail": retail_workload,
         "streams": StreamWorkload(seed=seed, **days),
+        "wide": WideWorkload(seed=seed, **days),
     }
     defaults = asdict(DEFAULT) | asdict(RETAIL_DEFAULT)
     for name, value in (asdict(workload) | asdict(retail_workload)).items():

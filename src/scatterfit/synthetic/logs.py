@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import tomli_w
 from isal import igzip
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ from scatterfit.synthetic.rows import (
     generate_text,
 )
 from scatterfit.synthetic.streams.workload import StreamWorkload
+from scatterfit.synthetic.wide.workload import WideWorkload
 from scatterfit.synthetic.workload import Workload, check_range
 
 __all__ = ["Workload", "compute_true_probabilities", "generate_logs", "generate_text"]
@@ -65,7 +67,8 @@ def generate_logs(
     number of training files and defaults to one per million rows. Raises `InvalidJobError` if one
     of the three paths exists. The job file is written last, and a failure removes the output.
     A `RetailWorkload` or `StreamWorkload` has files for each hour, so it excludes `file_count` and
-    `compress`. The latter has a directory for each stream in `train/`.
+    `compress`. The latter has a directory for each stream in `train/`, and a `WideWorkload` also
+    one for each table.
     """
     if parse_output_url(directory):
         raise InvalidJobError(f"{directory}: logs are generated only in a local directory")
@@ -81,7 +84,13 @@ def generate_logs(
     if not isinstance(workload, Workload) and (file_count is not None or compress):
         name = "retail" if isinstance(workload, RetailWorkload) else "streams"
         raise InvalidJobError(f"the {name} workload excludes file_count and compress (--gzip)")
-    if isinstance(workload, StreamWorkload):
+    if isinstance(workload, WideWorkload):
+        from scatterfit.synthetic.wide import files  # Imports pyarrow.
+
+        workload = replace(workload, row_count=row_count)
+        job_text = tomli_w.dumps(files.create_job())
+        write_files = partial(files.write_files, workload, train, holdout, holdout_row_count)
+    elif isinstance(workload, StreamWorkload):
         from scatterfit.synthetic.streams import example_job  # Imports pyarrow.
 
         workload = replace(workload, row_count=row_count)

@@ -39,7 +39,7 @@ _HEX_DIGITS = np.frombuffer(b"0123456789abcdef", np.uint8)
 
 
 @kernel
-def _draw_value(seed: int, key: int, feature: int, count: int, exponent: int) -> int:
+def draw_value(seed: int, key: int, feature: int, count: int, exponent: int) -> int:
     """Return one of `count` values. With a higher `exponent`, the lowest are more frequent."""
     fraction = sample_uniform(np.uint64(key), (seed << 8) + feature)
     value = float(count)
@@ -55,33 +55,42 @@ def sample_features(
     """Return one row of `FEATURE_NAMES` for each index. A price is in cents, a rating in tenths."""
     values = np.empty((len(indices), FEATURE_COUNT), np.int32)
     for row_index, index in enumerate(indices):
-        row = values[row_index]
-        user = row[USER] = _draw_value(seed, index, USER, 1 + row_count // 50, 3)
-        row[CITY] = _draw_value(seed, user, CITY, 20_000, 4)
-        row[COUNTRY] = _draw_value(seed, int(row[CITY]), COUNTRY, COUNTRY_COUNT, 3)
-        row[OS] = _draw_value(seed, user, OS, OS_COUNT, 2)
-        row[DEVICE] = _draw_value(seed, user, DEVICE, DEVICE_COUNT, 2)
-        row[AGE] = _draw_value(seed, user, AGE, 8, 1)
-        activity = 2 + _draw_value(seed, -1 - user, VISIT_COUNT, 500, 4)
-        row[VISIT_COUNT] = _draw_value(seed, index, VISIT_COUNT, activity, 1)
-        item = row[ITEM] = _draw_value(seed, index, ITEM, 1 + row_count // 125, 4)
-        campaign = row[CAMPAIGN] = _draw_value(seed, item, CAMPAIGN, 50_000, 4)
-        row[ADVERTISER] = _draw_value(seed, campaign, ADVERTISER, 5000, 3)
-        row[CATEGORY] = _draw_value(seed, item, CATEGORY, 300, 3)
-        row[BRAND] = _draw_value(seed, item, BRAND, 30_000, 4)
-        row[PRICE] = 99 + 100 * _draw_value(seed, item, PRICE, 500, 3)
-        row[RATING] = 50 - _draw_value(seed, item, RATING, 41, 2)
-        row[SITE] = _draw_value(seed, index, SITE, 10_000, 6)
-        row[PLACEMENT] = 8 * row[SITE] + _draw_value(seed, index, PLACEMENT, 8, 2)
-        row[PAGE_TYPE] = _draw_value(seed, index, PAGE_TYPE, PAGE_TYPE_COUNT, 1)
-        row[POSITION] = 1 + _draw_value(seed, index, POSITION, 10, 2)
-        row[HOUR] = times[row_index] // HOUR_MS % 24
-        row[WEEKDAY] = times[row_index] // DAY_MS % 7
+        user = draw_value(seed, index, USER, 1 + row_count // 50, 3)
+        item = draw_value(seed, index, ITEM, 1 + row_count // 125, 4)
+        fill_features(seed, index, times[row_index], user, item, values[row_index])
     return values
 
 
+@kernel
+def fill_features(
+    seed: int, index: int, time: int, user: int, item: int, row: NDArray[np.int32]
+) -> None:
+    """Write the `FEATURE_NAMES` of the impression `index`, which has this user and this item."""
+    row[USER] = user
+    row[CITY] = draw_value(seed, user, CITY, 20_000, 4)
+    row[COUNTRY] = draw_value(seed, int(row[CITY]), COUNTRY, COUNTRY_COUNT, 3)
+    row[OS] = draw_value(seed, user, OS, OS_COUNT, 2)
+    row[DEVICE] = draw_value(seed, user, DEVICE, DEVICE_COUNT, 2)
+    row[AGE] = draw_value(seed, user, AGE, 8, 1)
+    activity = 2 + draw_value(seed, -1 - user, VISIT_COUNT, 500, 4)
+    row[VISIT_COUNT] = draw_value(seed, index, VISIT_COUNT, activity, 1)
+    row[ITEM] = item
+    campaign = row[CAMPAIGN] = draw_value(seed, item, CAMPAIGN, 50_000, 4)
+    row[ADVERTISER] = draw_value(seed, campaign, ADVERTISER, 5000, 3)
+    row[CATEGORY] = draw_value(seed, item, CATEGORY, 300, 3)
+    row[BRAND] = draw_value(seed, item, BRAND, 30_000, 4)
+    row[PRICE] = 99 + 100 * draw_value(seed, item, PRICE, 500, 3)
+    row[RATING] = 50 - draw_value(seed, item, RATING, 41, 2)
+    row[SITE] = draw_value(seed, index, SITE, 10_000, 6)
+    row[PLACEMENT] = 8 * row[SITE] + draw_value(seed, index, PLACEMENT, 8, 2)
+    row[PAGE_TYPE] = draw_value(seed, index, PAGE_TYPE, PAGE_TYPE_COUNT, 1)
+    row[POSITION] = 1 + draw_value(seed, index, POSITION, 10, 2)
+    row[HOUR] = time // HOUR_MS % 24
+    row[WEEKDAY] = time // DAY_MS % 7
+
+
 @inline_kernel
-def _get_parameter(parameters: np.uint64, index: int) -> float:
+def get_parameter(parameters: np.uint64, index: int) -> float:
     """Return one of the 8 parameters of a value. The first `LATENT_COUNT` are its vector."""
     return get_lane((parameters >> np.uint64(8 * (index // 4))) & LANE_MASK, index % 4, 1)
 
@@ -90,13 +99,13 @@ def _get_parameter(parameters: np.uint64, index: int) -> float:
 def _mix_vectors(
     parameters: NDArray[np.uint64], index: int, first: int, second: int, third: int
 ) -> float:
-    value = 0.75 * _get_parameter(parameters[first], index)
-    value += 0.5 * _get_parameter(parameters[second], index)
-    return value + 0.4 * _get_parameter(parameters[third], index)
+    value = 0.75 * get_parameter(parameters[first], index)
+    value += 0.5 * get_parameter(parameters[second], index)
+    return value + 0.4 * get_parameter(parameters[third], index)
 
 
 @kernel
-def _compute_logits(
+def compute_logits(
     seed: int, row: NDArray[np.int32], time: int, parameters: NDArray[np.uint64]
 ) -> tuple[float, float]:
     """Return the logit of a click, and that of a conversion after it. Overwrites `parameters`."""
@@ -105,9 +114,9 @@ def _compute_logits(
     for feature, deviation in enumerate(CLICK_DEVIATIONS):
         salt = np.uint64((seed << 8) + _EFFECT_SALT + feature)
         parameters[feature] = hash_key(np.uint64(row[feature]), salt)
-        effect = _get_parameter(parameters[feature], 4)
+        effect = get_parameter(parameters[feature], 4)
         click += deviation * effect
-        conversion += deviation * (0.4 * effect + 0.6 * _get_parameter(parameters[feature], 5))
+        conversion += deviation * (0.4 * effect + 0.6 * get_parameter(parameters[feature], 5))
     affinity = 0.0
     for index in range(LATENT_COUNT):
         user = _mix_vectors(parameters, index, AGE, COUNTRY, USER)
@@ -128,8 +137,8 @@ def _interpolate_drift(seed: int, campaign: int, time: int) -> float:
     week, offset = divmod(time, 7 * DAY_MS)
     fraction = offset / (7 * DAY_MS)
     salt = np.uint64((seed << 8) + _DRIFT_SALT)
-    before = _get_parameter(hash_key(np.uint64(64 * campaign + week), salt), 0)
-    after = _get_parameter(hash_key(np.uint64(64 * campaign + week + 1), salt), 0)
+    before = get_parameter(hash_key(np.uint64(64 * campaign + week), salt), 0)
+    after = get_parameter(hash_key(np.uint64(64 * campaign + week + 1), salt), 0)
     return before + (after - before) * fraction
 
 
@@ -142,13 +151,19 @@ def sample_outcomes(
     has_events = np.empty((2, len(indices)), np.bool_)
     parameters = np.empty(FEATURE_COUNT, np.uint64)
     for row, index in enumerate(indices):
-        logits = _compute_logits(seed, values[row], times[row], parameters)
-        has_event = True
-        for head, salt in enumerate((_CLICK_SALT, _CONVERSION_SALT)):
-            probability = probabilities[head, row] = compute_probability(logits[head])
-            has_event &= sample_uniform(np.uint64(index), (seed << 8) + salt) < probability
-            has_events[head, row] = has_event
+        logits = compute_logits(seed, values[row], times[row], parameters)
+        click = probabilities[0, row] = compute_probability(logits[0])
+        conversion = probabilities[1, row] = compute_probability(logits[1])
+        has_events[0, row], has_events[1, row] = draw_events(seed, index, click, conversion)
     return probabilities, has_events
+
+
+@inline_kernel
+def draw_events(seed: int, index: int, click: float, conversion: float) -> tuple[bool, bool]:
+    """Return whether an impression with these probabilities has a click, and a conversion."""
+    has_click = sample_uniform(np.uint64(index), (seed << 8) + _CLICK_SALT) < click
+    converts = sample_uniform(np.uint64(index), (seed << 8) + _CONVERSION_SALT) < conversion
+    return has_click, has_click and converts
 
 
 @kernel

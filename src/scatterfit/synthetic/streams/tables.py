@@ -1,6 +1,8 @@
 """The records of the streams, and the true result of their join, as Arrow tables."""
 
-from typing import Any
+from collections.abc import Callable
+from importlib import import_module
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -25,6 +27,26 @@ _WORDS = {
 _UNITS = {"price": 100, "rating": 10}
 
 
+Values = NDArray[np.int32]
+"""One row for each impression, which starts with `FEATURE_NAMES`."""
+Outcomes = tuple[NDArray[np.float64], NDArray[np.bool_]]
+
+
+class Sampler(NamedTuple):
+    """What distinguishes workloads with the same streams. The integers are indices and times."""
+
+    sample_values: Callable[[Any, Integers, Integers], Values]
+    sample_outcomes: Callable[[int, Integers, Integers, Values], Outcomes]
+    """Like `row_kernels.sample_outcomes`."""
+    create_columns: Callable[[Values], dict[str, Any]]
+    """Returns the logged features."""
+
+
+def _load_sampler(workload: StreamWorkload) -> Sampler:
+    sampler: Sampler = import_module(workload.sampler_module).SAMPLER
+    return sampler
+
+
 def generate_stream_table(
     workload: StreamWorkload, stream: str, start_time: int, end_time: int
 ) -> pa.Table:
@@ -39,10 +61,12 @@ def generate_stream_table(
 def _create_records(
     workload: StreamWorkload, stream: str, records: Records, schedule_index: int
 ) -> pa.Table:
+    sampler = _load_sampler(workload)
     times, values = _sample_impressions(workload, records.indices)
     if stream not in WINDOW_SECONDS:
-        return pa.table(_create_keys(workload, records.indices, times) | _create_features(values))
-    has_events = row_kernels.sample_outcomes(workload.seed, records.indices, times, values)[1]
+        features = sampler.create_columns(values)
+        return pa.table(_create_keys(workload, records.indices, times) | features)
+    has_events = sampler.sample_outcomes(workload.seed, records.indices, times, values)[1]
     exists = has_events[list(WINDOW_SECONDS).index(stream)]
     exists &= (
         values[:, row_kernels.ADVERTISER] % len(list_speedups(workload, stream)) == schedule_index
@@ -51,10 +75,13 @@ def _create_records(
     return pa.table(_create_keys(workload, keys[exists], records.times[exists]))
 
 
-def generate_labelled_table(workload: StreamWorkload, indices: Integers) -> pa.Table:
+def generate_labelled_table(
+    workload: StreamWorkload, indices: Integers, has_features: bool = True
+) -> pa.Table:
     """Return impressions with their complete labels, and the true probabilities of their events."""
     times, values = _sample_impressions(workload, indices)
-    probabilities, has_events = row_kernels.sample_outcomes(workload.seed, indices, times, values)
+    sampler = _load_sampler(workload)
+    probabilities, has_events = sampler.sample_outcomes(workload.seed, indices, times, values)
     is_clicked = has_events[0] & is_in_window(workload, "clicks", indices)
     is_converted = is_clicked & has_events[1] & is_in_window(workload, "conversions", indices)
     labels = {
@@ -63,7 +90,8 @@ def generate_labelled_table(workload: StreamWorkload, indices: Integers) -> pa.T
         "click_probability": probabilities[0].astype(np.float32),
         "conversion_probability": probabilities[1].astype(np.float32),
     }
-    return pa.table(_create_keys(workload, indices, times) | _create_features(values) | labels)
+    features = sampler.create_columns(values) if has_features else {}
+    return pa.table(_create_keys(workload, indices, times) | features | labels)
 
 
 def list_holdout_indices(workload: StreamWorkload, max_count: int) -> Integers:
@@ -77,7 +105,7 @@ def _sample_impressions(
     workload: StreamWorkload, indices: Integers
 ) -> tuple[Integers, NDArray[np.int32]]:
     times = compute_times(workload, indices)
-    return times, row_kernels.sample_features(workload.seed, workload.row_count, indices, times)
+    return times, _load_sampler(workload).sample_values(workload, indices, times)
 
 
 def _create_keys(workload: StreamWorkload, keys: Integers, times: Integers) -> dict[str, pa.Array]:
@@ -92,7 +120,15 @@ def _create_keys(workload: StreamWorkload, keys: Integers, times: Integers) -> d
     }
 
 
-def _create_features(values: NDArray[np.int32]) -> dict[str, Any]:
+def _sample_values(workload: StreamWorkload, indices: Integers, times: Integers) -> Values:
+    return row_kernels.sample_features(workload.seed, workload.row_count, indices, times)
+
+
+def create_features(values: Values) -> dict[str, Any]:
+    """Return a column for each of `FEATURE_NAMES`."""
     columns = dict(zip(row_kernels.FEATURE_NAMES, np.ascontiguousarray(values.T), strict=True))
     columns |= {name: pa.array(words).take(columns[name]) for name, words in _WORDS.items()}
     return columns | {name: columns[name] / unit for name, unit in _UNITS.items()}
+
+
+SAMPLER = Sampler(_sample_values, row_kernels.sample_outcomes, create_features)

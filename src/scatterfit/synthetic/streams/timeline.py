@@ -30,5 +30,6 @@ def count_earlier_rows(workload: StreamWorkload, times: Integers) -> Integers:
 
 @lru_cache(maxsize=4)
 def _list_hour_starts(workload: StreamWorkload) -> Integers:
-    traffic = np.cumsum([0, *HOURLY_TRAFFIC * (workload.day_count + 1)])
+    days = np.resize(workload.daily_traffic, workload.day_count + 1)
+    traffic = np.cumsum([0, *np.outer(days, HOURLY_TRAFFIC).ravel()])
     return np.asarray(workload.row_count * traffic // traffic[24 * workload.day_count])

@@ -1,6 +1,7 @@
 """The parameters of synthetic streams. Importing this module does not import NumPy."""
 
 import datetime
+from typing import ClassVar
 
 from scatterfit.config.section import ConfigSection
 from scatterfit.synthetic.workload import check_range
@@ -25,6 +26,11 @@ class StreamWorkload(ConfigSection, frozen=True, kw_only=True):
     """Selects the true model and the rows."""
     conversion_speedup: int = 1
     """Advertisers with an even id get their conversions this many times sooner than the others."""
+
+    sampler_module: ClassVar[str] = "scatterfit.synthetic.streams.tables"
+    """Its `SAMPLER` defines the features and the true model."""
+    daily_traffic: ClassVar[tuple[int, ...]] = (1,)
+    """The relative number of impressions of each day, in a cycle."""
 
     def __post_init__(self) -> None:
         check_range("day_count", self.day_count, 1, 365)
