@@ -76,6 +76,33 @@ def test_unseen_items_get_their_true_probabilities(model_type, shard_count):
     assert errors[np.asarray(rows["embedding"].is_null())].max() < 0.05
 
 
+@pytest.mark.parametrize("model_type", ["fm", "deepfm"])
+def test_many_copies_of_one_dimension_do_not_overshoot_in_a_merge(model_type):
+    random = np.random.default_rng(0)
+    values = random.standard_normal(60_000)
+    segments = random.integers(0, 2, len(values))
+    probabilities = 1 / (1 + np.exp(1 - (2 * segments - 0.5) * values))
+    elements = np.float32(np.repeat(values, 256))
+    columns = {"segment": segments, "embedding": pa.FixedSizeListArray.from_arrays(elements, 256)}
+    rows = pa.table(columns | {"label": random.random(len(values)) < probabilities})
+    train_model({"type": model_type}, 1, 16, train=rows, categorical=["segment"])
+    errors = abs(scatterfit.load_model("model").predict(rows[:2000]) - probabilities[:2000])
+    assert errors.mean() < 0.03
+
+
+def test_a_warm_start_keeps_the_scale_and_refuses_another_length():
+    base = train_model({"type": "fm"}, 20_000, categorical=["segment"])
+    rows, probabilities = generate_rows(2000, seed=1)
+    data = DATA | {"categorical": ["segment"], "train": rows}
+    job = {"data": data, "model": {"type": "fm"}, "training": {"warm_start": "model"}}
+    scatterfit.train_reference(job, "next")
+    errors = [abs(m.predict(rows) - probabilities) for m in (base, scatterfit.load_model("next"))]
+    assert errors[1].mean() < 1.3 * errors[0].mean()
+    data["train"] = rows.set_column(2, "embedding", [[[1.0, 2.0]] * len(rows)])
+    with pytest.raises(scatterfit.errors.ScatterfitError, match="embedding"):
+        scatterfit.train_reference(job, "other")
+
+
 @pytest.mark.parametrize("model_type", ["linear", "fm", "deepfm"])
 def test_every_form_of_the_rows_and_the_documented_scorer_agree(model_type):
     labels = ["label", "second"] if model_type == "deepfm" else "label"

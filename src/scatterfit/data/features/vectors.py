@@ -15,6 +15,8 @@ from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
 
 MAX_VECTOR_LENGTH = 4096
+MAX_NORM = 3.0
+"""The `VectorSpec.norm` of uncorrelated dimensions. With 1, the projection grows too slowly."""
 MAX_DISTANCE_RATIO = 4.0
 """The limit on a vector's distance from the center, in units of `VectorSpec.scale`. A more distant
 one is moved inward, so that an outlier cannot dominate a step."""

@@ -12,14 +12,12 @@ from numpy.typing import NDArray
 
 from scatterfit.config.features import FeatureSpec, VectorSpec
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.features.vectors import MAX_DISTANCE_RATIO
+from scatterfit.data.features.vectors import MAX_DISTANCE_RATIO, MAX_NORM
 from scatterfit.data.row_sampling import draw_row_indices
 from scatterfit.errors import InvalidInputError
 
 MAX_SAMPLED_VALUE_COUNT = 1 << 21
 MIN_SCALE = float(np.finfo(np.float32).tiny)
-MAX_NORM = 3.0
-"""Of a typical scaled vector. With 1, the projection grows too slowly from near 0."""
 MAX_JOINT_STEP = 8.0
 """How far correlated dimensions may move their field, in units of one hash bucket's step."""
 

@@ -12,8 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from scatterfit.config.features import Field
-from scatterfit.core.rows import RowBatch, VectorDimensions
-from scatterfit.data.features.vectors import VectorScaler, hash_dimensions
+from scatterfit.core.rows import InputSummary, RowBatch, VectorDimensions
+from scatterfit.data.features.vectors import MAX_NORM, VectorScaler, hash_dimensions
+from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.models.embeddings.head_rows import remix_hashes
 from scatterfit.models.interface.family import Predictor
 
@@ -46,6 +47,32 @@ class VectorEncoder:
     def _create_dimension_row(self, batch: RowBatch) -> RowBatch:
         row = RowBatch(np.zeros(1, np.float32), self._hashes[None], label_index=batch.label_index)
         return remix_hashes(row)
+
+
+class CorrelatedDimensions:
+    """The hash buckets of vectors whose dimensions are strongly correlated.
+
+    A merge treats each hash bucket as independent, so it would add one correction once for each of
+    them. Their curvature is therefore that of the direction which they share.
+    """
+
+    def __init__(self, summary: InputSummary, hash_bucket_count: int) -> None:
+        self._groups: list[tuple[NDArray[np.int64], np.float32]] = []
+        for field in summary.vector_fields:
+            norm_ratio = MAX_NORM / field.vector.norm
+            if (multiplier := np.float32(norm_ratio * norm_ratio / 2)) <= 1:
+                continue
+            row = RowBatch(np.zeros(1, np.float32), hash_dimensions(field)[None])
+            rows = [replace(row, label_index=index) for index in range(len(summary.heads) or 1)]
+            hashes = np.concatenate([remix_hashes(row).hashes[0] for row in rows])
+            self._groups.append((hashes.astype(np.int64) * hash_bucket_count >> 32, multiplier))
+
+    def scale_curvatures(self, hash_buckets: Indices, curvatures: Floats) -> None:
+        """Multiply rows of `curvatures` in place. `hash_buckets` ascend, and are not empty."""
+        for members, multiplier in self._groups:
+            indices = np.searchsorted(hash_buckets, members.astype(hash_buckets.dtype))
+            indices = indices[hash_buckets[np.minimum(indices, len(hash_buckets) - 1)] == members]
+            curvatures[indices] *= multiplier
 
 
 @dataclass(frozen=True)

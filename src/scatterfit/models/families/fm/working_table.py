@@ -30,7 +30,7 @@ from scatterfit.models.families.fm.undo_log import (
     save_all_rows,
     undo_changes,
 )
-from scatterfit.models.families.fm.vectors import VectorEncoder
+from scatterfit.models.families.fm.vectors import CorrelatedDimensions, VectorEncoder
 
 RESTORED_BLOCK_ROW_COUNT = 2**15
 
@@ -48,6 +48,7 @@ class TableSpec:
     exchange: TableExchange
     requests: RowRequests
     vectors: VectorEncoder
+    correlated_dimensions: CorrelatedDimensions
 
     @property
     def has_row_checksum(self) -> bool:
@@ -76,7 +77,9 @@ def create_table_spec(
     )
     requests = RowRequests(partition, grid, exchange.layout)
     vectors = VectorEncoder(summary.vector_fields)
-    return TableSpec(shape, partition, training.shard_count == 1, exchange, requests, vectors)
+    dimensions = CorrelatedDimensions(summary, partition.row_count)
+    is_sequential = training.shard_count == 1
+    return TableSpec(shape, partition, is_sequential, exchange, requests, vectors, dimensions)
 
 
 class WorkingTable:
@@ -179,4 +182,7 @@ class WorkingTable:
         if log.is_inline and not (is_trained := changes.round_curvatures[:, 0] != 0).all():
             touched = touched[is_trained]
             changes = LocalChanges(*(values[is_trained] for values in changes))
-        return (touched, compute_update(changes)) if len(touched) else None
+        if not len(touched):
+            return None
+        self._spec.correlated_dimensions.scale_curvatures(touched, changes.round_curvatures)
+        return touched, compute_update(changes)
