@@ -14,7 +14,7 @@ from scatterfit.exchange.columns import ColumnEncodings, EncodingSettings, Kind
 from scatterfit.exchange.float32_rows import list_changed_rows, scatter_rows
 from scatterfit.exchange.quantization import Fields
 from scatterfit.exchange.sparse_rows import PayloadReader, RowCodec
-from scatterfit.kernels.arrays import Floats, check_finite
+from scatterfit.kernels.arrays import Floats
 from scatterfit.kernels.decorators import kernel
 
 
@@ -32,7 +32,6 @@ class DeltaCodec:
 
     def encode_block(self, values: Floats, targets: Floats, description: str) -> bytes:
         """Return the block that takes `values` toward `targets`, which must be finite."""
-        check_finite(targets, description)
         if self._settings.is_quantized:
             scores = np.empty(len(values), np.float32)
             _fill_scores(values, targets, self._scored_groups, scores)
@@ -55,7 +54,13 @@ class DeltaCodec:
         omitted_count = len(scores) - math.ceil(len(scores) * self._settings.delta_row_fraction)
         if omitted_count <= 0:
             return np.float32(0)
-        threshold = np.partition(scores, omitted_count)[omitted_count]
+        # The selection is several times slower among many equal scores.
+        positive_scores = scores.compress(scores > 0)
+        omitted_count -= len(scores) - len(positive_scores)
+        if omitted_count < 0:
+            return np.float32(0)
+        positive_scores.partition(omitted_count)
+        threshold = positive_scores[omitted_count]
         # Equal scores must not be omitted together forever.
         return max(np.nextafter(threshold, np.float32(0)), np.float32(0))
 

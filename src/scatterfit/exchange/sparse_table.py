@@ -14,9 +14,9 @@ from scatterfit.exchange.sparse_rows import (
     derive_seed,
     open_payloads,
 )
-from scatterfit.exchange.stored_matrix import StoredMatrix, round_to_bfloat16
+from scatterfit.exchange.stored_matrix import StoredMatrix
 from scatterfit.exchange.table import TableExchange
-from scatterfit.kernels.arrays import Floats, Indices, check_finite
+from scatterfit.kernels.arrays import Floats, Indices
 from scatterfit.kernels.page_pool import PagePool
 
 MAX_BLOCK_COUNT = 256
@@ -34,6 +34,10 @@ class SparseTableExchange(TableExchange):
     """
 
     has_narrow_rows = True
+
+    @property
+    def _has_residuals(self) -> bool:
+        return self.is_bfloat16
 
     def _choose_block_row_count(self) -> int:
         return max(
@@ -91,18 +95,9 @@ class SparseTableExchange(TableExchange):
         history: Sequence[Statistics],
         description: str,
     ) -> None:
-        check_finite(totals, f"the sum of the contributions to {description}")
-        state_count = self._rule.state_column_count
         targets = values.read_rows(offsets, 0, self.layout.value_count)
-        rule_state = state.read_rows(offsets, 0, state_count)
-        if self.is_bfloat16:
-            targets += state.read_rows(offsets, state_count, self.layout.value_count)
-        self._rule.merge_rows(targets, rule_state, totals, history)
-        check_finite(targets, description)
-        check_finite(rule_state, f"the optimizer state of {description}")
+        self._apply_rule(targets, state, offsets, totals, history, description)
         values.write_rows(offsets, 0, targets)
-        state.write_rows(offsets, 0, rule_state)
-        if self.is_bfloat16:
-            rounded = targets.copy()
-            round_to_bfloat16(rounded)
-            state.write_rows(offsets, state_count, np.subtract(targets, rounded, out=rounded))
+        if self._has_residuals:
+            targets -= values.read_rows(offsets, 0, self.layout.value_count)
+            state.write_rows(offsets, self._rule.state_column_count, targets)

@@ -36,6 +36,7 @@ from scatterfit.exchange.sparse_rows import (
     open_block,
     open_payloads,
 )
+from scatterfit.exchange.stored_matrix import StoredMatrix
 from scatterfit.kernels.arrays import Floats, Indices, check_finite, view_read_only
 
 MAX_BLOCK_VALUE_COUNT = 2**19
@@ -196,21 +197,28 @@ class TableExchange:
         """Return the next state of a slice and its delta. Overwrites a writable `parent`."""
         rows = self.partition.slices[slice_index]
         readers = open_payloads(sections)
-        stored_values, stored_state = self.layout.open_state(rows, parent)
+        values, state = self.layout.open_state(rows, parent)
 
         def advance_block(block: range) -> bytes:
-            part = slice(block.start - rows.start, block.stop - rows.start)
-            values = stored_values.read_block(part)
-            state = stored_state.read_block(part)
+            offsets = np.arange(block.start - rows.start, block.stop - rows.start, dtype=np.uint32)
             totals = self._sum_block(block, self._read_entries(block, readers))
-            delta = self._merge_block(values, state, totals, history, f"slice {slice_index}")
-            stored_values.write_block(part, values)
-            stored_state.write_block(part, state)
+            description = f"slice {slice_index}"
+            new_values = values.read_rows(offsets, 0, self.layout.value_count)
+            targets = new_values.copy()
+            self._apply_rule(targets, state, offsets, totals, history, description)
+            delta = self._delta_codec.encode_block(new_values, targets, description)
+            self._delta_codec.apply_block(new_values, PayloadReader(delta))
+            check_finite(new_values, description)
+            values.write_rows(offsets, 0, new_values)
+            if self._has_residuals:
+                residuals = np.subtract(targets, new_values, out=targets)
+                check_finite(residuals, f"the optimizer state of {description}")
+                state.write_rows(offsets, self._rule.state_column_count, residuals)
             return delta
 
         delta = self._delta_codec.row_codec.join_blocks(self._blocks[slice_index], advance_block)
         check_consumed(readers)
-        return SliceState(stored_values.get_bytes(), stored_state.get_bytes()), delta
+        return SliceState(values.get_bytes(), state.get_bytes()), delta
 
     def load_slice(self, table: Floats, slice_index: int, parameters: Buffer) -> None:
         """Overwrite the first columns of a slice of `table` with `SliceState.parameters`."""
@@ -230,28 +238,29 @@ class TableExchange:
         """The boundaries of the blocks determine the bits."""
         return max(1, MAX_BLOCK_VALUE_COUNT // self._update_codec.column_count)
 
-    def _merge_block(
+    @property
+    def _has_residuals(self) -> bool:
+        return self._settings.is_quantized
+
+    def _apply_rule(
         self,
-        values: Floats,
-        state: Floats,
+        targets: Floats,
+        state: StoredMatrix,
+        offsets: Indices,
         totals: Floats,
         history: Sequence[Statistics],
         description: str,
-    ) -> bytes:
-        """Advance `values` and `state` in place, and return the delta."""
+    ) -> None:
+        """Advance `targets`, a copy of the values of the rows `offsets`, and the rule's `state`."""
         check_finite(totals, f"the sum of the contributions to {description}")
-        stored_state, residuals = np.hsplit(state, [self._rule.state_column_count])
-        targets = values + residuals if residuals.size else values.copy()
-        rule_state = stored_state.copy()
+        state_count = self._rule.state_column_count
+        rule_state = state.read_rows(offsets, 0, state_count)
+        if self._has_residuals:
+            targets += state.read_rows(offsets, state_count, self.layout.value_count)
         self._rule.merge_rows(targets, rule_state, totals, history)
-        delta = self._delta_codec.encode_block(values, targets, description)
-        self._delta_codec.apply_block(values, PayloadReader(delta))
-        check_finite(values, description)
-        stored_state[:] = rule_state
-        if residuals.size:
-            np.subtract(targets, values, out=residuals)
-        check_finite(state, f"the optimizer state of {description}")
-        return delta
+        check_finite(targets, description)
+        check_finite(rule_state, f"the optimizer state of {description}")
+        state.write_rows(offsets, 0, rule_state)
 
     def _read_entries(self, block: range, readers: Iterable[PayloadReader]) -> list[OpenBlock]:
         return [open_block(len(block), reader) for reader in readers]
