@@ -76,6 +76,7 @@ def test_table_is_restored_when_encoding_fails_midway(
             raise ModelError("second block")
         return compute_local_update(rule, changes, steps)
 
+    monkeypatch.setattr("scatterfit.exchange.table.SPAN_VALUE_COUNT", 1)
     monkeypatch.setattr(GaussNewtonRule, "compute_local_update", fail_second_block)
     with pytest.raises(ModelError, match="second block"):
         replica.train_shard([BATCH], 0, [])
