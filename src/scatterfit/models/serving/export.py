@@ -6,7 +6,7 @@ an export. A large table is in the shards that it names. `model.json` is a copy 
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field, fields, replace
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol, cast, runtime_checkable
@@ -21,12 +21,12 @@ from scatterfit.config.data import DataConfig, Quoting
 from scatterfit.config.features import FEATURE_VERSION
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.config.sql.program import check_expressions
+from scatterfit.core.lookups import LookupRows
 from scatterfit.core.model import Replica
 from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import InputSummary, RowBatch
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
-from scatterfit.data.formats.frames.short_forms import convert_rows
 from scatterfit.data.profile.observed_values import apply_profile
 from scatterfit.data.schema import list_source_names
 from scatterfit.errors import InvalidInputError, InvalidJobError
@@ -45,16 +45,19 @@ from scatterfit.models.serving.export_files import (
     ExportHeader,
 )
 from scatterfit.models.serving.heads import HeadsPredictor, select_head_tensors
+from scatterfit.models.serving.lookup_tables import LookupInputs, load_tables
 from scatterfit.models.serving.replacement import ExportWriter, open_export_writer
 from scatterfit.models.serving.scorer_vectors import ScorerVector, create_vectors
 from scatterfit.models.serving.serving_input import (
     FileOpener,
     PathLike,
     PredictionInput,
+    convert_short_forms,
     is_table,
     iterate_input_batches,
     open_local_files,
     prepare_config,
+    select_latest_versions,
 )
 from scatterfit.models.serving.table_shards import (
     MappedTable,
@@ -121,6 +124,8 @@ class TrainedModel:
     """The memory-mapped files of a large table, which `tensors` then lacks."""
     open_files: FileOpener = open_local_files
     """Lists and reads the files that `predict` is given."""
+    lookup_tables: dict[str, LookupRows] = field(default_factory=dict)
+    """By the name of a lookup, the table for rows that lack its columns."""
 
     @property
     def parameters(self) -> Floats:
@@ -137,33 +142,55 @@ class TrainedModel:
         """For types `dcn` and `torch`: the loaded `module`."""
         return cast("Network", self.predictor)
 
+    def attach_lookups(self, lookups: LookupInputs) -> "TrainedModel":
+        """Return this model with the tables `lookups` in memory, as `load_model` describes."""
+        if not lookups:
+            return self
+        tables = load_tables(self.description.data, lookups, self.open_files)
+        return replace(self, lookup_tables={**self.lookup_tables, **tables})
+
     def iterate_predictions(
-        self, source: PredictionInput, *, label: str | None = None, quoting: Quoting | None = None
+        self,
+        source: PredictionInput,
+        *,
+        label: str | None = None,
+        quoting: Quoting | None = None,
+        lookups: LookupInputs | None = None,
     ) -> Iterator[NDArray[np.float64]]:
         """Yield the predictions for the rows of `source`, in batches, in input order.
 
         After the last batch, logs one note if fields have mostly unseen or missing values.
         """
         indices = self._list_label_indices(label)
-        return self._predict_batches(self._read_batches(source, quoting), indices)
+        batches = self.attach_lookups(lookups or {})._read_batches(source, quoting)
+        return self._predict_batches(batches, indices)
 
     def predict(
-        self, source: PredictionInput, *, label: str | None = None, quoting: Quoting | None = None
+        self,
+        source: PredictionInput,
+        *,
+        label: str | None = None,
+        quoting: Quoting | None = None,
+        lookups: LookupInputs | None = None,
     ) -> NDArray[np.float64]:
         """Return one prediction per row of files, URLs, an Arrow table or a data frame, in order.
 
         It is a probability, for task `regression` a value, and for task `multiclass` a row of
         probabilities. Several labels give one column each, unless `label` selects one. `quoting`
-        declares for CSV and TSV files what `data.quoting` does in a job.
+        declares for CSV and TSV files what `data.quoting` does in a job. `lookups` are read in
+        each call, so pass them to `load_model` instead if there are many calls.
         """
-        source = source if type(source) is dict else convert_rows(source, self.description.data)
+        if lookups:
+            return self.attach_lookups(lookups).predict(source, label=label, quoting=quoting)
+        if type(source) is not dict:
+            source = convert_short_forms(source, self.description.data, self.lookup_tables)
         if is_table(source) and (predictions := self._predict_request(source, label)) is not None:
             return predictions
         return predict_batches(self, self._read_batches(source, quoting), label)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy prepares its own kernels, which a pickle would compile again."""
-        return TrainedModel, (self.description, self.tensors, self.mapped_table, self.open_files)
+        return TrainedModel, tuple(getattr(self, item.name) for item in fields(self))
 
     def _predict_request(self, source: Any, label: str | None) -> NDArray[np.float64] | None:
         """Return None for a request that only `_read_batches` can read or refuse."""
@@ -187,12 +214,9 @@ class TrainedModel:
     def _encoder(self) -> "RequestEncoder | None":
         from scatterfit.data.formats.requests.encoding import RequestEncoder  # Loads pyarrow.
 
-        if (
-            get_row_options(self.description.model).has_numeric_values
-            or self.description.data.vectors
-        ):
+        if get_row_options(self.description.model).has_numeric_values:
             return None
-        return RequestEncoder(prepare_config(self.description.data))
+        return RequestEncoder(prepare_config(self.description.data), self.lookup_tables)
 
     @cached_property
     def _request_predictor(self) -> "Callable[..., Result] | None":
@@ -211,7 +235,13 @@ class TrainedModel:
         description = self.description
         options = get_row_options(description.model)
         batches = iterate_input_batches(
-            source, description.data, options, quoting, self.open_files, max_list_value_count
+            source,
+            description.data,
+            options,
+            quoting,
+            self.open_files,
+            max_list_value_count,
+            self.lookup_tables,
         )
         return self._shift_detector.observe_batches(batches)
 
@@ -230,8 +260,8 @@ class TrainedModel:
         )
         if table:
             predictor = ShardedPredictor(table, cast(TablePredictor, predictor))
-        if family.has_hashed_table and (fields := description.summary.vector_fields):
-            predictor = VectorPredictor(VectorEncoder(fields), predictor)
+        if family.has_hashed_table and (vector_fields := description.summary.vector_fields):
+            predictor = VectorPredictor(VectorEncoder(vector_fields), predictor)
         return predictor
 
     def _list_label_indices(self, label: str | None) -> list[int]:
@@ -279,7 +309,8 @@ def predict_request(
 def warm_up_model(model: TrainedModel) -> None:
     """Build the predictors and load the kernels, which would delay the first requests."""
     assert model.predictor is not None
-    names = list_source_names(model.description.data, has_label=False)
+    config = select_latest_versions(model.description.data, model.lookup_tables)
+    names = list_source_names(config, has_label=False)
     for value in (None, 1, "1"):
         with suppress(InvalidInputError):
             model.predict(dict.fromkeys(names, value))

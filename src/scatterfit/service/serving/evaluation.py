@@ -14,16 +14,17 @@ from scatterfit.config.data import MAX_SEGMENT_COLUMN_COUNT, DataConfig, Quoting
 from scatterfit.config.job import Job, list_input_patterns
 from scatterfit.config.times import format_time, parse_instant
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
+from scatterfit.core.lookups import LookupRows
 from scatterfit.core.rows import RowBatch, RowOptions
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.features.trained_rows import note_trained_rows
-from scatterfit.data.formats.frames.conversion import TABLE_NAME, write_frame
-from scatterfit.data.formats.frames.short_forms import convert_rows
+from scatterfit.data.formats.frames.conversion import TABLE_NAME, list_frame_names, write_frame
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.formats.tables import check_frame_batches
+from scatterfit.data.lookups.binding import bind_lookups
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.order.times import get_time_kind
 from scatterfit.data.reader import RangeReader, list_whole_ranges
@@ -40,10 +41,12 @@ from scatterfit.models.serving.exact_metrics import (
     predict_labelled_rows,
 )
 from scatterfit.models.serving.export import TrainedModel
+from scatterfit.models.serving.lookup_tables import LoadedTableSource, LookupInputs, load_tables
 from scatterfit.models.serving.serving_input import (
     PathLike,
     PredictionInput,
     apply_quoting,
+    convert_short_forms,
     is_table,
     open_local_files,
     prepare_config,
@@ -53,14 +56,14 @@ from scatterfit.platforms.selection import PlatformSource
 from scatterfit.preparation.join.creation import create_join
 from scatterfit.preparation.join.local import run_join
 from scatterfit.service.serving.added_types import add_expression_types
-from scatterfit.service.serving.loading import load_model
+from scatterfit.service.serving.loading import load_model, open_files
 from scatterfit.service.serving.store_access import StoreAccess, open_store_access
 from scatterfit.service.submission.inputs import select_inputs
 from scatterfit.service.submission.selection import Selection
 
 
 class EvaluationOptions(NamedTuple):
-    """How the rows are read. `evaluate` describes the first six."""
+    """How the rows are read. `evaluate` describes the first seven."""
 
     segments: Sequence[str] | None = None
     events: Mapping[str, PathLike | Sequence[PathLike]] | None = None
@@ -68,6 +71,7 @@ class EvaluationOptions(NamedTuple):
     apply_filter: bool = True
     quoting: Quoting | None = None
     platform: PlatformSource = None
+    lookups: LookupInputs | None = None
     group: str | None = None
     """A column that is hashed as a further segment column, after the others."""
     has_positions: bool = False
@@ -88,6 +92,7 @@ def evaluate(
     *,
     segments: Sequence[str] | None = None,
     events: Mapping[str, PathLike | Sequence[PathLike]] | None = None,
+    lookups: LookupInputs | None = None,
     label_cutoff: str | datetime.date | None = None,
     apply_filter: bool = True,
     quoting: Quoting | None = None,
@@ -100,10 +105,13 @@ def evaluate(
     Each label is a column of `source`, unless `events` has its event stream, which is then joined
     as in training. `label_cutoff` is the instant up to which labels are known. Without
     `apply_filter`, neither `data.filter` nor a condition on events that has `{date}` applies.
+    `lookups` has the tables for rows that lack their columns, as in `load_model`.
     """
     if not isinstance(model, TrainedModel):
         model = load_model(model, trust_code=trust_code, platform=platform)
-    options = EvaluationOptions(segments, events, label_cutoff, apply_filter, quoting, platform)
+    options = EvaluationOptions(
+        segments, events, label_cutoff, apply_filter, quoting, platform, lookups
+    )
     result, predicted, names = evaluate_input(model, source, options)
     task = model.description.model.task
     return replace(result, segment_metrics=evaluate_segments(predicted, names, task))
@@ -115,25 +123,38 @@ def evaluate_input(
     config = _select_labels(model.description.data, options.events or {}, options.label_cutoff)
     config = _select_segments(apply_quoting(config, options.quoting), options)
     config = config if options.apply_filter else _remove_filters(config)
+    open_tables = partial(open_files, options.platform)
+    loaded_tables = load_tables(config, options.lookups or {}, open_tables, has_label=True)
+    tables = {**model.lookup_tables, **loaded_tables}
     with tempfile.TemporaryDirectory(prefix="scatterfit-table-") as directory:
-        if is_table(source := convert_rows(source, config, has_label=True)):
+        if is_table(source := convert_short_forms(source, config, tables, has_label=True)):
             path = f"{directory}/table"
-            _write_table(source, path, config, get_row_options(model.description.model))
+            _write_table(source, path, config, get_row_options(model.description.model), tables)
             source = path
         config = replace(config, train=tuple(resolve_patterns(source)))
         with open_store_access(options.platform, list_input_patterns(config)) as access:
-            return _evaluate_files(model, config, access, options.has_positions)
+            return _evaluate_files(model, config, access, tables, options.has_positions)
 
 
-def _write_table(table: object, path: str, config: DataConfig, options: RowOptions) -> None:
+def _write_table(
+    table: object,
+    path: str,
+    config: DataConfig,
+    options: RowOptions,
+    lookup_tables: Mapping[str, LookupRows],
+) -> None:
     """Write `table` to the Parquet file `path`, and apply the checks of `predict` to it."""
+    if config.lookups:
+        table, names = list_frame_names(table)
+        columns = get_columns(config)._replace(lookup_tables=lookup_tables)
+        config = bind_lookups(config, names, columns, TABLE_NAME, is_prediction=False)
     optional_names = (*config.optional_columns, *list_time_sources(config))
     config = replace(config, optional_columns=optional_names)
     write_frame(table, path, TABLE_NAME, config)
     with open_local_files([path]) as (files, _, source):
         config = add_expression_types(config, config.segments, files, source, config.filter)
     with pq.ParquetFile(path) as file:
-        columns = get_columns(config, options)
+        columns = get_columns(config, options)._replace(lookup_tables=lookup_tables)
         for _ in check_frame_batches(file.iter_batches(), table, config, columns, has_label=True):
             pass
 
@@ -153,9 +174,11 @@ def _select_labels(
         cutoff = format_time(parse_instant(str(label_cutoff))) if label_cutoff else None
     except ValueError as error:
         raise InvalidJobError(f"label_cutoff is {label_cutoff!r}: {error}") from None
+    has_versions = any(lookup.time for lookup in config.lookups.values())
+    needs_time = events or config.label_delay_seconds or cutoff or has_versions
     return replace(
         prepare_config(config),
-        time=config.time if events or config.label_delay_seconds or cutoff else None,
+        time=config.time if needs_time else None,
         train_range=None,
         holdout_range=None,
         row_id=config.row_id if events else None,
@@ -202,7 +225,11 @@ def _select_segments(config: DataConfig, options: EvaluationOptions) -> DataConf
 
 
 def _evaluate_files(
-    model: TrainedModel, config: DataConfig, access: StoreAccess, has_positions: bool
+    model: TrainedModel,
+    config: DataConfig,
+    access: StoreAccess,
+    lookup_tables: Mapping[str, LookupRows],
+    has_positions: bool,
 ) -> EvaluatedInput:
     if config.time and not config.events:  # Like a holdout, rows without a time are all used.
         files, table_schemas, _ = access.list_files(config.train)
@@ -220,6 +247,9 @@ def _evaluate_files(
         config, config.segments, selection.train, access.source, config.filter
     )
     options = get_row_options(model.description.model)
+    source: FileSource = access.source
+    if lookup_tables:
+        source = LoadedTableSource(source, lookup_tables)
     delayed_names = {*config.label_columns} - {*config.undelayed_labels}
     has_delay = config.label_delay_seconds and delayed_names
     if config.label_cutoff and not config.events:
@@ -232,13 +262,13 @@ def _evaluate_files(
     elif has_delay and config.time and not config.events:
         _check_instants(selection.train, config)
     if has_delay and not config.label_cutoff and get_time_kind(selection.train) == "instant":
-        cutoff = find_percentile([TimeSample(selection.train, config, options, access.source)])
+        cutoff = find_percentile([TimeSample(selection.train, config, options, source)])
         if declared_cutoff := model.description.data.label_cutoff:
             cutoff = max(cutoff, parse_instant(declared_cutoff))
         labelled = replace(config, label_cutoff=format_time(cutoff))
     else:
         labelled = config
-    source, duplicate_count = _join_events(config, selection, access.source)
+    source, duplicate_count = _join_events(config, selection, source)
     batches = _iterate_batches(labelled, options, selection.train, source, has_positions)
     predicted = predict_labelled_rows(model, batches, config.segments)
     result = evaluate_heads(model, predicted)

@@ -2,34 +2,36 @@
 
 import ctypes
 from collections.abc import Iterator, Mapping
-from itertools import compress, count
+from itertools import compress
 from operator import not_
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.sql.program import list_input_names
+from scatterfit.config.lookups import list_key_names
+from scatterfit.core.lookups import LookupRows
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.flattened_members import find_flattened_members
-from scatterfit.data.arrow.row_hashing import HashingContext
 from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.features.list_kernels import Hashes
 from scatterfit.data.formats.frames.conversion import (
     TABLE_NAME,
     convert_named_column,
     is_data_frame,
+    list_frame_names,
     read_frame,
 )
 from scatterfit.data.formats.frames.lossy_types import check_lossy_types
 from scatterfit.data.formats.frames.readings import has_readings
 from scatterfit.data.formats.frames.short_forms import broadcast_column, count_rows
+from scatterfit.data.formats.requests.computed_columns import ColumnComputer, list_computed_names
 from scatterfit.data.formats.requests.decoding import AMBIGUOUS, PADDING_SIZE, UNSUPPORTED, Integers
 from scatterfit.data.formats.requests.hashing import Lengths, hash_request
 from scatterfit.data.formats.requests.program import compile_program, list_hashed_names
+from scatterfit.data.lookups.binding import bind_lookups
 from scatterfit.data.schema import (
     fold_name,
     list_job_steps,
@@ -37,9 +39,7 @@ from scatterfit.data.schema import (
     resolve_sources,
 )
 from scatterfit.errors import InvalidInputError
-
-if TYPE_CHECKING:
-    from scatterfit.data.expressions.evaluation import Evaluator
+from scatterfit.kernels.arrays import Floats
 
 MAX_ROW_COUNT = 20_000
 """Beyond this, the fixed cost of `TableConverter` is negligible, and its memory is bounded."""
@@ -75,6 +75,7 @@ class EncodedRequest(NamedTuple):
     """Those that the MessagePack message has or refers to."""
     capsules: object
     """They own the Arrow structures whose addresses are among `arguments`."""
+    vector_values: Floats | None
 
     def accepts_result(self, kinds: int, hashes: Hashes) -> bool:
         """Return whether this result of `hash_request` equals that of `TableConverter`."""
@@ -92,8 +93,14 @@ class EncodedRequest(NamedTuple):
         """Return the rows of an accepted result of `hash_request`."""
         labels = _NO_LABELS[: self.row_count]
         if not lengths.size:
-            return RowBatch(labels, hashes)
-        return RowBatch(labels, hashes, list_lengths=lengths, list_hashes=elements)
+            return RowBatch(labels, hashes, vector_values=self.vector_values)
+        return RowBatch(
+            labels,
+            hashes,
+            list_lengths=lengths,
+            list_hashes=elements,
+            vector_values=self.vector_values,
+        )
 
 
 class _Layout(NamedTuple):
@@ -104,23 +111,23 @@ class _Layout(NamedTuple):
     constants: list[str | None]
     stored_indices: list[int]
     """Those of `indices` that the program hashes, in its order."""
+    packed_indices: Integers
+    """For `hash_request`, if those are in the message, and a batch has the computed columns."""
     arrow_indices: Integers
-    """For `hash_request`, if the request is a batch to which the derived columns are appended."""
-    evaluator: "Evaluator | None"
+    """For `hash_request`, if the request is a batch to which the computed columns are appended."""
+    computer: ColumnComputer | None
 
 
 class RequestEncoder:
     """Thread-safe. After any result of None, the caller must use `TableConverter` instead."""
 
-    def __init__(self, config: DataConfig) -> None:
+    def __init__(self, config: DataConfig, tables: Mapping[str, LookupRows] | None = None) -> None:
         self._config = config
+        self._columns = get_columns(config)._replace(lookup_tables=tables or {})
         self._features = features = get_features(config)
         self._names = list_hashed_names(features)
-        self._derived_names = [name for name in self._names if name in config.derived]
-        is_derived = np.isin(self._names, self._derived_names)
-        self._derived_indices = np.where(is_derived, is_derived.cumsum() - 1, -1)
-        self._steps = list_job_steps(config, has_label=False)
-        self._input_names = list_input_names(self._steps)
+        steps = list_job_steps(config, has_label=False)
+        self._has_computed_columns = bool(steps or config.lookups or config.vectors)
         self._program = compile_program(features)
         self._has_lossy_types = any(rules.lossy_types for rules in features.value_rules.values())
         self._layouts: dict[tuple[Any, ...], _Layout | None] = {}
@@ -142,7 +149,7 @@ class RequestEncoder:
 
     def _is_small_and_plain(self, frame: Any) -> bool:
         """Return whether a pandas frame means the same as its values, which are faster to get."""
-        if self._steps or self._has_lossy_types or not frame.columns.is_unique:
+        if self._has_computed_columns or self._has_lossy_types or not frame.columns.is_unique:
             return False
         is_small = frame.size <= MAX_BOXED_VALUE_COUNT and not any(frame.index.names)
         return is_small and all(
@@ -157,19 +164,20 @@ class RequestEncoder:
         row_count = 1 if row_count is None else row_count
         if row_count > MAX_ROW_COUNT:
             return None
-        derived = None
-        if layout.evaluator:
-            inputs = {name: columns[layout.indices[name]] for name in self._input_names}
+        computed = None
+        if computer := layout.computer:
+            inputs = {name: columns[layout.indices[name]] for name in computer.input_names}
             if any(isinstance(column, Iterator | Mapping) for column in inputs.values()):
                 return None
             arrays = {
                 name: convert_named_column(broadcast_column(column, row_count), name, self._config)
                 for name, column in inputs.items()
             }
-            results = self._derive_columns(layout.evaluator, arrays, row_count)
-            derived = pa.record_batch(results, self._derived_names)
+            computed = computer.compute_columns(arrays, row_count)
         stored = [columns[index] for index in layout.stored_indices]
-        return self._pack_request(stored, derived, self._derived_indices, row_count)
+        batch = pa.record_batch(computed.arrays, [""] * len(computed.arrays)) if computed else None
+        vectors = computed.vector_values if computed else None
+        return self._pack_request(stored, batch, layout.packed_indices, row_count, vectors)
 
     def _convert_frame(self, frame: Any) -> pa.RecordBatch | None:
         library = type(frame).__module__.partition(".")[0]
@@ -177,40 +185,41 @@ class RequestEncoder:
         is_frame = not is_arrow and any(is_data_frame(frame, name) for name in ("pandas", "polars"))
         if not (is_arrow or is_frame) or not 0 < len(frame) <= MAX_ROW_COUNT:
             return None
+        config = self._config
+        if config.lookups and (is_frame or self._has_lossy_types):
+            config = bind_lookups(
+                config, list_frame_names(frame)[1], self._columns, TABLE_NAME, True
+            )
         if is_frame:
             if has_readings(self._features):
                 return None
-            frame = read_frame(frame, TABLE_NAME, self._config, has_label=False).read_all()
+            frame = read_frame(frame, TABLE_NAME, config, has_label=False).read_all()
         batches = frame.to_batches() if isinstance(frame, pa.Table) else [frame]
         if self._has_lossy_types:
-            batches = list(check_lossy_types(batches, self._config, library))
+            batches = list(check_lossy_types(batches, config, library))
         return batches[0] if len(batches) == 1 else None
 
     def _encode_batch(self, batch: pa.RecordBatch) -> EncodedRequest | None:
         names = batch.schema.names
         if (layout := self._get_layout(tuple(names))) is None:
             return None
-        if self._steps or layout.constants:
+        vectors = None
+        if layout.computer or layout.constants:
             columns = batch.columns + [pa.repeat(value, len(batch)) for value in layout.constants]
-            arrays = {name: columns[layout.indices[name]] for name in self._input_names}
-            if layout.evaluator:
-                columns += self._derive_columns(layout.evaluator, arrays, len(batch))
+            if computer := layout.computer:
+                arrays = {name: columns[layout.indices[name]] for name in computer.input_names}
+                computed, vectors = computer.compute_columns(arrays, len(batch))
+                columns += computed
             batch = pa.record_batch(columns, [""] * len(columns))
-        return self._pack_request([], batch, layout.arrow_indices, len(batch))
-
-    def _derive_columns(
-        self, evaluator: "Evaluator", arrays: dict[str, pa.Array], row_count: int
-    ) -> list[pa.Array]:
-        for name, array in arrays.items():  # A struct needs `check_readings`.
-            if isinstance(array, pa.ChunkedArray | pa.StructArray) or len(array) != row_count:
-                raise ValueError(f"column {name!r} is not a flat array of {row_count} rows")
-        (result,) = evaluator.evaluate_rows(arrays, range(row_count))
-        if result.failures:
-            raise ValueError("an expression cannot read a row")
-        return [result.arrays[name] for name in self._derived_names]
+        return self._pack_request([], batch, layout.arrow_indices, len(batch), vectors)
 
     def _pack_request(
-        self, columns: list[Any], batch: pa.RecordBatch | None, indices: Integers, row_count: int
+        self,
+        columns: list[Any],
+        batch: pa.RecordBatch | None,
+        indices: Integers,
+        row_count: int,
+        vector_values: Floats | None,
     ) -> EncodedRequest:
         references = [
             id(column) << 8 | code
@@ -226,7 +235,7 @@ class RequestEncoder:
         if capsules := batch is not None and batch.__arrow_c_array__():
             schema, array = map(_get_address, capsules, (b"arrow_schema", b"arrow_array"))
         arguments = (np.frombuffer(content, np.uint8), schema, array, indices, *self._program)
-        return EncodedRequest(arguments, row_count, columns, capsules)
+        return EncodedRequest(arguments, row_count, columns, capsules, vector_values)
 
     def _get_layout(self, keys: tuple[Any, ...]) -> _Layout | None:
         try:
@@ -243,6 +252,10 @@ class RequestEncoder:
     def _create_layout(self, keys: list[str]) -> _Layout | None:
         """Struct fields, parsed JSON and named time zones need conversions of their own."""
         config, features = self._config, self._features
+        if config.lookups:
+            config = bind_lookups(config, keys, self._columns, TABLE_NAME, is_prediction=True)
+        if any(name in config.derived for name in list_key_names(config, config.lookups)):
+            return None
         names = list_source_names(config, has_label=False)
         sources = resolve_sources(keys, names, config, TABLE_NAME, has_structs=True)
         if any(features.get_value_rules(name).kind == "zoned_instant" for name in self._names):
@@ -259,23 +272,20 @@ class RequestEncoder:
                 return None
             else:
                 indices[name] = source.column_index
-        derived = dict(zip(self._derived_names, count(len(keys) + len(constants))))
-        arrow_indices = np.array([(indices | derived)[name] for name in self._names])
-        stored_indices = [indices[name] for name in self._names if name not in derived]
+        computed_names = list_computed_names(config, self._names)
+        first_index = len(keys) + len(constants)
+        computed = {name: first_index + index for index, name in enumerate(computed_names)}
+        is_computed = np.isin(self._names, computed_names)
         return _Layout(
-            indices, constants, stored_indices, arrow_indices, self._prepare_steps(sources)
+            indices,
+            constants,
+            stored_indices=[indices[name] for name in self._names if name not in computed],
+            packed_indices=np.where(is_computed, is_computed.cumsum() - 1, -1),
+            arrow_indices=np.array([(indices | computed)[name] for name in self._names]),
+            computer=ColumnComputer(config, self._columns, sources, computed_names)
+            if computed
+            else None,
         )
-
-    def _prepare_steps(self, sources: Mapping[str, object]) -> "Evaluator | None":
-        if not self._steps:
-            return None
-        from scatterfit.data.expressions.evaluation import create_evaluator  # Loads DuckDB.
-
-        config, features = self._config, self._features
-        context = HashingContext(
-            config, get_columns(config), features, False, TABLE_NAME, str, EntryCache()
-        )
-        return create_evaluator(self._steps, context, sources, "parquet")
 
 
 def _encode_array(array: Any) -> Any:
