@@ -25,7 +25,7 @@ def _compile_all_kernels() -> None:
     from scatterfit.models.evaluation.open_holdout import compile_open_holdout_kernels
     from scatterfit.models.serving.request_predictor import compile_request_kernels
     from scatterfit.preparation.join.warmup import compile_join_kernels
-    from scatterfit.preparation.lookups.table import compile_lookup_kernels
+    from scatterfit.preparation.lookups.warmup import compile_lookup_kernels
 
     types = ["deepfm", "fm", "linear", *["dcn"] * bool(find_spec("torch"))]
     models = [*(ModelConfig(type=name) for name in types), ModelConfig(rank=1)]

@@ -144,8 +144,14 @@ class PlannedJob(ResolvedJob, frozen=True, kw_only=True):
     workers: ResolvedWorkers
     join_workers: ResolvedWorkers | msgspec.UnsetType = msgspec.UNSET
     """The fleet of the label join, unless `workers` runs it. A spec has this in its stages."""
+    lookup_workers: ResolvedWorkers | msgspec.UnsetType = msgspec.UNSET
+    """Likewise the fleet that exchanges large lookup tables. It needs `join_workers` for a join."""
     warm_up_count: int | msgspec.UnsetType = msgspec.UNSET
     """The environments that it prepares for `workers`. A spec has this in its stages too."""
+
+    def list_fleets(self) -> list[ResolvedWorkers]:
+        """Return the workers of each fleet in the order of the run."""
+        return [fleet for fleet in (self.join_workers, self.lookup_workers, self.workers) if fleet]
 
 
 def assign_workers(job: ResolvedJob, count: int, memory_mb: int) -> PlannedJob:

@@ -184,8 +184,8 @@ class Columns(NamedTuple):
     """If one batch has several files, the index of the first record and the name of each."""
     lookup_tables: Mapping[str, LookupRows] = {}
     """By name of `data.lookups`, the table for rows that do not have its columns."""
-    has_lookup_keys: bool = False
-    """Whether batches have `lookup_keys`."""
+    lookup_key_names: tuple[str, ...] = ()
+    """The lookups of which batches have `lookup_keys`, unless a file supplies all their columns."""
 
     @property
     def features(self) -> FeatureSpec:

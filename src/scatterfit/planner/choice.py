@@ -18,9 +18,10 @@ from scatterfit.core.billing import MEMORY_MB_PER_VCPU, compute_cost
 from scatterfit.errors import InvalidJobError
 from scatterfit.models.interface.family import load_family
 from scatterfit.planner.environment import LAMBDA_ENVIRONMENT, MACHINE_MEMORY_MARGIN, Environment
-from scatterfit.planner.fleets import count_warm_ups, list_join_fleets
+from scatterfit.planner.fleets import FleetPrediction, count_warm_ups, list_earlier_fleets
 from scatterfit.planner.inputs import InputProfile
 from scatterfit.planner.prediction import Prediction, predict_last_fleet, predict_run
+from scatterfit.protocol.stages import JOIN_EXCHANGE
 
 SHARD_COUNTS: tuple[int, ...] = (1, 2, 3, 4, 6, 8, 12, 14, 16, 20, 24, 28, 32, 36, 40, 48, 64, 81)
 SHARD_COUNTS += (100, 121, 144, 196, 300, 484, 729)
@@ -104,7 +105,7 @@ def choose_workers(job: ResolvedJob, inputs: InputProfile, environment: Environm
     if not prediction.earlier_fleets:
         return planned
     previous = prediction.earlier_fleets[-1]
-    seconds = prediction.wall_seconds - previous.seconds
+    seconds = prediction.wall_seconds - sum(fleet.seconds for fleet in prediction.earlier_fleets)
     count = count_warm_ups(previous, planned.workers, 0.0 if has_equal_hosts else seconds)
     # The warm-ups run beside the previous fleet.
     max_count = min(job.workers.count or environment.max_worker_count, environment.max_worker_count)
@@ -116,7 +117,7 @@ def list_larger_memory_sizes(
 ) -> tuple[int, ...]:
     """Return the sizes to which a fleet of `job` may grow. `declared_mb` bounds them."""
     max_size = declared_mb or environment.machine_memory_mb / job.workers.count
-    min_size = min(job.workers.memory_mb, (job.join_workers or job.workers).memory_mb)
+    min_size = min(workers.memory_mb for workers in job.list_fleets())
     sizes = {*(environment.memory_sizes_mb or MEMORY_STEPS_MB), job.workers.memory_mb}
     return tuple(size for size in sorted(sizes) if min_size < size <= max_size)
 
@@ -126,29 +127,33 @@ def predict_memory_sizes(
 ) -> list[Candidate]:
     """Return `job` with each kind of update and its memory sizes, the smallest size first.
 
-    A join runs on the same `worker_count` workers, or on each fleet of its own that may be best.
+    The stages before the training run on the same `worker_count` workers, or on each choice of
+    their own fleets that may be best.
     """
-    join_fleets = list_join_fleets(inputs, job.workers, environment)
+    options = list_earlier_fleets(job, inputs, environment)
     # Each arrangement doubles the search, so it is left out where it cannot gain noticeably.
-    join_usd = compute_cost(join_fleets[0].usage).functions if join_fleets else 0.0
+    join_usd = sum(compute_cost(f.usage).functions for f in options[0]) if options else 0.0
     if join_usd < MIN_SEPARATE_JOIN_USD:
-        join_fleets = []
+        options = []
     candidates: list[Candidate] = []
     for workers in _list_updates(job):
         arguments = replace(job, workers=workers), worker_count, inputs, environment
         if join_usd < MAX_SHARED_JOIN_USD:
             candidates += _predict_sizes(predict_run, *arguments)
-        for training in _predict_sizes(predict_last_fleet, *arguments) if join_fleets else ():
-            candidates += (
-                Candidate(
-                    replace(training.job, join_workers=fleet.workers),
-                    training.prediction.prepend_fleet(fleet),
-                )
-                for fleet in join_fleets
-            )
+        for training in _predict_sizes(predict_last_fleet, *arguments) if options else ():
+            candidates += (_prepend_fleets(training, fleets) for fleets in options)
     return sorted(
         candidates, key=lambda c: max(c.job.workers.memory_mb, c.prediction.required_memory_mb)
     )
+
+
+def _prepend_fleets(training: Candidate, fleets: tuple[FleetPrediction, ...]) -> Candidate:
+    job, prediction = training
+    for fleet in reversed(fleets):
+        key = "join_workers" if fleet.stage == JOIN_EXCHANGE else "lookup_workers"
+        job = replace(job, **{key: fleet.workers})
+        prediction = prediction.prepend_fleet(fleet)
+    return Candidate(job, prediction)
 
 
 def _list_updates(job: ResolvedJob) -> list[WorkersConfig]:

@@ -5,21 +5,37 @@ predicted once, and the search combines each with every candidate for the traini
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from itertools import product
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from scatterfit.config.job import ResolvedWorkers, WorkersConfig
+from scatterfit.config.data import DataConfig
+from scatterfit.config.job import ResolvedJob, ResolvedWorkers, WorkersConfig
 from scatterfit.core.billing import RequestCounts, Usage, compute_cost
 from scatterfit.core.grid import create_grid
+from scatterfit.data.schema import list_lookup_columns
 from scatterfit.models.interface.sizes import IMPORT_SECONDS, MB, RUNTIME_BYTES
 from scatterfit.planner.environment import MACHINE_MEMORY_MARGIN, Environment
-from scatterfit.planner.inputs import InputProfile
-from scatterfit.planner.join import JOIN_MEMORY_MARGIN, STEP_NAME, plan_join_stage, predict_join
+from scatterfit.planner.inputs import TABLE_MEMORY_FACTOR, InputProfile, sum_broadcast_bytes
+from scatterfit.planner.join import (
+    JOIN_MEMORY_MARGIN,
+    JoinPrediction,
+    plan_join_stage,
+    predict_join,
+)
+from scatterfit.planner.lookups import (
+    LookupWork,
+    count_min_shards,
+    describe_work,
+    plan_lookup_stage,
+    predict_lookups,
+)
 from scatterfit.planner.steps import FleetModel, sum_seconds
-from scatterfit.preparation.join.spec import LabelJoin
 from scatterfit.protocol.control import Fleet
+from scatterfit.protocol.stages import StageSpec
 from scatterfit.worker.liveness.hosts import PROBE_SECONDS
 
 WORKER_COUNTS = (2, 4, 8, 12, 16, 24, 32, 48, 64, 100, 150, 200, 300)
@@ -61,13 +77,39 @@ def predict_join_fleet(
     """The result has fewer workers than `workers` if the join has too few shards for them."""
     assert inputs.join is not None
     stage = plan_join_stage(inputs.join, workers, has_own_fleet=True)
+    predict_stage = partial(predict_join, inputs.join)
+    return _predict_fleet(
+        stage, predict_stage, inputs.join.rows.config, inputs, workers, environment
+    )
+
+
+def predict_lookup_fleet(
+    work: LookupWork, inputs: InputProfile, workers: ResolvedWorkers, environment: Environment
+) -> FleetPrediction:
+    """Like `predict_join_fleet`, for the exchange of the lookup tables."""
+    stage = plan_lookup_stage(work, workers, has_own_fleet=True)
+    return _predict_fleet(stage, partial(predict_lookups, work), None, inputs, workers, environment)
+
+
+def _predict_fleet(
+    stage: StageSpec,
+    predict_stage: Callable[[StageSpec, Fleet, Environment], JoinPrediction],
+    config: DataConfig | None,
+    inputs: InputProfile,
+    workers: ResolvedWorkers,
+    environment: Environment,
+) -> FleetPrediction:
+    """The workers hold the broadcast tables that `config` reads, or all without it."""
+    name = stage.exchange_name
+    names = list_lookup_columns(config, has_label=True) if config else inputs.tables
+    table_bytes = sum_broadcast_bytes(inputs.tables[key] for key in names)
     shard_count = stage.shard_count or 1
     workers = replace(workers, count=min(workers.count, shard_count))
     count = min(workers.count, environment.config.concurrency_quota)
     limits = Fleet(count, workers.memory_mb, workers.lifetime_seconds)
     fleet = FleetModel(environment, limits, create_grid(shard_count))
     launch = fleet.estimate_launch(IMPORT_SECONDS + inputs.train.start_seconds)
-    join = predict_join(inputs.join, stage, limits, environment)
+    join = predict_stage(stage, limits, environment)
     steps = [launch, *join.steps]
     seconds = sum_seconds(steps)
     stored_bytes = round(sum(step.stored_bytes for step in steps))
@@ -85,11 +127,11 @@ def predict_join_fleet(
         + join.relaunched_count,
         gb_seconds=billed_seconds * workers.memory_mb / 1024,
     )
-    peak_bytes = RUNTIME_BYTES + join.peak_bytes
+    peak_bytes = RUNTIME_BYTES + join.peak_bytes + TABLE_MEMORY_FACTOR * table_bytes
     return FleetPrediction(
-        stage=STEP_NAME,
+        stage=name,
         workers=workers,
-        step_seconds={launch.name: launch.seconds, STEP_NAME: seconds - launch.seconds},
+        step_seconds={launch.name: launch.seconds, name: seconds - launch.seconds},
         usage=usage,
         peak_memory_mb=peak_bytes / MB,
         fleet_memory_mb=count * (peak_bytes - RUNTIME_BYTES / 2) / MB,
@@ -116,22 +158,46 @@ def list_join_fleets(
 
     `bounds` is the job's `[workers]`. The list is empty for a job without a join.
     """
-    if inputs.join is None:
+    if (join := inputs.join) is None:
         return []
     bounds = replace(bounds, update=None)
     key = bounds, environment
     if key not in inputs.join_fleets:
-        fleets = (
-            predict_join_fleet(inputs, workers, environment)
-            for workers in _list_workers(inputs.join, bounds, environment)
-        )
-        feasible = [fleet for fleet in fleets if _is_feasible(fleet, environment)]
-        inputs.join_fleets[key] = _remove_dominated(feasible, environment)
+        options = _list_workers(lambda w: plan_join_stage(join, w).shard_count, bounds, environment)
+        fleets = (predict_join_fleet(inputs, workers, environment) for workers in options)
+        inputs.join_fleets[key] = _select_fleets(fleets, environment)
     return inputs.join_fleets[key]
 
 
+def list_lookup_fleets(
+    job: ResolvedJob, inputs: InputProfile, environment: Environment
+) -> list[FleetPrediction]:
+    """Like `list_join_fleets`. The list is empty for a job without an exchanged table."""
+    if not inputs.exchanged_tables:
+        return []
+    bounds = replace(job.workers, update=None)
+    work = describe_work(job, inputs)
+    key = bounds, environment, work.row_counts, work.task_counts
+    if key not in inputs.join_fleets:
+        options = _list_workers(lambda w: count_min_shards(work, w.memory_mb), bounds, environment)
+        fleets = (predict_lookup_fleet(work, inputs, workers, environment) for workers in options)
+        inputs.join_fleets[key] = _select_fleets(fleets, environment)
+    return inputs.join_fleets[key]
+
+
+def list_earlier_fleets(
+    job: ResolvedJob, inputs: InputProfile, environment: Environment
+) -> list[tuple[FleetPrediction, ...]]:
+    """Return the ways to give each stage before the training a fleet, the cheapest first."""
+    options = [list_join_fleets(inputs, job.workers, environment)] * bool(inputs.join)
+    options += [list_lookup_fleets(job, inputs, environment)] * bool(inputs.exchanged_tables)
+    return _remove_dominated(product(*options), environment) if options else []
+
+
 def _list_workers(
-    join: LabelJoin, bounds: WorkersConfig, environment: Environment
+    count_shards: Callable[[ResolvedWorkers], int | None],
+    bounds: WorkersConfig,
+    environment: Environment,
 ) -> Iterator[ResolvedWorkers]:
     max_count = min(bounds.count or WORKER_COUNTS[-1], environment.max_worker_count)
     sizes = environment.memory_sizes_mb or MEMORY_SIZES_MB
@@ -139,7 +205,7 @@ def _list_workers(
     for size in sorted({size for size in (*sizes, bounds.memory_mb or 0) if 0 < size <= max_size}):
         workers = ResolvedWorkers(count=1, memory_mb=size, lifetime_seconds=bounds.lifetime_seconds)
         # Other counts add shards so that all workers get equally many, and with them requests.
-        shard_count = plan_join_stage(join, workers).shard_count or 1
+        shard_count = count_shards(workers) or 1
         even_counts = (math.ceil(shard_count / task_count) for task_count in TASK_COUNTS)
         counts = {min(count, max_count) for count in (*WORKER_COUNTS, *even_counts, max_count)}
         yield from (replace(workers, count=count) for count in sorted(counts))
@@ -153,11 +219,25 @@ def _is_feasible(fleet: FleetPrediction, environment: Environment) -> bool:
     )
 
 
-def _remove_dominated(
-    fleets: list[FleetPrediction], environment: Environment
+def _select_fleets(
+    fleets: Iterable[FleetPrediction], environment: Environment
 ) -> list[FleetPrediction]:
-    kept: list[FleetPrediction] = []
-    for fleet in sorted(fleets, key=lambda f: compute_cost(f.usage, environment.prices).total):
-        if not kept or fleet.seconds < (1 - MIN_TIME_GAIN) * kept[-1].seconds:
-            kept.append(fleet)
+    feasible = ((fleet,) for fleet in fleets if _is_feasible(fleet, environment))
+    return [fleet for (fleet,) in _remove_dominated(feasible, environment)]
+
+
+def _remove_dominated(
+    options: Iterable[tuple[FleetPrediction, ...]], environment: Environment
+) -> list[tuple[FleetPrediction, ...]]:
+    """The fleets of an option run one after another."""
+
+    def sum_costs(fleets: tuple[FleetPrediction, ...]) -> float:
+        return sum(compute_cost(fleet.usage, environment.prices).total for fleet in fleets)
+
+    kept = []
+    max_seconds = math.inf
+    for fleets in sorted(options, key=sum_costs):
+        if (seconds := sum(fleet.seconds for fleet in fleets)) < max_seconds:
+            kept.append(fleets)
+            max_seconds = (1 - MIN_TIME_GAIN) * seconds
     return kept

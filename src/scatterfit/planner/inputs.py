@@ -1,7 +1,7 @@
 """The bytes and CPU time that it takes to read an input."""
 
 import math
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from typing import Any
@@ -21,7 +21,7 @@ from scatterfit.data.schema import list_lookup_columns
 from scatterfit.data.skew import Skew, assume_skew
 from scatterfit.data.sources.content import READ_SIZE, WHOLE_FILE_SIZE
 from scatterfit.preparation.join.spec import LabelJoin
-from scatterfit.preparation.lookups.spec import LookupInput
+from scatterfit.preparation.lookups.spec import LookupInput, can_sample_rows, select_exchanged
 from scatterfit.protocol.inputs import Inputs
 
 CRITEO_SECONDS_PER_BYTE = 0.7e-9
@@ -122,7 +122,14 @@ class InputProfile:
     holdout_skew: Skew | None = None
     """That of a separate holdout with lists, which may be longer than those of training rows."""
     join_fleets: dict[Hashable, list[Any]] = field(default_factory=dict, init=False, compare=False)
-    """The cache of `fleets.list_join_fleets`."""
+    """The cache of `fleets.list_join_fleets` and `fleets.list_lookup_fleets`."""
+    tables: Mapping[str, LookupInput] = field(default_factory=dict, compare=False)
+    samples_lookups: bool = False
+    """Whether only the rows that negative sampling keeps are looked up in `exchanged_tables`."""
+
+    @property
+    def exchanged_tables(self) -> dict[str, LookupInput]:
+        return select_exchanged(self.tables)
 
 
 def profile_inputs(
@@ -153,6 +160,8 @@ def profile_inputs(
         train.skips_training,
         inputs.join,
         holdout_skew=inputs.holdout.skew if inputs.holdout else None,
+        tables=inputs.lookups,
+        samples_lookups=can_sample_rows(train, select_exchanged(inputs.lookups)),
     )
 
 

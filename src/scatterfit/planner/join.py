@@ -1,6 +1,7 @@
 """The stage of the label join: its shards, and its predicted time, requests and memory."""
 
 import math
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -147,31 +148,20 @@ def predict_join(
     def list_owner_steps(fleet: FleetModel) -> list[Step]:
         key_grid = create_grid(count, MAX_DIRECT_KEY_SHARD_COUNT)
         return [
-            *_list_read_steps(fleet, key_grid, key_size, True),
+            *list_read_steps(fleet, key_grid, key_size, True),
             fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * owner_seconds),
             fleet.estimate_write(STEP_NAME, count, reply_size),
         ]
 
     answer_steps = [
-        *_list_read_steps(last_fleet, grid, reply_size, False),
+        *list_read_steps(last_fleet, grid, reply_size, False),
         last_fleet.estimate_write(STEP_NAME, count, ANSWER_FRACTION * reply_size),
         fleet.estimate_read(STEP_NAME, 1, 2 * count, count * len(join.events) * SUMMARY_SIZE),
         fleet.estimate_write(STEP_NAME, 1, 0),
         fleet.estimate_read(STEP_NAME, last_fleet.fleet.worker_count, 1, 0),
     ]
-    mean_fleet = _MeanFleetModel(environment, limits, grid)
-    steps: list[Step] = []
-    unbilled_seconds = 0.0
-    for list_steps, next_fleet in [(list_source_steps, fleet), (list_owner_steps, last_fleet)]:
-        phase_steps = list_steps(fleet)
-        mean_seconds = sum_seconds(list_steps(mean_fleet))
-        if stage.worker_count:
-            phase_steps.append(_estimate_host_delay(fleet, mean_seconds, sum_seconds(phase_steps)))
-        steps += phase_steps
-        if stage.has_phases:
-            idle_seconds = sum_seconds(phase_steps) + BARRIER_SECONDS - mean_seconds
-            unbilled_seconds += max(0, limits.worker_count - CORE_WORKER_COUNT) * idle_seconds
-            steps.append(_estimate_phase_change(next_fleet))
+    phases = [list_source_steps, list_owner_steps]
+    steps, unbilled_seconds = predict_phases(phases, stage, limits, environment, last_fleet)
     last_seconds = steps[-1].seconds + sum_seconds(answer_steps)
     unbilled_seconds += (limits.worker_count - last_fleet.fleet.worker_count) * last_seconds
     scan = steps[0]
@@ -187,6 +177,36 @@ def predict_join(
         unbilled_seconds,
         stage.has_phases * (limits.worker_count + last_fleet.fleet.worker_count),
     )
+
+
+def predict_phases(
+    phases: Sequence[Callable[[FleetModel], list[Step]]],
+    stage: StageSpec,
+    limits: Fleet,
+    environment: Environment,
+    last_fleet: FleetModel | None = None,
+) -> tuple[list[Step], float]:
+    """Return the steps of `phases` on the whole fleet, and `JoinPrediction.unbilled_seconds`.
+
+    `last_fleet` runs a further phase after these.
+    """
+    grid = create_grid(stage.shard_count or 1)
+    fleet = _JoinFleetModel(environment, limits, grid)
+    mean_fleet = _MeanFleetModel(environment, limits, grid)
+    steps: list[Step] = []
+    unbilled_seconds = 0.0
+    next_fleets = [*[fleet] * (len(phases) - 1), last_fleet]
+    for list_steps, next_fleet in zip(phases, next_fleets, strict=True):
+        phase_steps = list_steps(fleet)
+        mean_seconds = sum_seconds(list_steps(mean_fleet))
+        if stage.worker_count:
+            phase_steps.append(_estimate_host_delay(fleet, mean_seconds, sum_seconds(phase_steps)))
+        steps += phase_steps
+        if stage.has_phases:
+            idle_seconds = sum_seconds(phase_steps) + BARRIER_SECONDS - mean_seconds
+            unbilled_seconds += max(0, limits.worker_count - CORE_WORKER_COUNT) * idle_seconds
+            steps += [_estimate_phase_change(next_fleet)] if next_fleet else []
+    return steps, unbilled_seconds
 
 
 def _estimate_host_delay(fleet: FleetModel, mean_seconds: float, slowest_seconds: float) -> Step:
@@ -235,7 +255,7 @@ def _estimate_scan(fleet: FleetModel, join: LabelJoin) -> Step:
     return Step(STEP_NAME, seconds, share * cpu_seconds, share * size, get_count, put_count)
 
 
-def _list_read_steps(fleet: FleetModel, grid: Grid, size: float, is_serial: bool) -> list[Step]:
+def list_read_steps(fleet: FleetModel, grid: Grid, size: float, is_serial: bool) -> list[Step]:
     """Return the steps in which each shard gets `size` bytes from all shards."""
 
     def estimate_read(task_count: int, fan_in: int) -> Step:

@@ -119,7 +119,9 @@ def list_limit_violations(
 
 def _advise_memory(job: PlannedJob, inputs: InputProfile, environment: Environment) -> str:
     deployed_sizes = environment.memory_sizes_mb
-    open_job = replace(job, workers=replace(job.workers, memory_mb=None), join_workers=UNSET)
+    open_job = replace(
+        job, workers=replace(job.workers, memory_mb=None), join_workers=UNSET, lookup_workers=UNSET
+    )
     environment = dataclasses.replace(environment, memory_sizes_mb=())
     candidates = predict_memory_sizes(open_job, job.workers.count, inputs, environment)
     larger_job, prediction = candidates[0]

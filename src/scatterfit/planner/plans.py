@@ -30,6 +30,15 @@ class FleetPlan(msgspec.Struct, frozen=True, kw_only=True):
     cost_usd: float
 
 
+class LookupPlan(msgspec.Struct, frozen=True, kw_only=True):
+    """One table of `data.lookups`. Its figures are estimated from a sample."""
+
+    method: str
+    row_count: int
+    memory_mb: int
+    """What the columns that the job reads take in one process."""
+
+
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The settings that `train` would use, and the prediction for a run without faults."""
 
@@ -41,6 +50,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Like `worker_count` and `peak_memory_mb`, that of the fleet that trains."""
     fleets: tuple[FleetPlan, ...] = ()
     """Each fleet in the order of the run. The last one trains, and runs any join that has none."""
+    lookups: dict[str, LookupPlan] = {}
+    """For each table of `data.lookups`: its `method`, `row_count` and decoded `memory_mb`."""
     lifetime_seconds: int
     update: str = "broadcast"
     """The value of `workers.update`."""
@@ -102,6 +113,14 @@ def create_plan(job: PlannedJob, inputs: InputProfile, environment: Environment)
         worker_count=workers.count,
         memory_mb=workers.memory_mb,
         fleets=_list_fleets(job, prediction),
+        lookups={
+            name: LookupPlan(
+                method="exchange" if table.is_exchanged else "broadcast",
+                row_count=table.row_count,
+                memory_mb=-(-table.decoded_size >> 20),
+            )
+            for name, table in inputs.tables.items()
+        },
         lifetime_seconds=workers.lifetime_seconds,
         update=workers.update or "broadcast",
         row_count=inputs.summary.row_count,
@@ -155,7 +174,7 @@ def _list_notes(
     deadline_seconds = job.limits.deadline_seconds
     unshared = predict_run(job, inputs, dataclasses.replace(environment, core_count=None))
     if prediction.wall_seconds > MIN_NOTED_SLOWDOWN * unshared.wall_seconds:
-        count = max(job.workers.count, (job.join_workers or job.workers).count)
+        count = max(workers.count for workers in job.list_fleets())
         notes.append(
             f"{count} emulated workers share this machine's {environment.core_count} "
             f"cores: with enough cores, the run would take {unshared.wall_seconds:.1f} s and cost "

@@ -38,7 +38,7 @@ from scatterfit.models.interface.sizes import MB
 from scatterfit.planner.checkpoints import CheckpointPlan, plan_checkpoints
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.exchange import estimate_slice_pass_seconds, list_exchange_steps
-from scatterfit.planner.fleets import FleetPrediction, predict_join_fleet
+from scatterfit.planner.fleets import FleetPrediction, predict_join_fleet, predict_lookup_fleet
 from scatterfit.planner.gate import predict_gate_seconds, predict_gate_usage
 from scatterfit.planner.inputs import DatasetProfile, InputProfile, select_trained_rows
 from scatterfit.planner.inspection import estimate_inspection_seconds
@@ -47,6 +47,12 @@ from scatterfit.planner.join import (
     JoinPrediction,
     plan_join_stage,
     predict_join,
+)
+from scatterfit.planner.lookups import (
+    add_block_reads,
+    describe_work,
+    plan_lookup_stage,
+    predict_lookups,
 )
 from scatterfit.planner.rows import (
     SKIPPED_UNIT_FRACTION,
@@ -65,6 +71,7 @@ from scatterfit.planner.sizes import (
 from scatterfit.planner.steps import FleetModel, Step, sum_seconds
 from scatterfit.planner.working_sets import list_pull_steps
 from scatterfit.protocol.control import Fleet
+from scatterfit.protocol.stages import JOIN_EXCHANGE
 from scatterfit.worker.budget import plan_memory_budget
 from scatterfit.worker.liveness.hosts import PROBE_SECONDS
 
@@ -134,7 +141,7 @@ class Prediction:
             task_seconds=max(fleet.task_seconds, self.task_seconds),
             step_seconds=step_seconds,
             cpu_seconds=fleet.cpu_seconds + self.cpu_seconds,
-            join_usage=fleet.usage,
+            join_usage=fleet.usage if fleet.stage == JOIN_EXCHANGE else None,
             earlier_fleets=(fleet, *self.earlier_fleets),
         )
 
@@ -156,10 +163,15 @@ class Prediction:
 
 def predict_run(job: PlannedJob, inputs: InputProfile, environment: Environment) -> Prediction:
     """Predict the run of a job that has no open setting."""
-    if not job.join_workers:
+    if not (job.join_workers or job.lookup_workers):
         return _RunModel(job, inputs, environment, is_first_fleet=True).create_prediction()
-    join_fleet = predict_join_fleet(inputs, job.join_workers, environment)
-    return predict_last_fleet(job, inputs, environment).prepend_fleet(join_fleet)
+    prediction = predict_last_fleet(job, inputs, environment)
+    if workers := job.lookup_workers:
+        fleet = predict_lookup_fleet(describe_work(job, inputs), inputs, workers, environment)
+        prediction = prediction.prepend_fleet(fleet)
+    if workers := job.join_workers:
+        prediction = prediction.prepend_fleet(predict_join_fleet(inputs, workers, environment))
+    return prediction
 
 
 def predict_last_fleet(
@@ -218,6 +230,12 @@ class _RunModel:
         worker_count = min(workers.count, environment.config.concurrency_quota)
         self._limits = Fleet(worker_count, workers.memory_mb, workers.lifetime_seconds)
         self._job = job
+        self._lookups = JoinPrediction()
+        if inputs.exchanged_tables and is_first_fleet:
+            work = describe_work(job, inputs)
+            stage = plan_lookup_stage(work, workers)
+            self._lookups = predict_lookups(work, stage, self._limits, environment)
+        inputs = add_block_reads(job, inputs)
         trained_fraction = estimate_trained_fraction(job.training, inputs.summary)
         self._inputs = select_trained_rows(inputs, trained_fraction)
         self._all_rows = inputs.train
@@ -265,6 +283,7 @@ class _RunModel:
         launch = self._launch if self._is_first_fleet else self._fleet.estimate_warm_launch()
         self._add_steps([launch, *self._join.steps])
         join_usage = self._sum_usage(0, 0.0) if self._join.steps else None
+        self._add_steps(list(self._lookups.steps))
         self._add_start()
         for _ in range(1 + self._inputs.is_restart_certain):
             self._add_rounds()
@@ -299,7 +318,9 @@ class _RunModel:
         if not load_family(self._job.model).has_known_size:
             is_warm = self._job.warm_start_run is not None
             peak_bytes += estimate_module_copy_bytes(self._model, fleet, self._budget, is_warm)
-        join_bytes = self._model.runtime_bytes + self._join.peak_bytes
+        join_bytes = self._model.runtime_bytes + max(
+            self._join.peak_bytes, self._lookups.peak_bytes
+        )
         required_mb = (
             max(self._estimate_required_bytes(peak_bytes), JOIN_MEMORY_MARGIN * join_bytes) / MB
         )
@@ -318,12 +339,17 @@ class _RunModel:
             peak_memory_mb=peak_bytes / MB,
             required_memory_mb=required_mb,
             fleet_memory_mb=self._limits.worker_count * private_bytes / MB,
-            task_seconds=max(self._estimate_task_seconds(), self._join.task_seconds),
+            task_seconds=max(
+                self._estimate_task_seconds(), self._join.task_seconds, self._lookups.task_seconds
+            ),
             start_seconds=fleet.estimate_cpu_time(self._import_seconds)
             + sum_seconds([self._creation, self._load])
             + self._checkpoints.repeat_seconds,
             step_seconds=dict(step_seconds),
-            cpu_seconds=cpu_seconds + holdout.parse_seconds + self._join.cpu_seconds,
+            cpu_seconds=cpu_seconds
+            + holdout.parse_seconds
+            + self._join.cpu_seconds
+            + self._lookups.cpu_seconds,
             checkpoint_interval=self._checkpoints.interval,
             slice_bytes=self._max_payloads.version_bytes / fleet.shard_count,
             retained_bytes=self._sum_version_bytes() + gate_usage.stored_bytes,

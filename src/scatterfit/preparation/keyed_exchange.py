@@ -68,7 +68,8 @@ class KeyedExchange(Protocol):
 
     def combine_replies(
         self, source_index: int, retained: Buffer, replies: Sequence[Buffer]
-    ) -> Answer: ...
+    ) -> Sequence[Buffer]:
+        """Return an `Answer`, or its summary and several sections of content."""
 
     def revise_input(self, summaries: Sequence[Buffer]) -> InputRevision | None:
         """Return what the exchange has counted for the stages after it."""

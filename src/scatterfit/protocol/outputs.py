@@ -99,7 +99,7 @@ class RoundOutputs:
         if task.step is Step.BUNDLE:
             return [DIGEST_SIZE * (section_count - 1)] + [0] * (section_count - 1)
         if task.step is Step.ANSWER:
-            return [MIN_SLOT_SIZE, 0]
+            return [MIN_SLOT_SIZE] + [0] * (section_count - 1)
         if section_count == 1:
             return [0]
         # In a keyed exchange, each source has a part of about equal size for each target.

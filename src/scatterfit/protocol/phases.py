@@ -16,13 +16,19 @@ MAX_LAST_PHASE_WORKER_COUNT = 32
 """The replies are small, so the tasks after them mostly wait for requests."""
 
 
-class Phase(msgspec.Struct, frozen=True):
+class Phase(msgspec.Struct, frozen=True, omit_defaults=True):
     """A phase after the first, whose launcher has seen all outputs of the previous one."""
 
     round_index: int
     generation: int
     index: int
+    has_large_replies: bool = False
+    """If so, the last phase needs the whole fleet too."""
 
     def limit_worker_count(self, worker_count: int) -> int:
         is_last = self.index == len(LAST_STEPS) - 1
-        return min(worker_count, MAX_LAST_PHASE_WORKER_COUNT) if is_last else worker_count
+        return (
+            min(worker_count, MAX_LAST_PHASE_WORKER_COUNT)
+            if is_last and not self.has_large_replies
+            else worker_count
+        )

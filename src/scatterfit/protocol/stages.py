@@ -14,6 +14,7 @@ import msgspec
 
 from scatterfit.core.grid import create_grid
 from scatterfit.protocol.topology import (
+    MAX_DIRECT_KEY_SHARD_COUNT,
     EvaluationGraph,
     KeyedExchangeGraph,
     Step,
@@ -27,6 +28,7 @@ from scatterfit.protocol.working_set_graphs import (
 )
 
 JOIN_EXCHANGE = "join"
+LOOKUP_EXCHANGE = "lookups"
 
 
 class StageKind(StrEnum):
@@ -65,6 +67,12 @@ class StageSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     has_working_sets: bool = False
     exchange_name: str = JOIN_EXCHANGE
     """What a keyed exchange computes. It is unique within the run."""
+    block_counts: tuple[int, ...] = ()
+    """Only for the lookups: the blocks of one source in each dataset. Each is a section of its
+    answer. Such replies and answers are large, so they have no relays, and no finished run keeps
+    them."""
+    task_size: int = 0
+    """With `block_counts`, a task's planned memory as the size of `LargeTasks`."""
     has_phases: bool = False
     """See `protocol.phases`. Only the last stage of a fleet before the training may have them."""
     worker_count: int | None = None
@@ -151,9 +159,11 @@ class Topology:
                 base_index = start - 1
             rounds = range(start, start + spec.round_count)
             classes = WORKING_SET_GRAPH_CLASSES if spec.has_working_sets else GRAPH_CLASSES
-            graph = classes[spec.kind](
-                create_grid(spec.shard_count or shard_count, max_one_level_shard_count)
-            )
+            grid = create_grid(spec.shard_count or shard_count, max_one_level_shard_count)
+            graph = classes[spec.kind](grid)
+            if spec.block_counts:
+                grid = create_grid(grid.shard_count, MAX_DIRECT_KEY_SHARD_COUNT)
+                graph = KeyedExchangeGraph(grid, sum(spec.block_counts))
             self.stages.append(Stage(spec, rounds, graph, base_index, fleet_index))
             start = rounds.stop
         self.result_round_index = start - 1

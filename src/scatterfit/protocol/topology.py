@@ -193,13 +193,14 @@ class KeyedExchangeGraph(TaskGraph):
 
     retained_steps = (Step.ANSWER,)
 
-    def __init__(self, grid: Grid) -> None:
+    def __init__(self, grid: Grid, content_count: int = 1) -> None:
+        """An answer has `content_count` sections after its summary."""
         super().__init__(grid)
         group_count = len(grid.slice_groups)
         self._key_grid = create_grid(grid.shard_count, MAX_DIRECT_KEY_SHARD_COUNT)
         self._add_row_step(Step.KEYS, len(self._key_grid.slice_groups) + 1)
         self._add_all_to_all(Step.KEYS, Step.RELAYED_KEYS, Step.REPLIES, group_count)
-        self._add_all_to_all(Step.REPLIES, Step.RELAYED_REPLIES, Step.ANSWER, section_count=2)
+        self._add_all_to_all(Step.REPLIES, Step.RELAYED_REPLIES, Step.ANSWER, 1 + content_count)
         self._add_commit(Step.ANSWER)
 
     def get_grid(self, source: Step) -> Grid:

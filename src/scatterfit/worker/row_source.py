@@ -17,14 +17,20 @@ from scatterfit.data.dataset import Dataset
 from scatterfit.data.negatives.training_reader import TrainingReader
 from scatterfit.data.reader import RowReader
 from scatterfit.preparation.join.reading import iterate_source_keys
+from scatterfit.preparation.lookups.row_selection import create_selections, iterate_source_rows
+from scatterfit.preparation.lookups.spec import select_exchanged
 from scatterfit.protocol.inputs import StoreFileSource
 from scatterfit.protocol.join import open_joined_source
-from scatterfit.protocol.lookups import open_broadcast_source
+from scatterfit.protocol.lookups import (
+    create_block_plan,
+    open_broadcast_source,
+    open_exchanged_source,
+)
 from scatterfit.protocol.replay import ReplayRun
 from scatterfit.protocol.run import Run
-from scatterfit.protocol.stages import Stage, StageKind
+from scatterfit.protocol.stages import LOOKUP_EXCHANGE, Stage, StageKind
 from scatterfit.worker.budget import plan_memory_budget, plan_read_ahead
-from scatterfit.worker.scored_rows import iterate_scored_rows
+from scatterfit.worker.scored_rows import BatchWithColumns, iterate_scored_rows
 
 MIN_BATCH_SIZE = 5 << 19
 """Smaller batches are joined, because each costs four handoffs between threads."""
@@ -68,6 +74,8 @@ class StoreRowSource:
         self._files = _GatedFileSource(run, bridge, has_kernels)
         self._bridge = bridge
         self._joined_files: FileSource | None = None
+        self._prepared_files: FileSource | None = None
+        """With the answers of all stages before the training."""
         self._last_shard_index: int | None = None
 
     @property
@@ -87,19 +95,28 @@ class StoreRowSource:
         # These readers need NumPy before any bytes.
         if train.is_resident or train.order.is_mixed or train.config.lookups:
             await self._has_kernels.wait()
-        if stage.kind is StageKind.KEYED_EXCHANGE:
+        if stage.spec.exchange_name == LOOKUP_EXCHANGE:
+            batches = self._read_lookup_rows(stage, shard_index, await self._open_joined_files())
+        elif stage.kind is StageKind.KEYED_EXCHANGE:
             batches = self._read_keys(stage, shard_index)
         elif scoring := self._run.spec.scoring:
             batches = iterate_scored_rows(scoring, train, shard_index, self._broadcast_files)
         else:
-            if self._joined_files is None:
-                files = await open_joined_source(self._run, self._broadcast_files, self._bridge)
-                self._joined_files = self._joined_files or files
+            if self._prepared_files is None:
+                files = await self._open_joined_files()
+                files = await open_exchanged_source(self._run, files, self._bridge)
+                self._prepared_files = self._prepared_files or files
             is_training = stage.kind is StageKind.TRAINING
             read_rows = self._read_training_rows if is_training else self._read_holdout_rows
             batches = self._join_batches(read_rows(stage, round_index, shard_index))
         while batch := await self._read_batch(batches):
             yield batch
+
+    async def _open_joined_files(self) -> FileSource:
+        if self._joined_files is None:
+            files = await open_joined_source(self._run, self._broadcast_files, self._bridge)
+            self._joined_files = self._joined_files or files
+        return self._joined_files
 
     async def _read_batch(self, batches: Iterator[RowBatch]) -> RowBatch | None:
         loop = asyncio.get_running_loop()
@@ -114,6 +131,16 @@ class StoreRowSource:
         shard_count = len(stage.graph.shards)
         yield from iterate_source_keys(join, shard_index, shard_count, self._broadcast_files)
 
+    def _read_lookup_rows(
+        self, stage: Stage, shard_index: int, source: FileSource
+    ) -> Iterator[RowBatch]:
+        inputs = self._run.get_inputs(stage)
+        datasets, tables = inputs.list_datasets(), select_exchanged(inputs.lookups)
+        selections = create_selections(datasets, tables, self._run.spec.job.training)
+        shares = create_block_plan(inputs, stage), shard_index, len(stage.graph.shards)
+        for batch in iterate_source_rows(datasets, selections, tables, *shares, source):
+            yield BatchWithColumns(**vars(batch))
+
     def _read_training_rows(
         self, stage: Stage, round_index: int, shard_index: int
     ) -> Iterator[RowBatch]:
@@ -122,10 +149,10 @@ class StoreRowSource:
         self._last_shard_index = shard_index
         # A reader keeps its cursors between tasks, until another stage of its kind begins.
         if (reader := self._training_readers.get(stage.rounds)) is None:
-            assert self._joined_files is not None
+            assert self._prepared_files is not None
             spec = self._run.spec
             train = self._run.get_inputs(stage).train
-            arguments = (spec.set_aside, self._joined_files, _choose_read_ahead(spec.job, train))
+            arguments = (spec.set_aside, self._prepared_files, _choose_read_ahead(spec.job, train))
             reader = TrainingReader(train, spec.job.training, *arguments)
             self._training_readers = {stage.rounds: reader}
         schedule_index = stage.get_schedule_index(round_index)
@@ -138,8 +165,8 @@ class StoreRowSource:
             return
         shard_count = stage.graph.grid.shard_count
         if (reader := self._holdout_readers.get(stage.rounds)) is None:
-            assert self._joined_files is not None
-            reader = RowReader(holdout, shard_count, self._joined_files)
+            assert self._prepared_files is not None
+            reader = RowReader(holdout, shard_count, self._prepared_files)
             self._holdout_readers = {stage.rounds: reader}
         yield from reader.read_rows(get_holdout_interval(shard_count, shard_index))
 

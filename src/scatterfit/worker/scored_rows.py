@@ -10,7 +10,7 @@ from scatterfit.data.reader import RangeReader
 from scatterfit.protocol.scoring import ScoringSpec
 
 
-class _BatchWithColumns(RowBatch):
+class BatchWithColumns(RowBatch):
     """Its kept columns, which are observations, count toward the prefetch buffer."""
 
     @property
@@ -26,4 +26,4 @@ def iterate_scored_rows(
     reader = RangeReader(dataset.files, request, source, dataset.layout)
     ranges = scoring.list_ranges(dataset.files, shard_index)
     for batch in chain.from_iterable(reader.iterate_ranges(ranges, {})):
-        yield _BatchWithColumns(**vars(batch))
+        yield BatchWithColumns(**vars(batch))

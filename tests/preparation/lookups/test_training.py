@@ -26,7 +26,7 @@ from tests.preparation.lookups.shop import (
 )
 from tests.service.submission.hinting_catalog import HintingCatalog
 
-METHODS = ["broadcast"]
+METHODS = ["broadcast", "exchange"]
 HOLDOUT = {"holdout_range": ["2026-03-04", "2026-03-05"]}
 VARIANTS = {
     "lists and crosses": {

@@ -62,6 +62,8 @@ class RowFailure(NamedTuple):
     """Ascending. A row is repeated for each of its invalid list values."""
     describe: Callable[[int], str]
     """Returns the cause of an error, given an index into `rows`."""
+    column_names: Sequence[str] = ()
+    """Those whose values do not meet it."""
 
 
 class HashingContext(NamedTuple):
@@ -268,7 +270,9 @@ class RowHasher:
         limit = f"more than the limit of {max_length} per row"
         self.failures.append(
             RowFailure(
-                rows, lambda index: f"{subject} has {lengths[rows[index]]:.0f} values, {limit}"
+                rows,
+                lambda index: f"{subject} has {lengths[rows[index]]:.0f} values, {limit}",
+                field.members or [field.name],
             )
         )
         return lists
@@ -345,7 +349,7 @@ class RowHasher:
                 return describe_number(_get_value(array, indices[index]), column)
             return describe_invalid_text(get_value_bytes(array, indices[index]), column)
 
-        self.failures.append(RowFailure(rows, describe))
+        self.failures.append(RowFailure(rows, describe, [name]))
         return result
 
 

@@ -383,7 +383,9 @@ class _Slice:
             cause = error.describe_value(index)
             return f"cannot convert column {name!r}: {cause}; see data.column_types"
 
-        self.failures.append(RowFailure(self.row_indices[:-1][error.is_invalid], describe_row))
+        self.failures.append(
+            RowFailure(self.row_indices[:-1][error.is_invalid], describe_row, [name])
+        )
         self.keep_rows(pa.array(~error.is_invalid))
 
 

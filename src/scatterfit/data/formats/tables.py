@@ -205,6 +205,7 @@ class TableConverter:
                 part = {name: array[rows] for name, array in arrays.items()}
                 converted, invalid = self._hash_rows(part, indices, plain, attachment, observed)
                 failures += (failure._replace(rows=indices[failure.rows]) for failure in invalid)
+                self._check_looked_up_values(failures)
                 end = int(source_rows[rows.stop])
                 skipped_count = _count_malformed_rows(failures, offset, end, max_skipped_count)
                 max_skipped_count -= skipped_count
@@ -269,6 +270,17 @@ class TableConverter:
         indices = pa.array(ranks, mask=ranks < 0)
         columns = {name: pa.concat_arrays([part.arrays[name] for part in parts]) for name in names}
         return {name: array.take(indices) for name, array in columns.items()}
+
+    def _check_looked_up_values(self, failures: Sequence[RowFailure]) -> None:
+        """Skipping such a row would make the counts depend on which rows have been looked up."""
+        for failure in failures if self._attacher else ():
+            if len(failure.rows) and (
+                names := list_read_lookups(self._config, failure.column_names)
+            ):
+                raise InvalidInputError(
+                    f"data.lookups.{names[0]}: {failure.describe(0)}, which a row of {self._name} "
+                    "has got from the table"
+                )
 
     def _observe_attachment(self, attachment: "Attachment") -> Iterator[object]:
         assert self._attacher is not None
@@ -404,9 +416,8 @@ class TableConverter:
             batch = replace(batch, positions=indices)
         if attachment and not accepts_supplied_columns(self._config, not self._context.has_label):
             batch = replace(batch, lookup_flags=attachment.flags.take(indices, axis=0))
-        if attachment and self._context.columns.has_lookup_keys:
-            keys = np.stack([keys.take(indices, axis=0) for keys in attachment.keys], axis=1)
-            batch = replace(batch, lookup_keys=keys)
+        if attachment and (names := self._context.columns.lookup_key_names):
+            batch = replace(batch, lookup_keys=attachment.select_keys(names, indices))
         if self._context.columns.has_row_keys:
             batch = self._add_row_keys(batch, arrays, str(self._config.row_id))
         if self._context.columns.has_time_ranks and batch.times is not None:

@@ -1,6 +1,6 @@
 """Adds the columns of lookup tables to the selected columns of a batch."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -34,8 +34,17 @@ class Attachment(NamedTuple):
     arrays: dict[str, pa.Array]
     """By the job's name of each column, such as `item.price`."""
     flags: NDArray[np.uint8]
-    keys: list[Keys]
-    """Like the columns of `flags`, in the order of `list_lookup_columns`."""
+    """By row and lookup, in the order of `list_lookup_columns`."""
+    keys: dict[str, Keys]
+
+    def select_keys(self, names: Sequence[str], rows: Integers) -> NDArray[np.int64]:
+        """Return `RowBatch.lookup_keys`. A lookup whose columns the rows supply has no keys."""
+        keys = np.zeros((len(rows), len(names), 3), np.int64)
+        for index, name in enumerate(names):
+            if name in self.keys:
+                is_all = len(rows) == len(self.flags)
+                keys[:, index] = self.keys[name] if is_all else self.keys[name].take(rows, axis=0)
+        return keys
 
 
 class LookupAttacher:
@@ -66,8 +75,9 @@ class LookupAttacher:
         """`key_arrays` has the columns of `list_key_names`."""
         arrays: dict[str, pa.Array] = {}
         flags = []
-        keys = [self._compute_keys(name, key_arrays) for name in self._tables]
-        for (name, table), table_keys in zip(self._tables.items(), keys, strict=True):
+        keys = {name: self._compute_keys(name, key_arrays) for name in self._tables}
+        for name, table in self._tables.items():
+            table_keys = keys[name]
             indices = table.search_keys(table_keys)
             names = {job_name: job_name.partition(".")[2] for job_name in self._job_names[name]}
             columns = table.take_columns(indices, list(names.values()))

@@ -42,8 +42,8 @@ def shuffle_window(
     size = 0
     for step in steps:
         for stream_index, batch in step:
-            while size + batch.size > MAX_WINDOW_SIZE:
-                count = 1 + _count_fitting_rows(batch, MAX_WINDOW_SIZE - size)
+            while size + _measure_batch(batch, columns) > MAX_WINDOW_SIZE:
+                count = 1 + _count_fitting_rows(batch, columns, MAX_WINDOW_SIZE - size)
                 head = count_dropped_rows(select_rows(batch, slice(count)), batch)
                 pending.append((stream_index, head))
                 yield _drain_shuffled(pending, columns, seeds)
@@ -51,7 +51,7 @@ def shuffle_window(
                 size = 0
             if batch.row_count:
                 pending.append((stream_index, batch))
-                size += batch.size
+                size += _measure_batch(batch, columns)
             else:
                 yield batch
         if size >= WINDOW_SIZE:
@@ -60,11 +60,22 @@ def shuffle_window(
     yield _drain_shuffled(pending, columns, seeds)
 
 
-def _count_fitting_rows(batch: RowBatch, max_size: int) -> int:
+def _list_looked_up_lists(columns: Columns) -> list[int]:
+    """Their lengths must not affect the order, because a dropped row may not get its values."""
+    return [index for index, field in enumerate(columns.features.list_fields) if field.is_looked_up]
+
+
+def _measure_batch(batch: RowBatch, columns: Columns) -> int:
+    if batch.list_lengths is None or not (indices := _list_looked_up_lists(columns)):
+        return batch.size
+    return batch.size - 4 * int(batch.list_lengths[:, indices].sum())
+
+
+def _count_fitting_rows(batch: RowBatch, columns: Columns, max_size: int) -> int:
     """Return how many of the first rows have at most `max_size` bytes together."""
     sizes = np.full(batch.row_count, (batch.size - 4 * batch.list_value_count) // batch.row_count)
     if batch.list_lengths is not None:
-        sizes += 4 * batch.list_lengths.sum(axis=1)
+        sizes += 4 * np.delete(batch.list_lengths, _list_looked_up_lists(columns), 1).sum(axis=1)
     return int(np.searchsorted(sizes.cumsum(), max_size, side="right"))
 
 

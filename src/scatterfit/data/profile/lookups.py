@@ -61,7 +61,7 @@ def check_requested(batch: RowBatch) -> None:
 
 
 def check_match_rate(
-    config: DataConfig, name: str, keyed_count: int, matched_count: int, is_sample: bool = False
+    config: DataConfig, name: str, keyed_count: int, matched_count: int, is_exact: bool = True
 ) -> None:
     """Raise `InvalidInputError` if too few of the rows with a key have found a table row."""
     lookup = config.lookups[name]
@@ -70,14 +70,14 @@ def check_match_rate(
         is_filter_input = name in list_read_lookups(config, (), has_filter=True)
         min_rate = 0 if is_filter_input else DEFAULT_MIN_MATCH_RATE
     min_count = min_rate * keyed_count
-    margin = SAMPLE_DEVIATION_COUNT * math.sqrt(min_count) if is_sample else 0
-    if matched_count >= min_count - margin and (keyed_count or is_sample or not min_rate):
+    margin = SAMPLE_DEVIATION_COUNT * math.sqrt(min_count) * (not is_exact)
+    if matched_count >= min_count - margin and (keyed_count or not (is_exact and min_rate)):
         return
     keys = ", ".join(f"{key} = {column}" for key, column in lookup.keys.items())
     cause = 'Keys match by value, so "007" is not 7'
     if lookup.time is not None:
         cause += f", and a version needs a {lookup.time!r} at or before the row's {config.time!r}"
-    rows = f"only {matched_count:,} of {keyed_count:,} {'sampled ' * is_sample}rows with the key"
+    rows = f"only {matched_count:,} of {keyed_count:,} examined rows with the key"
     raise InvalidInputError(
         f"data.lookups.{name}: {rows if keyed_count else 'no row has a value of the key'} "
         f"({keys}){' found a table row' * bool(keyed_count)}. {cause}. If this is expected, set "

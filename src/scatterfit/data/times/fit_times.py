@@ -21,6 +21,8 @@ def request_times(train: Dataset, holdout: Dataset | None, source: FileSource) -
     if get_time_kind(train.files) == "instant":
         return replace(train, has_times=True)
     for index, field in enumerate(train.columns.features.fields):
+        if field.is_looked_up:  # Such a time is that of an item or a user, and not the row's.
+            continue
         if field.cycle_hour_count and (
             is_time_name(field.name) or (holdout and _is_later(holdout, train, index, source))
         ):

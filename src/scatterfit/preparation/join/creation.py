@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig, EventsConfig
+from scatterfit.config.data import CRITEO_FIELD_COUNTS, DataConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
@@ -36,13 +36,10 @@ from scatterfit.preparation.join.renamed_columns import (
     list_optional_inputs,
 )
 from scatterfit.preparation.join.source import convert_times
-from scatterfit.preparation.join.spec import KeyInput, LabelJoin
+from scatterfit.preparation.join.spec import UNREAD_EVENTS, UNREAD_LABEL, KeyInput, LabelJoin
 
 SAMPLE_COUNT = 8
 SAMPLE_ROW_COUNT = 50_000
-
-_UNREAD_LABEL = "the joined label"
-_UNREAD_EVENTS = {_UNREAD_LABEL: EventsConfig(input=(), key="-", time="-", window_seconds=(0, 0))}
 
 
 class _Sample(NamedTuple):
@@ -136,8 +133,8 @@ def _isolate_keys(config: DataConfig) -> DataConfig:
         )
     return replace(
         config,
-        label=labels or _UNREAD_LABEL,
-        events={} if labels else _UNREAD_EVENTS,
+        label=labels or UNREAD_LABEL,
+        events={} if labels else UNREAD_EVENTS,
         conditional_labels={},
         label_delay_seconds=None,
         serving_values={},

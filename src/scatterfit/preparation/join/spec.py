@@ -6,7 +6,7 @@ from functools import cached_property
 
 import msgspec
 
-from scatterfit.config.data import DataConfig
+from scatterfit.config.data import DataConfig, EventsConfig
 from scatterfit.core.input_files import FileRange, InputFile
 from scatterfit.core.labels import TrainedCutoff
 from scatterfit.data.formats.interface import Layout
@@ -19,6 +19,10 @@ SMALL_TASK_SIZE = 64 << 20
 MAX_SMALL_TASK_COUNT = 32
 LOCAL_TASK_SIZE = 384 << 20
 """The bytes of the records that one task writes or reads in a join without workers."""
+
+UNREAD_LABEL = "the joined label"
+UNREAD_EVENTS = {UNREAD_LABEL: EventsConfig(input=(), key="-", time="-", window_seconds=(0, 0))}
+"""With these, a reader needs no label column."""
 
 
 class KeyInput(msgspec.Struct, frozen=True, kw_only=True, dict=True):

@@ -6,6 +6,7 @@ from functools import reduce
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from scatterfit.data.arrow.columns import (
     BINARY_TYPES,
@@ -74,6 +75,25 @@ def concatenate_chunks(chunks: Sequence[pa.Array]) -> pa.Array:
     """Return the normalized `chunks` as one array, with a further last row that is null."""
     kind = unify_types(chunk.type for chunk in chunks)
     return pa.concat_arrays([*(cast_array(chunk, kind) for chunk in chunks), pa.nulls(1, kind)])
+
+
+def concatenate_keys(chunks: Sequence[pa.Array]) -> pa.Array:
+    """Like `concatenate_chunks`. Chunks of several types become bytes that are the same keys."""
+    if len({chunk.type for chunk in chunks} - {pa.null()}) > 1:
+        chunks = list(map(_spell_key, chunks))
+    return concatenate_chunks(chunks)
+
+
+def _spell_key(array: pa.Array) -> pa.Array:
+    """The hash of a key has already shown that a float is an integer."""
+    if isinstance(array.type, pa.BaseExtensionType):
+        array = array.storage
+    if pa.types.is_floating(array.type):
+        array = pc.if_else(pc.is_nan(array), None, array).cast(pa.int64())
+    elif pa.types.is_decimal(array.type):
+        array = pc.replace_substring_regex(array.cast(pa.string()), r"\.0*$|^(0)E-\d+$", r"\1")
+    is_binary = array.type in STRING_TYPES or pa.types.is_fixed_size_binary(array.type)
+    return (array if is_binary else array.cast(pa.large_string())).cast(pa.large_binary())
 
 
 def _create_lists(offsets: np.ndarray, elements: pa.Array, source: pa.Array) -> pa.Array:

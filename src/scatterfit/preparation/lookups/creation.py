@@ -12,6 +12,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
+from scatterfit.config.lookups import list_read_lookups
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TailSource
 from scatterfit.core.lookups import NO_ROW, LookupRows
 from scatterfit.core.rows import RowBatch
@@ -22,21 +23,23 @@ from scatterfit.data.lookups.keys import HIGH, LOW, Integers, Keys
 from scatterfit.data.sampling.sampler import SMALL_INPUT_SIZE
 from scatterfit.data.schema import list_lookup_columns
 from scatterfit.data.sources.reading import map_ahead
-from scatterfit.preparation.lookups.encoding import encode_table_rows
+from scatterfit.errors import InvalidInputError
 from scatterfit.preparation.lookups.loading import (
     TableDecoder,
     TableRows,
     TableSizeError,
     check_not_empty,
+    concatenate_rows,
     create_table,
     describe_layout,
     load_columns,
-    name_lookup,
 )
+from scatterfit.preparation.lookups.messages import encode_table_rows
 from scatterfit.preparation.lookups.reading import (
     create_table_config,
     create_table_reader,
     iterate_table_rows,
+    name_lookup,
 )
 from scatterfit.preparation.lookups.row_keys import read_all_keys
 from scatterfit.preparation.lookups.sources import add_tables
@@ -51,6 +54,7 @@ MAX_SCANNED_SIZE = 2 << 30
 """For small logs, inspection selects their keys from a table of up to this many stored bytes."""
 SAMPLE_COUNT = 8
 SAMPLE_ROW_COUNT = 20_000
+MESSAGE_ROW_COUNT = 5000
 SUBSTITUTE_MISS_PERIOD = 64
 
 
@@ -93,8 +97,12 @@ class InspectedTables(LookupSource):
         config: DataConfig,
         table_files: Mapping[str, Sequence[InputFile]],
         row_files: Sequence[InputFile],
+        further_columns: Mapping[str, Sequence[str]],
     ) -> None:
-        """`row_files` are all files that will be read through this source."""
+        """`row_files` are all files that will be read through this source.
+
+        `further_columns` are those of the gate's incumbent, which a table need not have any more.
+        """
         super().__init__(source)
         self.read_tails = source.read_tails
         self.map_file_groups = source.map_file_groups
@@ -102,6 +110,7 @@ class InspectedTables(LookupSource):
         self._table_files = table_files
         self._row_files = row_files
         self._columns = list_lookup_columns(config, has_label=True)
+        self._further_columns = further_columns
         self._tables: dict[str, tuple[LookupInput, LookupRows]] = {}
         self._lock = threading.Lock()
 
@@ -116,18 +125,33 @@ class InspectedTables(LookupSource):
         tables = {name: self._get_table(name)[1] for name in names if name in self._columns}
         return open_cursor(add_tables(request, tables))
 
-    def list_exact_names(self) -> list[str]:
-        """Return the lookups for which rows get their real values."""
+    def list_substituted_names(self) -> list[str]:
+        """Return the lookups for which rows do not get their real values."""
         tables = {name: self._get_table(name)[1] for name in self._columns}
-        return [name for name, table in tables.items() if isinstance(table, LookupTable)]
+        return [name for name, table in tables.items() if isinstance(table, _SubstituteTable)]
 
     def describe_tables(self) -> dict[str, LookupInput]:
-        """Return the tables that the job reads. The smallest ones are broadcast."""
+        """Return the tables that the job reads. The smallest ones are broadcast.
+
+        Raises `InvalidInputError` if the label join needs one that is not.
+        """
+        config = self._config
+        conditions = [name for name in config.conditional_labels.values() if config.events]
+        join_names = list_read_lookups(config, conditions, has_filter=True) if config.row_id else []
         tables = {name: self._get_table(name)[0] for name in self._columns}
+        for name, names in self._further_columns.items():
+            names = list(dict.fromkeys([*self._columns.get(name, ()), *names]))
+            if names != self._columns.get(name):
+                with suppress(InvalidInputError):  # The gate then reports the missing column.
+                    tables[name] = self._sample_table(name, names).table
         free_size = MAX_BROADCAST_SIZE
-        for name in sorted(tables, key=lambda name: tables[name].decoded_size):
+        for name in sorted(
+            tables, key=lambda name: (name not in join_names, tables[name].decoded_size)
+        ):
             method = self._config.lookups[name].method
             if method == "exchange" or (method is None and tables[name].decoded_size > free_size):
+                if name in join_names:
+                    raise _create_join_error(name, tables[name])
                 tables[name] = replace(tables[name], is_exchanged=True)
             else:
                 free_size -= tables[name].decoded_size
@@ -139,14 +163,16 @@ class InspectedTables(LookupSource):
                 self._tables[name] = self._inspect_table(name)
             return self._tables[name]
 
+    def _sample_table(self, name: str, column_names: Sequence[str]) -> _Sample:
+        arguments = name, self._config, column_names, self._table_files[name], self.inner_source
+        table_config = create_table_config(self._config, name, column_names)
+        with name_lookup(name):
+            return call_with_types(partial(_sample_table, *arguments), table_config)
+
     def _inspect_table(self, name: str) -> tuple[LookupInput, LookupRows]:
         config, source, files = self._config, self.inner_source, self._table_files[name]
         column_names = self._columns[name]
-        with name_lookup(name):
-            sample_table = partial(_sample_table, name, config, column_names, files, source)
-            described, parts = call_with_types(
-                sample_table, create_table_config(config, name, column_names)
-            )
+        described, parts = self._sample_table(name, column_names)
         load_rows = partial(load_columns, name, config, column_names, files, source)
         if described.decoded_size <= MAX_BROADCAST_SIZE:
             max_size = round(SIZE_TOLERANCE * MAX_BROADCAST_SIZE)
@@ -165,6 +191,25 @@ class InspectedTables(LookupSource):
             arguments = (parts, column_names, described.file_format, described.time_kind)
             table = create_table(name, config.lookups[name], *arguments)
         return described, _SubstituteTable(table, row_count)
+
+
+def _create_join_error(name: str, table: LookupInput) -> InvalidInputError:
+    return InvalidInputError(
+        f"data.lookups.{name}: with data.row_id, a table that data.filter or the condition of a "
+        f"label reads must be broadcast, which by default is limited to {MAX_BROADCAST_SIZE >> 20} "
+        f"MB, and this one has about {table.decoded_size >> 20:,} MB. Set its method to "
+        '"broadcast" if the workers have that much memory, or give the filter a smaller table'
+    )
+
+
+def _measure_encoding(parts: Sequence[TableRows]) -> int:
+    """Return the bytes of `parts` in messages of a typical size."""
+    if not parts:
+        return 0
+    rows = concatenate_rows([part._replace(columns=dict(part.columns)) for part in parts])
+    indices = np.arange(len(rows.keys))
+    messages = np.array_split(indices, math.ceil(len(indices) / MESSAGE_ROW_COUNT))
+    return sum(len(encode_table_rows(rows.take_rows(message))) for message in messages)
 
 
 def _scale_table(table: LookupInput, factor: float) -> LookupInput:
@@ -201,7 +246,7 @@ def _sample_table(
     for (size, batches), draw_count in zip(heads, draw_counts, strict=True):
         head_parts = list(decoder.decode_batches(batches))
         row_count = sum(len(part.keys) for part in head_parts)
-        sizes = row_count, len(encode_table_rows(head_parts)), sum(p.size for p in head_parts)
+        sizes = row_count, _measure_encoding(head_parts), sum(p.size for p in head_parts)
         totals += np.array(sizes) * (draw_count * ends[-1] / SAMPLE_COUNT / size)
         parts += head_parts
     table = LookupInput(

@@ -2,12 +2,10 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
 from typing import NamedTuple, cast
 
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig, Format, LookupConfig
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TimeKind
@@ -15,7 +13,6 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.arrow.columns import ColumnTypeError
 from scatterfit.data.dataset import describe_files
 from scatterfit.data.expressions.typed_calls import call_with_types
-from scatterfit.data.features.columns import ExpressionError
 from scatterfit.data.formats.interface import Layout
 from scatterfit.data.lookups.keys import (
     MIN_TIME,
@@ -31,12 +28,17 @@ from scatterfit.data.lookups.keys import (
 from scatterfit.data.reader import list_whole_ranges
 from scatterfit.data.schema import find_partition_values, list_lookup_columns
 from scatterfit.errors import InvalidInputError
-from scatterfit.preparation.lookups.column_types import concatenate_chunks, normalize_array
+from scatterfit.preparation.lookups.column_types import (
+    concatenate_chunks,
+    concatenate_keys,
+    normalize_array,
+)
 from scatterfit.preparation.lookups.reading import (
     TableOrigin,
     create_table_config,
     create_table_reader,
     iterate_table_rows,
+    name_lookup,
 )
 from scatterfit.preparation.lookups.table import (
     ROW,
@@ -67,26 +69,12 @@ class TableRows(NamedTuple):
         """The bytes that they take in a `LookupTable`."""
         return VERSION_SIZE * len(self.keys) + sum(int(a.nbytes) for a in self.columns.values())
 
-    def select_rows(self, is_selected: NDArray[np.bool_]) -> "TableRows":
-        rows = wrap_indices(np.flatnonzero(is_selected))
+    def take_rows(self, indices: Integers) -> "TableRows":
+        rows = wrap_indices(indices)
         columns = {name: array.take(rows) for name, array in self.columns.items()}
-        return TableRows(self.keys[is_selected], [a.take(rows) for a in self.key_arrays], columns)
-
-
-@contextmanager
-def name_lookup(name: str) -> Iterator[None]:
-    """Add the lookup's key to the message of an error about its table."""
-    prefix = f"data.lookups.{name}: "
-    try:
-        yield
-    except InvalidInputError as error:
-        if str(error).startswith(prefix):
-            raise
-        # The reader's advice is about the columns of the rows.
-        message = str(error).partition("; the job selects from them")[0]
-        # The caller must not take an error of the table for one of the job's expressions.
-        kind = InvalidInputError if isinstance(error, ExpressionError) else type(error)
-        raise kind(prefix + message) from None
+        return TableRows(
+            self.keys.take(indices, axis=0), [a.take(rows) for a in self.key_arrays], columns
+        )
 
 
 class TableDecoder:
@@ -183,7 +171,9 @@ def load_columns(
         size = 0
         batches = iterate_table_rows(name, reader, files, list_whole_ranges(files))
         for part in decoder.decode_batches(batches):
-            parts.append(part.select_rows(key_set.search_keys(part.keys) >= 0) if key_set else part)
+            parts.append(part)
+            if key_set is not None:
+                parts[-1] = part.take_rows(np.flatnonzero(key_set.search_keys(part.keys) >= 0))
             if (size := size + parts[-1].size) > max_size:
                 raise TableSizeError
         check_not_empty(parts, files)
@@ -266,6 +256,18 @@ def concatenate_columns(parts: Sequence[TableRows], names: Sequence[str]) -> dic
         except ColumnTypeError as error:
             raise InvalidInputError(f"column {name!r} {error}") from None
     return columns
+
+
+def concatenate_rows(parts: Sequence[TableRows]) -> TableRows:
+    """Like `concatenate_columns`, for all of one or more `parts`. The arrays have a further row."""
+    columns = concatenate_columns(parts, list(parts[0].columns))
+    key_arrays = []
+    for chunks in zip(*(part.key_arrays for part in parts), strict=True):
+        try:
+            key_arrays.append(concatenate_keys(chunks))
+        except ColumnTypeError as error:
+            raise InvalidInputError(f"a column of the key {error}") from None
+    return TableRows(np.concatenate([part.keys for part in parts]), key_arrays, columns)
 
 
 def _select_latest(

@@ -2,6 +2,7 @@
 
 import dataclasses
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -10,9 +11,10 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import FeatureSpec
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.rows import RowBatch
-from scatterfit.data.features.columns import get_columns
+from scatterfit.data.features.columns import ExpressionError, get_columns
 from scatterfit.data.formats.interface import Layout, RowRequest
 from scatterfit.data.reader import RangeReader
+from scatterfit.errors import InvalidInputError
 
 
 class TableOrigin(NamedTuple):
@@ -20,6 +22,22 @@ class TableOrigin(NamedTuple):
 
     lookup_name: str
     file: InputFile
+
+
+@contextmanager
+def name_lookup(name: str) -> Iterator[None]:
+    """Add the lookup's key to the message of an error about its table."""
+    prefix = f"data.lookups.{name}: "
+    try:
+        yield
+    except InvalidInputError as error:
+        if str(error).startswith(prefix):
+            raise
+        # The reader's advice is about the columns of the rows.
+        message = str(error).partition("; the job selects from them")[0]
+        # The caller must not take an error of the table for one of the job's expressions.
+        kind = InvalidInputError if isinstance(error, ExpressionError) else type(error)
+        raise kind(prefix + message) from None
 
 
 def create_table_config(config: DataConfig, name: str, column_names: Sequence[str]) -> DataConfig:

@@ -1,6 +1,6 @@
 """Reads only the lookups' keys and times from the rows, before any table is known."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
@@ -11,16 +11,15 @@ from scatterfit.config.lookups import list_read_lookups
 from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.lookups import NO_ROW
 from scatterfit.data.expressions.typed_calls import call_with_types
-from scatterfit.data.features.columns import get_columns, keep_fields
+from scatterfit.data.features.columns import get_columns, get_features, keep_fields
 from scatterfit.data.formats.interface import RowRequest
 from scatterfit.data.reader import RangeReader, list_whole_ranges
+from scatterfit.preparation.join.spec import UNREAD_EVENTS, UNREAD_LABEL
 from scatterfit.preparation.lookups.sources import add_tables
 from scatterfit.preparation.lookups.spec import LookupInput
 
 if TYPE_CHECKING:
     from scatterfit.data.lookups.keys import Keys
-
-_LABEL_NAME = "the constant label"
 
 
 class EmptyTable:
@@ -41,15 +40,38 @@ class EmptyTable:
         return dict.fromkeys(names or (), pa.nulls(len(indices)))
 
 
-def list_placeholder_names(tables: Mapping[str, LookupInput], names: Collection[str]) -> list[str]:
-    """Return a column of each lookup. A reader computes the keys of those that a job names."""
-    return [f"{name}.{tables[name].column_names[0]}" for name in names]
+def list_placeholder_names(tables: Mapping[str, LookupInput]) -> list[str]:
+    """Return a column of each table. A reader computes the keys of the lookups that a job names."""
+    return [f"{name}.{table.column_names[0]}" for name, table in tables.items()]
 
 
 def request_keys(request: RowRequest, tables: Mapping[str, LookupInput]) -> RowRequest:
-    """Return `request` with `lookup_keys`, and with no row in any of `tables`."""
+    """Return `request` with the `lookup_keys` of `tables`, in none of which it finds a row."""
     request = add_tables(request, {name: EmptyTable(table) for name, table in tables.items()})
-    return request._replace(columns=request.columns._replace(has_lookup_keys=True))
+    return request._replace(columns=request.columns._replace(lookup_key_names=tuple(tables)))
+
+
+def isolate_keys(config: DataConfig, tables: Mapping[str, LookupInput]) -> DataConfig:
+    """Return a table that yields at least the rows of `config`, and reads only keys and times.
+
+    It keeps the filter if it can, because that may drop the rows on which a derived key fails.
+    """
+    is_filtered = tables.keys().isdisjoint(list_read_lookups(config, (), has_filter=True))
+    config = keep_fields(config, (), list_placeholder_names(tables))
+    return replace(
+        config,
+        label=UNREAD_LABEL,
+        events=UNREAD_EVENTS,
+        filter=config.filter if is_filtered else None,
+        conditional_labels={},
+        label_delay_seconds=None,
+        label_cutoff=None,
+        serving_values={},
+        row_id=None,
+        weight=None,
+        holdout_fraction=None,
+        features=replace(get_features(config), holdout_key=None),
+    )
 
 
 def read_all_keys(
@@ -62,23 +84,11 @@ def read_all_keys(
     """Return the keys of one lookup in all rows of the small `files`, whatever their times."""
     import numpy as np
 
-    lookup = replace(config.lookups[name], time=None, delay_seconds=0)
-    # The filter may drop the rows on which a derived key fails.
-    is_filtered = not list_read_lookups(config, (), has_filter=True)
-    is_filtered &= any(key in config.derived for key in lookup.keys)
+    has_tables = bool(list_read_lookups(config, (), has_filter=True))
     config = replace(
-        keep_fields(config, (), list_placeholder_names({name: table}, [name])),
-        lookups={name: lookup},
-        label=_LABEL_NAME,
-        derived=config.derived | {_LABEL_NAME: "0"},
-        filter=config.filter if is_filtered else None,
-        events={},
-        conditional_labels={},
-        label_delay_seconds=None,
+        isolate_keys(replace(config, filter=None) if has_tables else config, {name: table}),
+        lookups={name: replace(config.lookups[name], time=None, delay_seconds=0)},
         time=None,
-        row_id=None,
-        weight=None,
-        holdout_fraction=None,
         is_holdout=True,
         features=FeatureSpec(fields=()),
     )

@@ -135,6 +135,13 @@ def mark_successors(versions: Versions) -> NDArray[np.bool_]:
     return has_successor
 
 
+def mark_ties(versions: Versions) -> NDArray[np.bool_]:
+    """Return whether the next of the sorted `versions` has the same key and time, and so counts."""
+    is_tied = mark_successors(versions)
+    is_tied[:-1] &= versions[1:, TIME] == versions[:-1, TIME]
+    return is_tied
+
+
 def _choose_shift(row_count: int) -> int:
     """The directory has a slot for every one or two rows, which the first bits of a key select."""
     return HIGH_BIT_COUNT - max(1, row_count.bit_length() - 1)
@@ -215,8 +222,3 @@ def _search_keys(
             if start and versions[start - 1, HIGH] == high and versions[start - 1, LOW] == low:
                 rows[block_start + row] = versions[start - 1, ROW]
     return rows
-
-
-def compile_lookup_kernels() -> None:
-    keys = compute_keys([pa.array([1])], MAX_TIME)
-    LookupTable("", sort_versions(keys), {}, "parquet", None).search_keys(keys)

@@ -24,7 +24,7 @@ from scatterfit.nightly.gate import Comparison, estimate_ratio_error, exceeds_lo
 from scatterfit.nightly.incumbent_rows import IncumbentRows
 from scatterfit.protocol.inputs import Inputs, StoreFileSource
 from scatterfit.protocol.join import open_joined_source
-from scatterfit.protocol.lookups import open_broadcast_source
+from scatterfit.protocol.lookups import open_broadcast_source, open_exchanged_source
 from scatterfit.protocol.outcome import read_evaluation
 from scatterfit.protocol.run import Run
 from scatterfit.service.runs.scoring import Scores, has_oversized_working_set, score_run
@@ -47,6 +47,7 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
     with ThreadBridge() as bridge:
         files = StoreFileSource(candidate.client, bridge, candidate.keys)
         source = await open_joined_source(candidate, open_broadcast_source(inputs, files), bridge)
+        source = await open_exchanged_source(candidate, source, bridge)
         samples, has_trained_rows = await asyncio.to_thread(
             sample_same_rows, holdout, feature_sets, source, trained
         )

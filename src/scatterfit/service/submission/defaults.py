@@ -64,7 +64,7 @@ def resolve_job(
 
     profile = profile_inputs(inputs, needs_confirmation)
     planned = choose_workers(job, profile, environment)
-    if not planned.join_workers:
+    if len(planned.list_fleets()) == 1:
         log_unused_workers(job.workers.count, job.training.shard_count)
     if planned.workers.count < min(job.workers.count or 0, job.training.shard_count):
         _logger.warning(

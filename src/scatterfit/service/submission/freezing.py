@@ -41,7 +41,7 @@ from scatterfit.service.submission.inputs import (
     inspect_inputs,
     select_inputs,
 )
-from scatterfit.service.submission.lookups import open_tables
+from scatterfit.service.submission.lookups import open_tables, read_incumbent_columns
 from scatterfit.service.submission.selection import Selection
 from scatterfit.storage.client import StoreClient
 
@@ -61,7 +61,7 @@ async def freeze_inputs(job: Job, connection: Connection | None) -> tuple[Job, I
 async def freeze_job(job: Job, connection: Connection | None) -> FrozenJob:
     """`connection` may be None unless `has_store_input(job)` or `may_warm_start(job)`."""
     client = connection.client if connection else None
-    selection = await select_inputs(job, client)
+    selection = await select_inputs(job, client, await read_incumbent_columns(job, connection))
     frozen = await _freeze_warm_start(job, selection, connection) if connection else None
     frozen = frozen or FrozenJob(*await _inspect_job(job, client, selection, None))
     if job.data.serving_values:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from collections.abc import Iterable, Mapping
 from functools import cache, partial
 from itertools import chain, islice
 from typing import TYPE_CHECKING
@@ -32,7 +33,11 @@ from scatterfit.service.submission.listing import (
     URL_PREFIX,
     list_pattern_files,
 )
-from scatterfit.service.submission.lookups import check_sampled_matches, open_tables
+from scatterfit.service.submission.lookups import (
+    check_sampled_matches,
+    describe_tables,
+    open_tables,
+)
 from scatterfit.service.submission.selection import Selection, unite_ranges
 from scatterfit.storage.client import StoreClient
 
@@ -51,7 +56,9 @@ def has_store_input(job: Job) -> bool:
     return any(pattern.startswith((URL_PREFIX, "iceberg://")) for pattern in patterns)
 
 
-async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
+async def select_inputs(
+    job: Job, client: StoreClient | None, incumbent_columns: Mapping[str, list[str]] | None = None
+) -> Selection:
     """List the job's files. `client` may be None unless `has_store_input(job)`."""
     table_schemas: dict[str, bytes] = {}
     live_files: dict[str, LiveFile] = {}
@@ -68,7 +75,7 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
     train = _index_files(list(chain.from_iterable(groups[: len(train_patterns)])))
     holdout = _index_files(list(chain.from_iterable(groups[len(train_patterns) :])))
     _check_disjoint_files(train, holdout)
-    tables = await _list_tables(job.data, client, table_schemas)
+    tables = await _list_tables(job.data, incumbent_columns or {}, client, table_schemas)
     config = replace(job.data, table_schemas=table_schemas)
     if config.time is not None:
         await asyncio.to_thread(wait_for_imports)
@@ -83,15 +90,26 @@ async def select_inputs(job: Job, client: StoreClient | None) -> Selection:
             )
     listed_rows = unite_ranges(train.values(), chain(*files)) if config.row_id else []
     all_rows = list(train.values()) if events and (config.train_range or config.filter) else []
-    return Selection(*files, table_schemas, listed_rows, events, all_rows=all_rows, tables=tables)
+    return Selection(
+        *files,
+        table_schemas,
+        listed_rows,
+        events,
+        all_rows=all_rows,
+        tables=tables,
+        incumbent_columns=dict(incumbent_columns or {}),
+    )
 
 
 async def _list_tables(
-    config: DataConfig, client: StoreClient | None, table_schemas: dict[str, bytes]
+    config: DataConfig,
+    further_names: Iterable[str],
+    client: StoreClient | None,
+    table_schemas: dict[str, bytes],
 ) -> dict[str, list[InputFile]]:
     """A lookup of an export has no input, and its caller supplies the table."""
     tables = {}
-    for name in list_lookup_columns(config, has_label=True):
+    for name in dict.fromkeys([*list_lookup_columns(config, has_label=True), *further_names]):
         if patterns := list_patterns(config.lookups[name].input):
             try:
                 groups = await list_pattern_files(patterns, client, table_schemas, {})
@@ -182,7 +200,7 @@ def _inspect_selection(
     if tables:
         check_sampled_matches(tables, train, rows)
         # Substitutes for a table's rows can change what the filter keeps, and the weights.
-        is_exact = labelling.is_exact and len(tables.list_exact_names()) == len(selection.tables)
+        is_exact = labelling.is_exact and not tables.list_substituted_names()
         labelling = labelling._replace(is_exact=is_exact)
     if train.is_exact and labelling.is_exact:
         summary = train.summary
@@ -223,7 +241,8 @@ def _inspect_selection(
     if may_tune and labelling.has_real_labels:
         inputs = tune_inputs(job, inputs, inspection)
     inputs = replace(inputs, join=labelling.join, estimated_cutoffs=dict(labelling.cutoffs))
-    inputs = replace(inputs, lookups=tables.describe_tables() if tables else {})
+    if tables:
+        inputs = replace(inputs, lookups=describe_tables(tables, inputs.train, source))
     train = replace(inputs.train, is_exact=train.is_exact and labelling.is_exact)
     train = request_times(train, inputs.holdout, sampler.source)
     return replace(inputs, train=describe_training_columns(train, source))

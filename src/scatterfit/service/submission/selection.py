@@ -26,7 +26,9 @@ class Selection(NamedTuple):
     arrival_times: Mapping[int, int] = {}
     """See `LabelJoin`."""
     tables: Mapping[str, list[InputFile]] = {}
-    """Those of `data.lookups` of which the job reads a column."""
+    """Those of `data.lookups` of which the job or `incumbent_columns` has a column."""
+    incumbent_columns: Mapping[str, list[str]] = {}
+    """By lookup, what the registry's current model reads, with which the gate compares the job."""
     trained_cutoffs: Mapping[int, tuple[TrainedCutoff, ...]] = {}
     """See `Chain`."""
 

@@ -16,7 +16,10 @@ from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import WorkerLauncher
 from scatterfit.fleet.launch import launch_fleet
 from scatterfit.planner.gate import predict_gate_usage
+from scatterfit.planner.inputs import profile_inputs
 from scatterfit.planner.join import plan_join_stage
+from scatterfit.planner.lookups import describe_work, plan_lookup_stage
+from scatterfit.preparation.lookups.spec import select_exchanged
 from scatterfit.protocol.control import (
     Control,
     append_control,
@@ -27,7 +30,7 @@ from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.keys import KeyLayout
 from scatterfit.protocol.run import Run, commit_initial_version, create_run
 from scatterfit.protocol.spec import RunSpec
-from scatterfit.protocol.stages import list_training_stages
+from scatterfit.protocol.stages import StageSpec, list_training_stages
 from scatterfit.storage.client import StoreClient
 from scatterfit.storage.write_probe import check_conditional_writes
 
@@ -47,17 +50,20 @@ def create_spec(
     stages = list_training_stages(
         job.training.round_count, checkpoint_interval, job.workers.has_working_sets
     )
-    if inputs.join is not None:
-        workers = job.join_workers or job.workers
-        stage = plan_join_stage(inputs.join, workers, has_own_fleet=bool(job.join_workers))
-        stages = (stage, replace(stages[1], warm_up_count=job.warm_up_count or 0), *stages[2:])
+    if exchanges := _plan_exchanges(job, inputs):
+        stages = (*exchanges, replace(stages[1], warm_up_count=job.warm_up_count or 0), *stages[2:])
     return RunSpec(
         run_id=run_id,
         submit_time=time.time(),
         kernel_version=KERNEL_VERSION,
         layout_version=LAYOUT_VERSION,
         buckets=buckets,
-        job=replace(job, join_workers=msgspec.UNSET, warm_up_count=msgspec.UNSET),
+        job=replace(
+            job,
+            join_workers=msgspec.UNSET,
+            lookup_workers=msgspec.UNSET,
+            warm_up_count=msgspec.UNSET,
+        ),
         shard_count=job.training.shard_count,
         round_count=job.training.round_count,
         max_one_level_shard_count=get_max_one_level_shard_count(job.model.type),
@@ -72,6 +78,21 @@ def create_spec(
             inputs.level_histories,
         ),
     )
+
+
+def _plan_exchanges(job: PlannedJob, inputs: Inputs) -> list[StageSpec]:
+    """The lookups follow the join, whose labels decide which rows negative sampling keeps."""
+    stages = []
+    if inputs.join is not None:
+        workers = job.join_workers or job.workers
+        stages.append(plan_join_stage(inputs.join, workers, has_own_fleet=bool(job.join_workers)))
+    if select_exchanged(inputs.lookups):
+        work = describe_work(job, profile_inputs(inputs))
+        workers = job.lookup_workers or job.workers
+        stages.append(plan_lookup_stage(work, workers, has_own_fleet=bool(job.lookup_workers)))
+    if len({(stage.worker_count, stage.memory_mb) for stage in stages}) < len(stages):
+        stages[0] = replace(stages[0], has_phases=False)  # Only a fleet's last stage may have them.
+    return stages
 
 
 async def start_run(launcher: WorkerLauncher, client: StoreClient, spec: RunSpec) -> Run:

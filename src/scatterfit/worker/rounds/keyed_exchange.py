@@ -58,6 +58,7 @@ class KeyedExchangeRound(Round):
         self._order = StepOrder()
         self._stealer = WorkStealer(worker, self.outputs, self._waiter)
         self._stealing: dict[Step, asyncio.Task[None]] = {}
+        self._has_large_replies = bool(self._stage.spec.block_counts)
         self._launch_phase = worker.supervisor.control.phase
 
     @abstractmethod
@@ -135,7 +136,9 @@ class KeyedExchangeRound(Round):
         activity = f"read end of {step}"
         with self._worker.timeline.record_span(self._index, activity):
             await self._waiter.read_large_inputs(activity, tasks, find_output, lambda _: False)
-        raise PhaseEnded(Phase(self._index, self.outputs.generation, phase_index + 1))
+        raise PhaseEnded(
+            Phase(self._index, self.outputs.generation, phase_index + 1, self._has_large_replies)
+        )
 
     async def _run_in_order(self, function: TaskFunction, task: Task) -> None:
         """A task cannot end before this worker's tasks of earlier steps, so it saves its polls."""
@@ -206,15 +209,34 @@ class KeyedExchangeRound(Round):
             records.clear()
             return self._pack_parts(task, list(replies))
 
-        if sections := await self._large_tasks.run_reader(task.step, read_records, compute_replies):
+        async def write_replies(records: list[Buffer] | None) -> None:
+            if sections := await compute_replies(records):
+                await self._operations.write_shard_output(task, sections, Statistics())
+
+        if self._has_large_replies:  # They count toward the task's memory until they are stored.
+            await self._large_tasks.run_reader(task.step, read_records, write_replies)
+        elif sections := await self._large_tasks.run_reader(
+            task.step, read_records, compute_replies
+        ):
             await self._operations.write_shard_output(task, sections, Statistics())
 
     async def _combine_replies(self, task: Task) -> None:
-        coverage, replies = await self._read_parts(task)
+        read_replies, write_answer = (
+            partial(self._read_parts, task),
+            partial(self._write_answer, task),
+        )
+        if self._has_large_replies:
+            await self._large_tasks.run_reader(task.step, read_replies, write_answer)
+        else:
+            await write_answer(await read_replies())
+
+    async def _write_answer(self, task: Task, parts: tuple[Coverage, list[Buffer]]) -> None:
+        coverage, replies = parts
         async with self._answer_lock:  # With a frequent key, an answer can have most of its rows.
             retained = await self._read_retained(task)
             combine = partial(self._exchange.combine_replies, task.shard_index, retained, replies)
             payloads = await self._operations.compute_in_thread(task, lambda: Payloads(combine()))
+            replies.clear()
         await self._operations.write_output(task, payloads, coverage, PayloadSizes())
 
     async def _read_retained(self, task: Task) -> Buffer:
@@ -250,7 +272,8 @@ class KeyedExchangeRound(Round):
         # The concurrent reads share the link, so they may all end at the same time.
         share = min(1, QUEUE_CONCURRENCY / len(self._stage.graph.list_inputs(task)))
         burst_seconds = share * self.estimate_task_size() / WORKER_BYTES_PER_SECOND
-        gap_seconds = MIN_READ_GAP_SECONDS + 2 * burst_seconds * (task.step in RECORD_STEPS)
+        is_large = task.step in RECORD_STEPS or self._has_large_replies
+        gap_seconds = MIN_READ_GAP_SECONDS + 2 * burst_seconds * is_large
 
         def observe_size(size: int) -> None:
             check_input_size(size)

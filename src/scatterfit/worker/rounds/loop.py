@@ -6,7 +6,7 @@ from scatterfit.errors import DamagedVersionError, VersionPrunedError
 from scatterfit.protocol.control import read_control
 from scatterfit.protocol.outcome import conclude_run
 from scatterfit.protocol.outputs import RoundOutputs
-from scatterfit.protocol.stages import Stage, StageKind
+from scatterfit.protocol.stages import LOOKUP_EXCHANGE, Stage, StageKind
 from scatterfit.protocol.versions import is_superseded
 from scatterfit.worker.context import WorkerContext
 from scatterfit.worker.exceptions import (
@@ -20,6 +20,7 @@ from scatterfit.worker.next_fleet import follow_next_phase, start_next_fleet, st
 from scatterfit.worker.replica import ReplicaLoader
 from scatterfit.worker.rounds.evaluation import EvaluationRound
 from scatterfit.worker.rounds.join import JoinRound
+from scatterfit.worker.rounds.lookups import LookupRound
 from scatterfit.worker.rounds.round import Round
 from scatterfit.worker.rounds.scoring import ScoringRound
 from scatterfit.worker.rounds.training import TrainingRound
@@ -55,7 +56,8 @@ async def serve_rounds(worker: WorkerContext) -> NoReturn:
             continue
         worker.stage = stage
         classes = WORKING_SET_ROUND_CLASSES if stage.spec.has_working_sets else ROUND_CLASSES
-        current = classes[stage.kind](worker)
+        is_lookup = stage.spec.exchange_name == LOOKUP_EXCHANGE
+        current = LookupRound(worker) if is_lookup else classes[stage.kind](worker)
         try:
             await current.run_until_commit()
             continue
