@@ -4,6 +4,9 @@ A row's *interval* is the part of its window that a run trains on: from the cuto
 chain last trained on it, or from its start, to the run's cutoff, or to its end. The age of a row
 at either bound is stored as a *level*: the square root of its share of the window, times
 `MAX_LEVEL`. That resolves short delays finely.
+
+Training stops `lateness_seconds` before the cutoff, since a chain would never train an event that
+arrives after its interval. A row that this leaves nothing of has an interval only for the metrics.
 """
 
 from collections.abc import Callable, Sequence
@@ -26,7 +29,7 @@ MIN_AGE_FRACTION = 1 / DELAY_BIN_COUNT**2
 """A younger row is not trained yet, because no bin resolves which share of its events has come."""
 
 _LEVEL_MASK = 2 * MAX_LEVEL - 1
-_END_SHIFT, _BIN_SHIFT, _EVENT_SHIFT, _PRESENCE_SHIFT = 13, 26, 30, 31
+_END_SHIFT, _BIN_SHIFT, _EARLIER_SHIFT, _EVENT_SHIFT, _TRAINED_SHIFT = 13, 26, 29, 30, 31
 
 Rows = NDArray[np.int64]
 Levels = NDArray[np.integer[Any]]
@@ -41,7 +44,8 @@ class LabelIntervals(NamedTuple):
     delay_bins: Levels
     """Of a positive row's event."""
     has_events: NDArray[np.bool_]
-    """Whether that event is within the interval."""
+    has_earlier_events: NDArray[np.bool_]
+    """Whether that event is within the interval, and whether it precedes it."""
 
 
 def decode_intervals(column: Indices) -> LabelIntervals:
@@ -50,15 +54,24 @@ def decode_intervals(column: Indices) -> LabelIntervals:
         column >> _END_SHIFT & _LEVEL_MASK,
         column >> _BIN_SHIFT & DELAY_BIN_COUNT - 1,
         column >> _EVENT_SHIFT & 1 != 0,
+        column >> _EARLIER_SHIFT & 1 != 0,
     )
 
 
-def select_open_rows(batch: RowBatch, label_index: int, flags: NDArray[np.uint8]) -> Rows:
-    """Return the rows that one head, which has these `flags`, trains on before they are closed."""
+def mark_trained_intervals(column: Indices) -> NDArray[np.bool_]:
+    """Return False for the rows without an interval, or with one that is only for the metrics."""
+    return column >= 1 << _TRAINED_SHIFT
+
+
+def select_open_rows(
+    batch: RowBatch, label_index: int, flags: NDArray[np.uint8], is_training: bool = True
+) -> Rows:
+    """Return the open rows that the head with these `flags` trains on, or that it can score."""
     if batch.label_intervals is None:
         return np.empty(0, np.int64)
     rows = np.flatnonzero(flags | POSITIVE == OPEN | POSITIVE)
-    return np.asarray(rows[batch.label_intervals[rows, label_index] != 0])
+    column = batch.label_intervals[rows, label_index]
+    return np.asarray(rows[mark_trained_intervals(column) if is_training else column != 0])
 
 
 def add_label_intervals(
@@ -78,34 +91,42 @@ def add_label_intervals(
         return batch
     index, condition_index = names.index(name), names.index(condition)
     cutoff, trained_cutoffs = cutoffs
-    window = config.events[name].window_microseconds[1]
+    events = config.events[name]
+    window = events.window_microseconds[1]
     if len(file.trained_intervals) == len(names):
         # Rows that miss the condition get an interval too, and so stay in the batch. The others
         # alone would look like logs that are sorted by their label.
         rows = np.flatnonzero(~select_times(batch, file.trained_intervals[index]))
         # The run that trains the condition's head on a row also trains its first interval.
         is_known = select_times(batch, file.trained_intervals[condition_index])[rows]
-        start_ages = _measure_trained_ages(batch.times[rows], trained_cutoffs) * is_known
     else:
         rows = np.flatnonzero(batch.label_flags[:, condition_index] & POSITIVE != 0)
-        start_ages = np.zeros(len(rows))
+        is_known = np.zeros(len(rows), np.bool_)
     flags = batch.label_flags[rows, index]
     is_closed = flags & OPEN == 0
-    end_ages = np.nan_to_num(cutoff - batch.times[rows]) * config.events[name].trains_open_rows
-    for ages in (start_ages, end_ages):
-        ages[ages < MIN_AGE_FRACTION * window] = 0
+    ages = np.nan_to_num(cutoff - batch.times[rows])
+    trained_ages = _measure_trained_ages(batch.times[rows], trained_cutoffs)
+    start_ages = trained_ages * (is_known & (trained_ages >= MIN_AGE_FRACTION * window))
+    # A late row catches up with the others of its time, since the chain has one cutoff for them.
+    end_ages = np.maximum(ages - events.lateness_microseconds, trained_ages)
     end_ages[is_closed] = window
+    is_trained = is_closed | (end_ages >= MIN_AGE_FRACTION * window) & (end_ages > start_ages)
+    end_ages = np.where(is_trained, end_ages, ages)
     end_levels = np.minimum(_convert_ages(end_ages, window), MAX_LEVEL - 1) + is_closed
-    values = np.minimum(_convert_ages(start_ages, window), end_levels) | end_levels << _END_SHIFT
+    start_levels = np.minimum(_convert_ages(start_ages, window), end_levels)
+    values = end_levels << _END_SHIFT | is_trained << _TRAINED_SHIFT
+
     positives = np.flatnonzero(flags & POSITIVE != 0)
     delays = read_delays(rows[positives])
-    is_new = (delays > start_ages[positives]) | (start_ages[positives] == 0)
-    values[positives] |= (is_new & (delays <= end_ages[positives])) << _EVENT_SHIFT
+    is_earlier = (delays <= start_ages[positives]) & (start_ages[positives] > 0)
+    values[positives] |= is_earlier << _EARLIER_SHIFT
+    values[positives] |= (~is_earlier & (delays <= end_ages[positives])) << _EVENT_SHIFT
     delay_levels = np.minimum(_convert_ages(delays, window), MAX_LEVEL - 1)
     values[positives] |= delay_levels // BIN_LEVEL_COUNT << _BIN_SHIFT
+
     intervals = batch.label_intervals
     intervals = np.zeros(batch.label_flags.shape, np.uint32) if intervals is None else intervals
-    intervals[rows, index] = (values | 1 << _PRESENCE_SHIFT) * (is_closed | (end_ages > start_ages))
+    intervals[rows, index] = (values | start_levels) * (end_ages >= MIN_AGE_FRACTION * window)
     return replace(batch, label_intervals=intervals)
 
 
