@@ -16,6 +16,7 @@ from scatterfit.config.section import extend_section
 from scatterfit.core.rows import InputSummary, RowOptions
 from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.data.dataset import Dataset
+from scatterfit.preparation.lookups.spec import select_exchanged
 from scatterfit.protocol.inputs import Inputs
 from scatterfit.protocol.spec import RunSpec
 from scatterfit.protocol.stages import StageKind, StageSpec, Topology, list_training_stages
@@ -58,6 +59,7 @@ def create_spec(world: World, submit_time: float) -> RunSpec:
 
 # With tasks of these sizes, a real job's join has about as many shards as workers, or more.
 @patch("scatterfit.planner.join.MIN_TASK_SIZE", 500)
+@patch("scatterfit.planner.lookups.MIN_TASK_SIZE", 5000)
 @patch("scatterfit.preparation.join.spec.SMALL_TASK_SIZE", 3000)
 def _create_plain_spec(world: World, submit_time: float) -> RunSpec:
     scenario = world.scenario
@@ -74,6 +76,10 @@ def _create_plain_spec(world: World, submit_time: float) -> RunSpec:
         if scenario.exchange_fleet and world.real_job.inputs.join:
             count, memory_mb = scenario.exchange_fleet
             job = replace(job, join_workers=replace(workers, count=count, memory_mb=memory_mb))
+        if scenario.exchange_fleet and select_exchanged(world.real_job.inputs.lookups):
+            count, memory_mb = scenario.exchange_fleet
+            count += scenario.round_count % 2  # Otherwise it may share the fleet of the join.
+            job = replace(job, lookup_workers=replace(workers, count=count, memory_mb=memory_mb))
         spec = submission.create_spec(
             world.history.run_id,
             job,

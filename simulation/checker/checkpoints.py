@@ -7,12 +7,12 @@ from simulation.checker.ledger import Ledger
 
 
 def read_version_objects(ledger: Ledger, version: int, generation: int) -> dict[str, Output]:
-    """Return what a round has stored under `versions/`, by name and in summation order."""
-    prefix = f"versions/{version:04}/{generation}/"
+    """Return what a round has stored for later rounds, by name and in summation order."""
+    directory = f"{version:04}/{generation}/"
     return {
-        key.removeprefix(prefix): decode_output(ledger.objects[key])
+        key.rpartition("/")[2]: decode_output(ledger.objects[key])
         for key in sorted(ledger.objects)
-        if key.startswith(prefix)
+        if key.startswith((f"versions/{directory}", f"rounds/{directory}answer-"))
     }
 
 

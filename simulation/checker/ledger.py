@@ -49,6 +49,7 @@ class Ledger:
         self.replayed_versions: dict[tuple[int, int], float] = {}
         """The time of each replay record, by its version and its generation."""
         self.prune_times: dict[int, float] = {}
+        self.swept_answers: set[str] = set()
 
     @property
     def first_round_index(self) -> int:

@@ -32,6 +32,8 @@ def check_replay_start(
 def _is_damaged(ledger: Ledger, round_index: int, time: float) -> bool:
     """Return whether a round has lost a slice, or both copies of its manifest."""
     has_lost_slice = ledger.is_damaged(f"versions/{round_index:04}/", time)
+    has_lost_slice |= ledger.is_damaged(rf"rounds/{round_index:04}/\d+/answer-", time)
+    has_lost_slice |= round_index == 0 and bool(ledger.swept_answers)
     return has_lost_slice or _lacks_manifest(ledger, round_index, time)
 
 
@@ -55,9 +57,15 @@ def _lacks_object(ledger: Ledger, version: int, time: float, read_time: float) -
             if index == version and commit_time < visible_time
         }
     return any(
-        all(ledger.is_damaged(f"versions/{version:04}/{g}/{name}", time) for g in generations)
+        all(_is_lost(ledger, f"{version:04}/{g}/{name}", time) for g in generations)
         for name in ledger.commits[version].object_digests
     )
+
+
+def _is_lost(ledger: Ledger, name: str, time: float) -> bool:
+    """The answers of the lookups are under `rounds/`, which is swept once the run has succeeded."""
+    is_swept = "/answer-" in name and f"rounds/{name}" in ledger.swept_answers
+    return is_swept or ledger.is_damaged(f"(versions|rounds)/{name}", time)
 
 
 def check_replay_commit(ledger: Ledger, fields: dict[str, Any], time: float) -> None:

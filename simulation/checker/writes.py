@@ -104,6 +104,10 @@ def _check_deletion(ledger: Ledger, key: str) -> None:
             4,
             f"{key} was deleted before its round was committed",
         )
+    elif key.startswith("rounds/") and match[2] == "answer":
+        has_ended = ledger.success_time < math.inf or _get_last_state(ledger) == "failed"
+        ledger.require(has_ended, 2, f"{key} was deleted while later rounds need it")
+        ledger.swept_answers.add(key)
     elif key.startswith("versions/") and (
         generation == commit.manifest.fields.get("generation", 0)
         or (round_index, generation) in ledger.replayed_versions

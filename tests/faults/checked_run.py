@@ -117,19 +117,25 @@ def repair_damage(directory, run_id, platform):
 
 @contextmanager
 def assign_join_workers(workers):
-    """Give the join of a small job its own fleet, which the planner does only for a large one."""
+    """Give the join and the lookups of a small job their own fleets, as a large job would have."""
     choose_workers = defaults.choose_workers
 
     def choose_with_join_fleet(job, inputs, environment):
         planned = choose_workers(job, inputs, environment)
-        if not (inputs.join and workers):
+        if not (workers and (inputs.join or inputs.exchanged_tables)):
             return planned
+        fleets = {"join_workers": workers} if inputs.join else {}
+        if inputs.exchanged_tables:
+            fleets["lookup_workers"] = msgspec.structs.replace(
+                workers, count=workers.count // 2 + 1
+            )
         count = 2 * planned.workers.count  # The training chooses its hosts.
-        return msgspec.structs.replace(planned, join_workers=workers, warm_up_count=count)
+        return msgspec.structs.replace(planned, **fleets, warm_up_count=count)
 
     with (
         patch.object(defaults, "choose_workers", choose_with_join_fleet),
         patch("scatterfit.planner.join.MIN_TASK_SIZE", 1000),
+        patch("scatterfit.planner.lookups.MIN_TASK_SIZE", 1000),
     ):
         yield
 

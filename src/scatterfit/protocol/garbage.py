@@ -86,7 +86,7 @@ async def sweep_finished_run(
     if control.state == "running" and await is_replay_open(run, control.replay):
         return
     has_gate = run.spec.job.registry is not None
-    if has_gate and not any(await gather(map(run.client.head, run.keys.promotion_copies))):
+    if has_gate and not await has_final_verdict(run):
         return  # The gate reads the holdout, and the active marker lets the watchdog retry it.
     listings = await gather([list_round_objects(run, control), list_directory(run, "inputs")])
     frame_prefix = run.keys.get_uploaded_input(FRAME_COPY_PREFIX).key
@@ -98,6 +98,11 @@ async def sweep_finished_run(
         and (abandon or parse_input_generation(location.key) <= control.generation)
     )
     await remove_active_markers(run, control)
+
+
+async def has_final_verdict(run: Run) -> bool:
+    """Return whether the gate has stored its decision, and so reads no more rows."""
+    return any(await gather(map(run.client.head, run.keys.promotion_copies)))
 
 
 async def remove_active_markers(run: Run, control: Control) -> None:

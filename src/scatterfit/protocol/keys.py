@@ -165,9 +165,16 @@ class KeyLayout:
     def get_report(self, invocation_id: str) -> Location:
         return self._get_record(f"reports/{invocation_id}.json")
 
-    def get_output(self, task: Task, generation: int, is_retained_input: bool = False) -> Location:
-        """Return the key of any task's output except a manifest."""
-        is_version_part = is_retained_input or task.step in (Step.SLICE, Step.ANSWER)
+    def get_output(
+        self,
+        task: Task,
+        generation: int,
+        is_retained_input: bool = False,
+        is_transient: bool = False,
+    ) -> Location:
+        """Return the key of any task's output except a manifest. See `Stage` for both flags."""
+        is_kept_answer = task.step is Step.ANSWER and not is_transient
+        is_version_part = is_retained_input or is_kept_answer or task.step is Step.SLICE
         directory = "versions" if is_version_part else "rounds"
         key = f"{directory}/{task.round_index:04}/{generation}/{task.step}-{task.shard_index:04}"
         if task.step is Step.BUNDLE:

@@ -74,7 +74,8 @@ class RoundOutputs:
     def get_location(self, task: Task) -> Location:
         if task.step is Step.MANIFEST:
             return self.run.get_manifest_location(task.round_index)
-        return self.run.keys.get_output(task, self.generation, self.stage.is_retained_input(task))
+        flags = self.stage.is_retained_input(task), self.stage.has_transient_answers
+        return self.run.keys.get_output(task, self.generation, *flags)
 
     def get_identity(self, task: Task) -> Identity:
         return Identity(self.run.spec.run_id, task, self.generation, self.parent_digest)

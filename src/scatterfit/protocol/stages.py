@@ -111,6 +111,11 @@ class Stage(NamedTuple):
     def kind(self) -> StageKind:
         return self.spec.kind
 
+    @property
+    def has_transient_answers(self) -> bool:
+        """Whether the answers are deleted with the run's other intermediate objects at its end."""
+        return bool(self.spec.block_counts)
+
     def get_schedule_index(self, round_index: int) -> int:
         """Return the index by which `core.schedule` knows a round."""
         return round_index - self.base_round_index

@@ -31,9 +31,9 @@ def create_user_config(**keys):
     return create_config(data | {"lookups": {"user": LOOKUP | keys}})
 
 
-def collect_serials(batches):
+def collect_serials(batches, name="user.serial"):
     observations = (item for batch in batches for item in batch.observations)
-    parts = [item["user.serial"] for item in observations if isinstance(item, pa.RecordBatch)]
+    parts = [item[name] for item in observations if isinstance(item, pa.RecordBatch)]
     return [value and int(value) for part in parts for value in part.to_pylist()]
 
 

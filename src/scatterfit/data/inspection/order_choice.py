@@ -196,7 +196,9 @@ def _plan_label_counting(
 ) -> LabelCounting:
     """Only the counts can locate the labels within files, or align them by a time field."""
     order = dataset.order
-    indices = grouping.time_indices
+    fields = dataset.columns.features.fields
+    # The tasks count all rows, of which only the sampled ones get a large table's values.
+    indices = [index for index in grouping.time_indices if not fields[index].is_looked_up]
     if order.shuffles_blocks and (grouping.is_grouped or indices):
         # A block would give a value of that column only one label.
         raise InvalidInputError(
@@ -206,7 +208,6 @@ def _plan_label_counting(
             f"{dataset.config.first_label}=1/"
         )
     if indices and _has_several_times(dataset, indices, source):
-        fields = dataset.columns.features.fields
         return LabelCounting(True, tuple(fields[index].name for index in indices))
     return LabelCounting(skips_training=not order.file_labels)
 

@@ -20,8 +20,9 @@ from scatterfit.preparation.lookups.row_keys import EmptyTable
 from scatterfit.preparation.lookups.sources import add_tables
 from scatterfit.preparation.lookups.spec import LookupInput
 
-RECENT_BLOCK_COUNT = 2
-"""These stay in memory without a cursor, because the next file often begins in the same block."""
+MAX_RECENT_SIZE = 64 << 20
+"""The last decoded blocks stay in memory without a cursor, because the next range often begins in
+one of them."""
 
 
 class _StoredBlock:
@@ -33,6 +34,7 @@ class _StoredBlock:
         self._data: Buffer | None = None
         self._subsets: dict[str, LookupRows] | None = None
         self._lock = threading.Lock()
+        self.decoded_size = 0
 
     def download_data(self) -> "_StoredBlock":
         with self._lock:
@@ -47,10 +49,12 @@ class _StoredBlock:
         with self._lock:
             if self._subsets is None:
                 parts = zip(self._tables.items(), split_parts(self._data or b""), strict=True)
-                self._subsets = {
+                subsets = {
                     name: Subset.decode_parts([data]).create_table(name, table)
                     for (name, table), data in parts
                 }
+                self.decoded_size = sum(subset.size for subset in subsets.values())
+                self._subsets = dict(subsets)
                 self._data = b""
             return self._subsets
 
@@ -86,7 +90,7 @@ class ExchangedSource(LookupSource):
         self.plan = plan
         self._read_block = read_block
         self._blocks = WeakValueDictionary[Block, _StoredBlock]()
-        self._recent_blocks: deque[_StoredBlock] = deque(maxlen=RECENT_BLOCK_COUNT)
+        self._recent_blocks: deque[_StoredBlock] = deque()
         self._lock = threading.Lock()
 
     def open_cursor(
@@ -115,8 +119,11 @@ class ExchangedSource(LookupSource):
 
     def retain_block(self, stored: _StoredBlock) -> None:
         with self._lock:
-            if stored not in self._recent_blocks:
-                self._recent_blocks.append(stored)
+            blocks = self._recent_blocks
+            if stored not in blocks:
+                blocks.append(stored)
+            while len(blocks) > 1 and sum(b.decoded_size for b in blocks) > MAX_RECENT_SIZE:
+                blocks.popleft()
 
 
 class _BlockCursor:
@@ -153,8 +160,8 @@ class _BlockCursor:
             downloads.add_call(1, partial(self._download_block, block))
         for _, offsets in parts:
             self._block = downloads.take_result()
-            self._source.retain_block(self._block)
             tables = self._block.decode_subsets()
+            self._source.retain_block(self._block)
             for name, subset in self._subsets.items():
                 subset.rows = tables[name]
             yield from self._cursor.read_rows(offsets.start, offsets.stop)

@@ -17,6 +17,7 @@ from scatterfit.protocol.garbage import (
 )
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import is_replay_open
+from scatterfit.protocol.topology import Step
 from scatterfit.protocol.run import Run
 from scatterfit.service.status import derive_stall
 from scatterfit.storage.interface import Location
@@ -142,9 +143,13 @@ async def _list_garbage(launcher: WorkerLauncher, run: Run, control: Control) ->
         directory = location.key.removeprefix(run.keys.prefix).split("/")[1]
         return directory.removeprefix("-").isdigit() and int(directory) < open_round_index
 
+    def is_answer(location: Location) -> bool:
+        """Every later round reads those of the lookups."""
+        return location.key.rpartition("/")[2].startswith(Step.ANSWER)
+
     garbage = await list_round_objects(run, control)
     if control.state != "failed":
-        return list(filter(is_committed, garbage))
+        return [location for location in garbage if is_committed(location) and not is_answer(location)]
     garbage += await list_directory(run, "staged") + await list_directory(run, "inputs")
     if launcher.get_wall_time() > control.time + STALE_WORKER_SECONDS:
         garbage += [key for key in await list_directory(run, "versions") if not is_committed(key)]

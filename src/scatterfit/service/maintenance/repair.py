@@ -21,6 +21,7 @@ from scatterfit.protocol.backups import (
     restore_copies,
 )
 from scatterfit.protocol.control import Control
+from scatterfit.protocol.garbage import has_final_verdict
 from scatterfit.protocol.manifest import Manifest
 from scatterfit.protocol.model_copies import (
     AnyRecord,
@@ -32,6 +33,7 @@ from scatterfit.protocol.model_copies import (
 from scatterfit.protocol.outcome import accepts_result
 from scatterfit.protocol.replay import Replay, confirm_recomputed_manifest, plan_replay
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.topology import ANSWER_SECTION
 from scatterfit.protocol.versions import open_version
 from scatterfit.service.maintenance.records import list_records
 from scatterfit.service.maintenance.verification import (
@@ -92,12 +94,19 @@ async def list_damaged_exchanges(run: Run, skipped_indices: Set[int] = frozenset
 
     `skipped_indices` are rounds without an intact manifest, which their children need too.
     """
-    return [
-        index
-        for index in (stage.rounds.start for stage in run.topology.list_exchanges())
-        if not {index - 1, index} & skipped_indices
-        and await verify_answers(await open_version(run, index))
-    ]
+    damaged_indices = []
+    for stage in run.topology.list_exchanges():
+        index = stage.rounds.start
+        section_indices = range(0)
+        if stage.has_transient_answers:  # The holdout's blocks are the last, and the gate's only.
+            if run.spec.job.registry is None or await has_final_verdict(run):
+                continue
+            end = ANSWER_SECTION + sum(stage.spec.block_counts)
+            section_indices = range(end - stage.spec.block_counts[-1], end)
+        if not {index - 1, index} & skipped_indices:
+            version = await open_version(run, index)
+            damaged_indices += [index] * bool(await verify_answers(version, section_indices))
+    return damaged_indices
 
 
 async def restore_chain_record(run: Run) -> None:

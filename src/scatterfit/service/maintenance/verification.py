@@ -1,6 +1,7 @@
 """Checks the committed versions of a run, from the store alone."""
 
 import logging
+from collections.abc import Sequence
 
 import msgspec
 
@@ -72,7 +73,8 @@ async def verify_run(run: Run) -> Verification:
             result.manifest_count += 1
             if parent is not None or round_index == run.topology.first_round_index:
                 _check_manifest(run, round_index, parent, commit.manifest)
-                result.problems += await verify_answers(Version(run, parent, commit))
+                if not run.topology.get_stage(round_index).has_transient_answers:
+                    result.problems += await verify_answers(Version(run, parent, commit))
             if parent is not None and run.topology.has_version(round_index):
                 problems = await verify_version(run, Version(run, parent, commit))
                 result.problems += problems
@@ -249,12 +251,18 @@ def _check_manifest(run: Run, round_index: int, parent: Commit | None, manifest:
         raise CorruptObjectError(f"the manifest names {len(manifest.slice_digests)} slices")
 
 
-async def verify_answers(version: Version) -> list[str]:
-    """Return a problem for each answer of a keyed exchange with no intact copy."""
+async def verify_answers(version: Version, section_indices: Sequence[int] = ()) -> list[str]:
+    """Return a problem for each answer of a keyed exchange with no intact copy.
+
+    `section_indices` selects some sections of large answers, which are then read one at a time.
+    """
 
     async def verify_answer(index: int) -> str | None:
         try:
-            await version.read_slice(index)
+            for section_index in section_indices:
+                await version.read_section(index, section_index)
+            if not section_indices:
+                await version.read_slice(index)
         except DamagedVersionError as error:
             return f"version {version.manifest.round_index}, {Step.ANSWER} {index}: {error.cause}"
         return None

@@ -211,7 +211,8 @@ class TaskOperations:
     def _record_storage(self, task: Task, size: int) -> None:
         ledger = self._worker.storage_ledger
         ledger.record_commit(task.round_index - 1)
-        if task.step in (*PULL_PATH, Step.BUNDLE):
+        is_transient = task.step is Step.ANSWER and self._outputs.stage.has_transient_answers
+        if is_transient or task.step in (*PULL_PATH, Step.BUNDLE):
             ledger.add_swept_object(size)
         elif is_intermediate(self._outputs.stage, task):
             ledger.add_collected_output(task.round_index, size)

@@ -1,0 +1,197 @@
+"""The exchange gives each row the version of a whole table, whatever its shards and blocks."""
+
+import asyncio
+import random
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from scatterfit.config.job import load_job
+from scatterfit.core.input_files import FileRange
+from scatterfit.core.lookups import IS_UNREQUESTED
+from scatterfit.data.negatives import rate_fitting
+from scatterfit.data.negatives.training_reader import TrainingReader
+from scatterfit.data.profile.lookups import check_requested
+from scatterfit.data.reader import RangeReader
+from scatterfit.data.sources.local import LocalStorage
+from scatterfit.errors import InvalidInputError
+from scatterfit.models.interface import sampling_defaults
+from scatterfit.preparation.lookups import creation, exchange
+from scatterfit.preparation.lookups.blocks import BlockPlan
+from scatterfit.preparation.lookups.exchange import LookupExchange
+from scatterfit.preparation.lookups.exchanged_source import ExchangedSource
+from scatterfit.preparation.lookups.row_selection import (
+    RowSelector,
+    create_selections,
+    iterate_source_rows,
+)
+from scatterfit.service.submission.defaults import resolve_computation
+from scatterfit.service.submission.inputs import inspect_inputs
+from tests.preparation.lookups.random_tables import RandomCase, create_times, write_files
+from tests.preparation.lookups.shop import create_job, write_shop
+from tests.preparation.lookups.test_local_lookup import collect_serials
+
+
+class LocalExchange:
+    """Runs the steps of the stage in this process."""
+
+    def __init__(self, job, shard_count, block_count=3):
+        job = load_job(job)
+        self.inputs = inputs = asyncio.run(inspect_inputs(job, None))
+        self.training = resolve_computation(job, inputs.train).training
+        tables, datasets = inputs.lookups, [inputs.train]
+        plan = BlockPlan(datasets, shard_count, [block_count])
+        selections = create_selections(datasets, tables, self.training)
+        selector = selections[0].summary and RowSelector(selections[0], self.training, None)
+        steps = LookupExchange(inputs.train.config, tables, shard_count, block_count, selector)
+        shards = range(shard_count)
+        arguments = (datasets, selections, tables, plan)
+        self.records = [
+            steps.split_rows(i, iterate_source_rows(*arguments, i, shard_count, LocalStorage()))[0]
+            for i in shards
+        ]
+        replies = [steps.reply_to_sources(i, [r[i] for r in self.records]) for i in shards]
+        self.answers = [steps.combine_replies(i, b"", [r[i] for r in replies]) for i in shards]
+        steps.revise_input([answer[0] for answer in self.answers])
+        self.source = ExchangedSource(
+            LocalStorage(), tables, plan, lambda b: self.answers[b.source_index][1 + b.block_index]
+        )
+
+    def read_rows(self, request, rng=random):
+        """Return the batches of random ranges, which cross the ends of blocks."""
+        files = self.inputs.train.files
+        reader = RangeReader(files, request, self.source)
+        batches = []
+        for index, file in enumerate(files):
+            middle = rng.randint(0, file.size)
+            batches += reader.read_range(FileRange(index, 0, middle))
+            batches += reader.read_range(FileRange(index, middle, file.size))
+        return batches
+
+    def sum_answer_sizes(self):
+        return sum(len(section) for answer in self.answers for section in answer)
+
+
+def create_user_job(**keys):
+    lookup = {"input": "table", "keys": {"key": "id"}, "method": "exchange"} | keys
+    data = {"train": "logs", "time": "time", "categorical": ["user.serial"]}
+    return {"data": data | {"lookups": {"user": lookup}}, "training": {"tune": False}}
+
+
+def write_user_logs(keys, seconds):
+    labels = np.arange(len(keys)) % 3 == 0
+    logs = pa.table({"label": labels, "key": keys, "time": create_times(seconds)})
+    write_files(logs, "logs", "parquet", 2, 5000)
+
+
+@pytest.mark.parametrize("seed", range(100, 140))
+def test_rows_get_the_versions_of_an_asof_join(seed):
+    case = RandomCase(seed)
+    case.write_inputs()
+    data = case.create_data_table() | {"shuffle": False}
+    data["lookups"]["user"]["method"] = "exchange"
+    rng = random.Random(seed)
+    job = {"data": data, "training": {"tune": False}}
+    local = LocalExchange(job, rng.choice([1, 2, 5, 16]), rng.choice([1, 3, 40]))
+    request = local.inputs.train.request
+    features = replace(request.columns.features, kept_names=("position", "user.serial"))
+    request = request._replace(
+        config=replace(request.config, features=features),
+        columns=request.columns._replace(declared_features=features),
+    )
+    batches = local.read_rows(request, rng)
+    # Row groups are read in the order of their times.
+    pairs = zip(collect_serials(batches, "position"), collect_serials(batches), strict=True)
+    assert [serial for _, serial in sorted(pairs)] == case.join_in_duckdb()
+    for batch in batches:
+        check_requested(batch)
+
+
+@pytest.mark.parametrize("has_rate_model", [False, True])
+def test_only_the_sampled_rows_are_looked_up(has_rate_model, monkeypatch):
+    monkeypatch.setattr("scatterfit.data.sampling.sampler.SMALL_INPUT_SIZE", 0)
+    if has_rate_model:
+        monkeypatch.setattr(sampling_defaults, "MIN_DROPPED_ROW_COUNT", 0)
+        monkeypatch.setattr(rate_fitting, "MIN_VARIANCE", -1)
+    write_shop(12_000)
+    sizes = []
+    for rate in (1.0, 0.05):
+        training = {"negative_sampling_rate": rate, "tune": False, "epoch_count": 2}
+        local = LocalExchange(create_job("exchange", training=training), 2, 12)
+        sizes.append(local.sum_answer_sizes())
+    train = local.inputs.train
+    assert bool(train.summary.rate_model and train.summary.rate_model.fields) == has_rate_model
+    assert sizes[1] < 0.8 * sizes[0]
+    flags = np.concatenate([batch.lookup_flags for batch in local.read_rows(train.request)])
+    assert 0.4 < (flags & IS_UNREQUESTED).any(axis=1).mean() < 0.9
+    reader = TrainingReader(train, local.training, None, local.source)
+    tasks = [(1 + index // 3, index % 3) for index in range(12)]
+    kept = [batch for task in tasks for batch in reader.read_round(*task)]
+    assert sum(batch.row_count for batch in kept) > 2000
+    for batch in kept:
+        check_requested(batch)
+    with pytest.raises(AssertionError, match="has requested no table row"):
+        list(map(check_requested, local.read_rows(train.request)))
+
+
+def test_a_bot_adds_nothing_to_the_load_of_its_owner():
+    generator = np.random.default_rng(0)
+    keys = np.where(generator.random(100_000) < 0.9, 7, generator.integers(10_000, size=100_000))
+    write_user_logs(keys, range(len(keys)))
+    write_files(pa.table({"id": range(10_000), "serial": range(10_000)}), "table", "parquet")
+    records = LocalExchange(create_user_job(), 8).records
+    sizes = [sum(len(record[index]) for record in records) for index in range(8)]
+    assert max(sizes) < 1.1 * np.mean(sizes)
+
+
+@pytest.mark.parametrize("is_ordered", [True, False])
+def test_too_many_copies_of_one_key_are_refused(is_ordered, monkeypatch):
+    monkeypatch.setattr(exchange, "MAX_KEY_SIZE", 500_000)
+    seconds = np.arange(4000) if is_ordered else np.random.default_rng(0).permutation(4000)
+    write_user_logs(["bot"] * 4000, seconds.tolist())
+    table = {"id": ["bot"] * 4000, "updated_at": create_times(range(4000)), "serial": range(4000)}
+    write_files(pa.table(table), "table", "parquet")
+    if is_ordered:
+        LocalExchange(create_user_job(time="updated_at"), 8)
+        return
+    with pytest.raises(InvalidInputError, match=r"lookups.user: the key id = 'bot' has [\d,]+ ver"):
+        LocalExchange(create_user_job(time="updated_at"), 8)
+
+
+@pytest.fixture
+def skip_inspection_of_tables(monkeypatch):
+    monkeypatch.setattr(creation, "MAX_BROADCAST_SIZE", 0)
+    monkeypatch.setattr(creation, "MAX_SCANNED_SIZE", 0)
+    monkeypatch.setattr(creation, "SAMPLE_ROW_COUNT", 50)
+
+
+@pytest.mark.usefixtures("skip_inspection_of_tables")
+@pytest.mark.parametrize(
+    ("ids", "message"),
+    [
+        ([*range(999), 500], "the key id = 500 occurs more than once"),
+        (range(5000, 6000), "only 0 of 1,000 examined rows"),
+    ],
+)
+def test_the_stage_refuses_what_inspection_cannot_see(ids, message):
+    write_user_logs(range(1000), range(1000))
+    write_files(pa.table({"id": ids, "serial": range(1000)}), "table", "parquet")
+    asyncio.run(inspect_inputs(load_job(create_user_job()), None))
+    with pytest.raises(InvalidInputError, match=f"data.lookups.user: {message}"):
+        LocalExchange(create_user_job(), 3)
+
+
+def test_files_of_a_table_may_differ_in_their_types():
+    write_user_logs(range(6), range(6))
+    write_files(pa.table({"id": [0.0, 1.0], "serial": [10, 11]}), "table/a", "parquet")
+    write_files(pa.table({"id": [2, 3], "serial": pa.nulls(2)}), "table/b", "parquet")
+    write_files(pa.table({"id": [4], "serial": [14]}), "table/c", "csv")
+    for shard_count in (1, 4):
+        local = LocalExchange(create_user_job(), shard_count)
+        hashes = np.concatenate(
+            [b.hashes[:, 0] for b in local.read_rows(local.inputs.train.request)]
+        )
+        assert len(set(hashes[[0, 1, 4, 5]])) == 4
+        assert hashes[2] == hashes[3] == hashes[5]
