@@ -17,8 +17,8 @@ from scatterfit.protocol.garbage import (
 )
 from scatterfit.protocol.outcome import has_succeeded
 from scatterfit.protocol.replay import is_replay_open
-from scatterfit.protocol.topology import Step
 from scatterfit.protocol.run import Run
+from scatterfit.protocol.topology import Step
 from scatterfit.service.status import derive_stall
 from scatterfit.storage.interface import Location
 
@@ -149,7 +149,9 @@ async def _list_garbage(launcher: WorkerLauncher, run: Run, control: Control) ->
 
     garbage = await list_round_objects(run, control)
     if control.state != "failed":
-        return [location for location in garbage if is_committed(location) and not is_answer(location)]
+        return [
+            location for location in garbage if is_committed(location) and not is_answer(location)
+        ]
     garbage += await list_directory(run, "staged") + await list_directory(run, "inputs")
     if launcher.get_wall_time() > control.time + STALE_WORKER_SECONDS:
         garbage += [key for key in await list_directory(run, "versions") if not is_committed(key)]
