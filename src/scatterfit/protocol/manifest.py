@@ -22,6 +22,7 @@ _ADDED_FIELDS = {
         *("conditional_label_indices", "has_gate", "overlap", "has_version_7_evaluation"),
         *("has_version_8_merges", "rate_model", "delayed_indices", "open_fractions"),
         "base_delayed_indices",
+        "vector_fields",
     ),
     "order": ("interleaves_further_labels",),
 }

@@ -80,6 +80,7 @@ def format_first_job(
         roles[role if len(roles[role]) < MAX_FIELD_COUNT else "too many"].append(field.name)
     if events:
         data |= _describe_join(rows, events)
+    _remove_invalid_vectors(data, roles, rows, inspect_table)
     findings, data = _choose_row_id(data, roles, rows, inspect_table)
     for name in findings.outcome_names if findings else ():
         _move_column(roles, name, OUTCOME_ROLE)
@@ -137,7 +138,7 @@ def _describe_join(rows: DescribedInput, events: Mapping[str, DescribedInput]) -
     tables = {
         name: {
             "input": stream.pattern,
-            "key": keys[0],
+            "key": list(stream.get_fields())[finders[name].find_index(keys[0]) or 0],
             **_describe_time(stream),
             "window_seconds": (
                 CLICK_WINDOW_SECONDS if "click" in name.lower() else OTHER_WINDOW_SECONDS
@@ -155,6 +156,15 @@ def _describe_time(stream: DescribedInput) -> Table:
         raise InvalidInputError(f"{stream.file_name}: a join needs times, but no column has any")
     is_clear = len(names) == 1 and not pa.types.is_integer(fields[names[0]].type)
     return {"time": names[0]} if is_clear else {}
+
+
+def _remove_invalid_vectors(
+    data: Table, roles: dict[str, list[str]], rows: DescribedInput, inspect_table: InspectTable
+) -> None:
+    """A type does not tell whether all lists of a column have one length, but a sample does."""
+    for name in list(roles.get("vectors", ())):
+        if inspect_table(data | _describe_features({"vectors": [name]}, rows)) is None:
+            _move_column(roles, name, "lists of numbers that are no vectors of one length")
 
 
 def _choose_row_id(

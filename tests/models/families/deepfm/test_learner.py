@@ -11,7 +11,7 @@ from llvmlite.binding import get_host_cpu_features
 
 from scatterfit.core.grid import create_grid
 from tests.models.families.deepfm.helpers import build_model, generate_list_batch
-from tests.models.helpers import split_batch, train_rounds
+from tests.models.helpers import compute_vector_digest, split_batch, train_rounds
 
 BFLOAT16_PARAMETER_COUNT = 2**20 + 2**17
 SCRIPT = """
@@ -23,7 +23,7 @@ print(compute_trained_digest())
 def compute_trained_digest():
     model = build_model(widths=(40, 20), shard_count=3, round_count=6, encoding="float32")
     replica, _, _ = train_rounds(model, create_grid(3), generate_list_batch(6000), 6)
-    return replica.compute_digest()
+    return replica.compute_digest() + compute_vector_digest("deepfm")
 
 
 def compute_contribution(replica, batches):

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
-from scatterfit.core.rows import RowBatch
+from scatterfit.core.rows import RowBatch, VectorDimensions
 from scatterfit.core.statistics import LOSS_SCALE
 from scatterfit.data.batches import select_rows
 from scatterfit.models.delays.counts import Exposures
@@ -39,6 +39,7 @@ class Case(NamedTuple):
     l2_regularization: float = 0.0
     is_sampled: bool = False
     has_exposures: bool = False
+    vector_lengths: tuple[int, ...] = ()
 
 
 CASES = [
@@ -52,6 +53,9 @@ CASES = [
     Case(rank=18, list_count=2, hidden_widths=(20, 9), is_sampled=True),
     Case(has_exposures=True),
     Case(field_count=5, list_count=1, is_sampled=True, has_exposures=True),
+    Case(vector_lengths=(16,), hidden_widths=(20,), is_sampled=True),
+    Case(vector_lengths=(1, 5), list_count=2, hidden_widths=(20,), l2_regularization=0.1),
+    Case(vector_lengths=(3, 6), list_count=1, rank=4, hidden_widths=(20,), l2_regularization=0.1),
 ]
 
 
@@ -67,6 +71,12 @@ def generate_rows(case, random):
         lengths = random.integers(0, 6, (count, case.list_count), np.int32)
         elements = random.integers(0, 2**32, lengths.sum(), np.uint32)
         batch = replace(batch, list_lengths=lengths, list_hashes=elements)
+    if case.vector_lengths:
+        values = np.float32(random.normal(0, 0.4, (count, sum(case.vector_lengths))))
+        values[::5] = 0
+        hashes = random.integers(0, 2**32, values.shape[1], np.uint32)
+        dimensions = VectorDimensions(hashes, np.int32(case.vector_lengths))
+        batch = replace(batch, vector_values=values, vector_dimensions=dimensions)
     if case.is_sampled:
         rates = np.float32(random.uniform(0.05, 1, (count, 1)))
         indices = random.integers(1, 4, (count, 1)).cumsum(0)
@@ -101,7 +111,7 @@ def test_steps_match_autograd(case, is_packed, monkeypatch):
     batch = generate_rows(case, random)
     shape = create_fm_shape(case.rank)
     width = shape.parameter_count
-    field_count = case.field_count + case.list_count
+    field_count = case.field_count + case.list_count + len(case.vector_lengths)
     widths = (width * field_count, *case.hidden_widths, 1)
     table = np.zeros((HASH_BUCKET_COUNT, shape.column_count), np.float32)
     table[:, :width] = random.normal(0, 0.5 / field_count**0.5, (len(table), width))
