@@ -43,7 +43,7 @@ def test_a_large_join_gets_a_wider_fleet_than_the_training(monkeypatch):
     assert join.peak_memory_mb < join.memory_mb
     assert join.seconds + training.seconds == pytest.approx(plan.wall_seconds, abs=0.02)
     assert join.cost_usd + training.cost_usd == pytest.approx(plan.cost_usd.total)
-    monkeypatch.setattr(choice, "list_join_fleets", lambda *_: [])
+    monkeypatch.setattr(choice, "list_earlier_fleets", lambda *_: [])
     assert plan.wall_seconds < 0.8 * plan_fortnight().wall_seconds
 
 

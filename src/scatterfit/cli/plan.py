@@ -111,6 +111,10 @@ def _list_rows(plan: "scatterfit.Plan") -> list[tuple[str, str | None]]:
         ("trained rows", f"about {trained_rows}" if rate < 1 else None),
         ("order", plan.row_order),
         ("tuned", plan.tuned.describe(bool(plan.warm_start_run)) if plan.tuned else None),
+        *(
+            (f"lookup {name}", f"{t.method}, about {t.row_count:,} rows in {t.memory_mb:,} MB")
+            for name, t in plan.lookups.items()
+        ),
         ("parameters", f"{plan.parameter_count:,}" if plan.parameter_count else None),
         ("shards", str(plan.shard_count)),
         ("rounds", str(plan.round_count)),

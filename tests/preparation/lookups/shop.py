@@ -100,7 +100,9 @@ def write_shop(row_count=6000, log_format="parquet", table_format="parquet"):
     joined = join_in_duckdb(logs, items, users)
     write_files(logs, "logs", log_format, 3, 700)
     has_lists = table_format in ("parquet", "jsonl")
-    write_files(items if has_lists else items.drop_columns(["tags", "embedding"]), "items", table_format)
+    write_files(
+        items if has_lists else items.drop_columns(["tags", "embedding"]), "items", table_format
+    )
     write_files(users, "users", table_format, 2, 700)
     write_files(joined, "joined", "parquet", 3, 700)
     return joined

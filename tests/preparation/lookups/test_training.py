@@ -184,7 +184,10 @@ def test_a_key_that_matches_almost_nothing_is_refused_before_training(method):
 @pytest.mark.parametrize("method", METHODS)
 @pytest.mark.parametrize(
     ("name", "value", "message"),
-    [("price", "cheap", "'cheap'.*'item.price'"), ("embedding", [1.0], "'item.embedding'.*length 1")],
+    [
+        ("price", "cheap", "'cheap'.*'item.price'"),
+        ("embedding", [1.0], "'item.embedding'.*length 1"),
+    ],
 )
 def test_an_invalid_value_of_a_table_is_never_skipped(name, value, message, method):
     write_shop()
