@@ -12,6 +12,7 @@ from deltalake import write_deltalake
 import scatterfit
 from scatterfit.cli.display import format_result
 from scatterfit.errors import InvalidInputError
+from tests.data.writers import encode_json_lines
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.preparation.lookups.random_tables import FORMATS, write_files
 from tests.preparation.lookups.shop import (
@@ -26,7 +27,7 @@ from tests.preparation.lookups.shop import (
 )
 from tests.service.submission.hinting_catalog import HintingCatalog
 
-METHODS = ["broadcast"]
+METHODS = ["broadcast", "exchange"]
 HOLDOUT = {"holdout_range": ["2026-03-04", "2026-03-05"]}
 VARIANTS = {
     "lists and crosses": {
@@ -38,6 +39,7 @@ VARIANTS = {
         "filter": "coalesce(user.segment, '') != 'segment 1'",
         "weight": "user.weight",
     },
+    "vectors": {"vectors": ["item.embedding"]},
     "only looked-up fields": {"numeric": [], "categorical": ["item.brand"], "derived": {}},
     "ids": {"row_id": "serial", "holdout_fraction": 0.2, "holdout_range": None},
 }
@@ -177,6 +179,25 @@ def test_a_key_that_matches_almost_nothing_is_refused_before_training(method):
         scatterfit.plan(job, platform=ToyPlatform())
     job["data"]["lookups"]["item"]["min_match_rate"] = 0
     assert train_on_workers(job).lookups["item"].match_rate == 0
+
+
+@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize(
+    ("name", "value", "message"),
+    [
+        ("price", "cheap", "'cheap'.*'item.price'"),
+        ("embedding", [1.0], "'item.embedding'.*length 1"),
+    ],
+)
+def test_an_invalid_value_of_a_table_is_never_skipped(name, value, message, method):
+    write_shop()
+    rows = create_items().to_pylist()
+    rows[1][name] = value
+    shutil.rmtree("items")
+    Path("items").write_bytes(encode_json_lines(rows))
+    job = create_job(method, {"vectors": ["item.embedding"], "max_skipped_row_count": 6000})
+    with pytest.raises(InvalidInputError, match=f"^data.lookups.item: .*{message}"):
+        scatterfit.train_reference(job)
 
 
 def train_night(platform, day, method, **data):

@@ -172,12 +172,14 @@ def keep_fields(
     numeric = tuple(field.name for field in fields if field.kind == "numeric")
     categorical = [field.name for field in fields if field.kind == "categorical"]
     categorical += (name for name in further_names if name not in categorical)
-    if not (numeric or categorical):  # None means Criteo's.
+    vectors = tuple(field.name for field in fields if field.kind == "vector")
+    if not (numeric or categorical or vectors):  # None means Criteo's.
         categorical = config.list_field_names()[:1]
     return replace(
         name_criteo_columns(config),
         numeric=numeric,
         categorical=tuple(categorical),
+        vectors=vectors,
         numeric_field_count=CRITEO_FIELD_COUNTS[0],
         categorical_field_count=CRITEO_FIELD_COUNTS[1],
         crosses=tuple(field.members for field in fields if field.kind == "cross"),
