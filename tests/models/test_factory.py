@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 from scatterfit.core.grid import create_grid
-from tests.models.helpers import build_model, generate_batch, train_rounds
+from tests.models.helpers import build_model, compute_vector_digest, generate_batch, train_rounds
 
 SCRIPT = """
 import gc
@@ -34,7 +34,7 @@ def describe_training():
             replica, _, history = train_rounds(model, grid, generate_batch(6000), 3)
             metrics = model.compute_metrics([replica.evaluate_shard([generate_batch(500, seed=1)])])
             results.append((replica.compute_digest(), history, metrics))
-    return repr(results)
+    return repr([*results, *map(compute_vector_digest, ("fm", "linear", "deepfm"))])
 
 
 def test_generic_cpu_gives_the_same_bits_without_further_compilation(tmp_path):

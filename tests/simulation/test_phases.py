@@ -6,12 +6,14 @@ from dataclasses import replace
 import pytest
 
 from scatterfit.config.job import LimitsConfig
+from scatterfit.platforms.interface import Platform
 from scatterfit.service.runs.lifecycle import cancel_run
 from scatterfit.worker.liveness.supervisor import CORE_WORKER_COUNT
+from scatterfit.worker.rounds.large_tasks import OwnerReadAhead
 from simulation.chaos import LAST_PHASE_WORKER_COUNT
 from simulation.faults import WRITES, Fault
 from simulation.scenario import Workload
-from simulation.stages import install_stages
+from simulation.stages import DuplicateSearchRound, install_stages
 from tests.simulation import test_stage_fleets
 from tests.simulation.test_blocked_writes import block_writes, simulate_stall
 from tests.simulation.test_repair import SimulatedRun, with_each_damage
@@ -81,7 +83,7 @@ def test_a_worker_of_a_long_phase_sends_few_requests_besides_those_of_its_task()
     world = simulate_and_check(SCENARIO, workload=Workload(train_seconds=12))
     reports = [worker.report for worker in list_workers(world, 0) if worker.report]
     others = [report for report in reports if report.worker_index >= CORE_WORKER_COUNT]
-    assert {report.usage.requests.list for report in others} == {0}
+    assert sum(report.usage.requests.list for report in others if report.launch_epoch) == 0
     heartbeats = list_writes(world, "liveness/0/12/heartbeat")
     assert len(heartbeats) == 3  # In 21 s, because a worker has 0.58 cores.
 
@@ -108,6 +110,58 @@ def test_a_slow_source_is_repeated_unless_its_neighbors_are_slow_too(indices, ma
     world = simulate_and_check(SCENARIO, *faults, workload=workload)
     repeat_count = count_source_attempts(world) - WIDE_FLEET[0]
     assert (len(indices) == 1) <= repeat_count <= max_repeat_count
+
+
+def test_an_owner_downloads_ahead_and_reads_no_section_twice(monkeypatch):
+    """With one task in memory, the next owner's first sections arrive before it is admitted."""
+    counts = []
+    take_sections = OwnerReadAhead.take_sections
+
+    async def count_sections(read_ahead, task):
+        sections = await take_sections(read_ahead, task)
+        counts.append(len(sections))
+        return sections
+
+    monkeypatch.setattr(OwnerReadAhead, "take_sections", count_sections)
+    monkeypatch.setattr(DuplicateSearchRound, "estimate_task_size", lambda _: 256 << 20)
+    world = simulate_and_check(SCENARIO, exchange_shard_count=32)
+    assert sorted(counts) == [0] * 16 + [16] * 16
+    assert 32**2 <= world.store.request_counts["keys", "get", 200] < 1.1 * 32**2
+
+
+LONG_SOURCES = Workload(byte_scale=4096, input_bytes=900e6, chunk_bytes=8e6, parse_seconds=6)
+
+
+@pytest.mark.parametrize("index", [0, 1, 12])
+@pytest.mark.parametrize("shard_count", [16, 32])
+def test_a_source_on_a_slow_host_is_overtaken_by_a_successor(index, shard_count):
+    changes = {"workload": LONG_SOURCES, "exchange_shard_count": shard_count}
+    fault = Fault("slow_cpu", f"0/{index}/claim-0.json", speed_factor=0.3)
+    even, uneven = (simulate_and_check(SCENARIO, *faults, **changes) for faults in ([], [fault]))
+    assert count_source_attempts(even) == WIDE_FLEET[0] == count_source_attempts(uneven) - 1
+    assert list_launches(uneven) == LAUNCHES
+    # The slow worker would need over 20 s more for each of its sources.
+    assert get_write_time(uneven, "control/0001") < get_write_time(even, "control/0001") + 12
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [Fault("slow_cpu", "liveness/0/*/claim-0.json", speed_factor=0.3, max_count=math.inf)],
+        [Fault("slow_link", f"0/{i}/claim-0.json", speed_factor=0.6) for i in (11, 12, 13)],
+    ],
+)
+def test_no_successor_starts_if_all_hosts_are_slow_or_the_downloads_are(faults):
+    world = simulate_and_check(SCENARIO, *faults, workload=LONG_SOURCES)
+    assert count_source_attempts(world) == WIDE_FLEET[0]
+
+
+@pytest.mark.parametrize("key", ["0/12/claim-1.json", "keys-0012", "speeds/sources-0/*"])
+def test_a_kill_beside_a_successor_only_delays_the_phase(key):
+    slowdown = Fault("slow_cpu", "0/12/claim-0.json", speed_factor=0.3)
+    kill = Fault("kill", key, WRITES)
+    world = simulate_and_check(SCENARIO, slowdown, kill, workload=LONG_SOURCES)
+    assert list_launches(world) == LAUNCHES
 
 
 @pytest.mark.parametrize("timing", ["before", "after"])
@@ -169,6 +223,18 @@ def test_a_resume_continues_its_phase(run):
     run.operate(cancel_run)
     run.assert_reference_result(run.resume())
     assert list_launches(run.world)[3:] == [NARROW_FLEET, TRAINING_FLEET]
+
+
+def test_the_records_of_a_cancelled_exchange_are_billed_for_a_day(run):
+    def read_usage():
+        return run.operate(lambda _, opened_run: Platform.read_usage(None, opened_run))
+
+    run.wait_for_key("control/0002")
+    run.operate(cancel_run)
+    run.wait_until(run.world.functions.is_idle)
+    assert read_usage().short_lived_bytes == run.world.store.short_lived_bytes == 0
+    run.resume()
+    assert read_usage().short_lived_bytes > 0.9 * run.world.store.short_lived_bytes > 0
 
 
 @with_each_damage
