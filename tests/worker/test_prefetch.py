@@ -87,6 +87,9 @@ def test_no_batch_is_read_during_a_pause():
                 prefetcher.set_plan([RowKey(1, 0)])
             for _ in range(10):
                 await asyncio.sleep(0)
+        with prefetcher.pause_reads():  # The end of the first pause has woken the read.
+            for _ in range(10):
+                await asyncio.sleep(0)
             assert batch_indices == []
         return await prefetcher.retain_when_read(RowKey(1, 0))
 

@@ -161,7 +161,8 @@ class Prefetcher:
 
     async def _read_batch(self, queue: _Queue) -> RowBatch | None:
         """A failed read stops the prefetch, and raises when its rows are consumed."""
-        await self._is_running.wait()
+        while not self._is_running.is_set():  # The next pause may have begun since it was set.
+            await self._is_running.wait()
         batch = await anext(queue.source, None)
         queue.is_reading = False
         queue.has_ended = batch is None

@@ -116,8 +116,6 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
         self, task: Task, updates: Sequence[Buffer], statistics: Statistics
     ) -> None:
         self._scheduler.record_training_end(task.shard_index)
-        if self._operations.sections.has_one_shard:
-            self._scope.start(self._list_keys_early(RowKey(self._index + 2, task.shard_index)))
         if (requests := self._next_requests.pop(task, None)) is None:
             list_no_keys = partial(self._exchange.model.list_keys, ())
             requests = await self._operations.compute_in_thread(task, list_no_keys)
@@ -153,6 +151,8 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
                 operations.sections.has_one_shard and task.shard_index == self._first_shard_index
             )
             kept_index = task.shard_index if is_own else None
+            if is_own:  # Any earlier, the listing could share the CPU with the merge.
+                self._scope.start(self._list_keys_early(RowKey(self._index + 2, task.shard_index)))
             await operations.write_output(task, payloads, merged.coverage, sizes, kept_index)
 
     def _list_update_inputs(self) -> list[Task]:
