@@ -111,6 +111,20 @@ def get_slot_range(slot_sizes: Sequence[int], section_index: int) -> range:
     return range(start, start + HEADER_SIZE + slot_sizes[section_index])
 
 
+def create_section(
+    identity: Identity,
+    coverage: Coverage,
+    payload_sizes: PayloadSizes,
+    payloads: Payloads,
+    section_index: int,
+    overflow_offset: int = 0,
+) -> Section:
+    """Return one section of an object, as a reader would get it."""
+    view = payloads.views[section_index]
+    position = (section_index, len(view), payloads.checksums[section_index], overflow_offset)
+    return Section(Header(identity, coverage, payload_sizes, payloads.digest, *position), view)
+
+
 def encode_object(
     identity: Identity,
     coverage: Coverage,
@@ -123,11 +137,10 @@ def encode_object(
     overflow: list[Buffer] = []
     overflow_offset = HEADER_SIZE * len(slot_sizes) + sum(slot_sizes)
     for index, (view, slot_size) in enumerate(zip(payloads.views, slot_sizes, strict=True)):
-        checksum = payloads.checksums[index]
-        position = (index, len(view), checksum, overflow_offset)
-        header = _encode_header(
-            Header(identity, coverage, payload_sizes, payloads.digest, *position)
+        section = create_section(
+            identity, coverage, payload_sizes, payloads, index, overflow_offset
         )
+        header = _encode_header(section.header)
         prefix = PREFIX.pack(MAGIC, FORMAT_VERSION, len(header), xxhash.xxh3_64_intdigest(header))
         inline = view[:slot_size]
         slots += (prefix + header + bytes(HEADER_SIZE - PREFIX.size - len(header)), inline)

@@ -14,7 +14,7 @@ from scatterfit.protocol.restoration import create_slice_payloads
 from scatterfit.protocol.sections import Coverage, Payloads, PayloadSizes
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.context import CachedSlice, SliceIdentity, WorkerContext
-from scatterfit.worker.rounds.tasks import TaskOperations, get_max_size
+from scatterfit.worker.rounds.tasks import Inputs, TaskOperations, get_max_size
 from scatterfit.worker.slices import load_state, lock_slice
 
 MIN_PACKED_PARAMETER_BYTES = 2**20
@@ -36,15 +36,16 @@ class MergedSlice(NamedTuple):
 
 @asynccontextmanager
 async def merge_slice(
-    worker: WorkerContext, operations: TaskOperations, task: Task
+    worker: WorkerContext, operations: TaskOperations, task: Task, inputs: Inputs | None = None
 ) -> AsyncIterator[MergedSlice]:
     """Yield the next version of the slice of `task`, whose state the block may read.
 
     The slice is stored before, if the version is a checkpoint or if it is the output of `task`.
+    Without `inputs`, they are awaited while the slice is locked.
     """
     version, _, index = task
     async with lock_slice(worker, index):
-        merged = await _compute_slice(worker, operations, task)
+        merged = await _compute_slice(worker, operations, task, inputs)
         parent = await worker.run.get_commit(version - 1)
         contribution_hash = merged.coverage.contribution_hash
         identity = SliceIdentity(version, parent.digest, contribution_hash, merged.digest)
@@ -63,12 +64,12 @@ async def merge_slice(
 
 
 async def _compute_slice(
-    worker: WorkerContext, operations: TaskOperations, task: Task
+    worker: WorkerContext, operations: TaskOperations, task: Task, inputs: Inputs | None
 ) -> MergedSlice:
     version, _, index = task
     async with TaskScope() as scope:
         parent_load = scope.start(load_state(worker, index, version - 1))
-        headers, sections = await operations.read_inputs(task)
+        headers, sections = inputs or await operations.read_inputs(task)
         parent = await parent_load
     coverage = operations.sum_complete_coverage(headers)
     history = (*(await worker.run.get_commit(version - 1)).manifest.history, coverage.statistics)

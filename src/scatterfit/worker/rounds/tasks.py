@@ -25,6 +25,7 @@ from scatterfit.protocol.sections import (
     Payloads,
     PayloadSizes,
     Section,
+    create_section,
     encode_object,
 )
 from scatterfit.protocol.topology import Step, Task
@@ -39,6 +40,7 @@ from scatterfit.worker.rounds.waiting import Waiter
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 RowFunction = Callable[[Iterable[RowBatch | Item]], Result]
+Inputs = tuple[list[Header], list[Buffer]]
 
 
 @contextmanager
@@ -65,7 +67,6 @@ class TaskOperations:
         self._waiter = waiter
         self.work = RoundWork(rows=Work(), merges=Work())
         self.sections = SectionReader(worker, outputs, waiter, scope)
-        self._prefetched_inputs: dict[Task, tuple[list[Header], list[Buffer]]] = {}
 
     async def scan_rows(
         self,
@@ -117,13 +118,11 @@ class TaskOperations:
 
     async def read_inputs(
         self, task: Task, check_size: Callable[[int], None] = lambda size: None
-    ) -> tuple[list[Header], list[Buffer]]:
+    ) -> Inputs:
         """Wait for the sections that `task` reads, and return them in summation order.
 
         `check_size` is called with the bytes so far, after each section.
         """
-        if task in self._prefetched_inputs:
-            return self._prefetched_inputs.pop(task)
         size = 0
         graph = self._outputs.graph
         section_index = graph.get_node(task).input_section_index
@@ -140,10 +139,6 @@ class TaskOperations:
             inputs = graph.list_inputs(task)
             sections = await self.sections.read_all(activity, inputs, section_index, read_section)
         return [section.header for section in sections], [section.payload for section in sections]
-
-    async def prefetch_inputs(self, task: Task) -> None:
-        """Wait for the inputs of `task`, and keep them for its next `read_inputs`."""
-        self._prefetched_inputs[task] = await self.read_inputs(task)
 
     def sum_complete_coverage(self, headers: list[Header]) -> Coverage:
         """Return the sum of the coverages in `headers`, which must count each shard once."""
@@ -199,10 +194,8 @@ class TaskOperations:
             async with self.sections.read_peer_outputs(task):
                 is_stored = await self._worker.run.client.create(outputs.get_location(task), data)
         if is_stored and kept_index is not None:
-            view = payloads.views[kept_index]
-            position = (kept_index, len(view), payloads.checksums[kept_index], 0)
-            header = Header(identity, coverage, sizes, payloads.digest, *position)
-            self.sections.add_section(Section(header, view))
+            section = create_section(identity, coverage, sizes, payloads, kept_index)
+            self.sections.add_section(section)
         self._worker.progress.was_last_output_first = is_stored
         self._waiter.present.add(task)
         self._record_storage(task, is_stored * sum(map(len, data)))

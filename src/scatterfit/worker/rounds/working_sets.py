@@ -136,9 +136,9 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
 
     async def _merge_slice(self, task: Task) -> None:
         operations = self._operations
-        if self._exchange.graph.has_pull:  # Its owners may need the memory of a locked slice.
-            await operations.prefetch_inputs(task)
-        async with merge_slice(self._worker, operations, task) as merged:
+        # The owners of a pull may need the memory of a locked slice.
+        inputs = await operations.read_inputs(task) if self._exchange.graph.has_pull else None
+        async with merge_slice(self._worker, operations, task, inputs) as merged:
             arguments = (task.shard_index, merged.digest, merged.state.parameters, merged.inputs)
             payloads = await operations.compute_in_thread(
                 task, partial(self._exchange.create_responses, *arguments)
