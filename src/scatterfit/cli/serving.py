@@ -11,6 +11,7 @@ from scatterfit.cli.application import (
     JsonOption,
     PlatformOption,
     app,
+    parse_lookups,
     parse_overrides,
     parse_streams,
 )
@@ -47,6 +48,12 @@ StreamsOption = Annotated[
         "--events", metavar="LABEL=INPUT", help="Join a label's event stream. Repeatable."
     ),
 ]
+LookupsOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--lookup", metavar="NAME=INPUT", help="Join a table of `data.lookups`. Repeatable."
+    ),
+]
 CutoffOption = Annotated[
     str | None, typer.Option(metavar="TIME", help="The instant up to which labels are known.")
 ]
@@ -65,12 +72,15 @@ def predict_rows(
     label: Annotated[
         str | None, typer.Option(help="Print only this label, instead of one column per label.")
     ] = None,
+    lookups: LookupsOption = None,
     trust_code: TrustOption = False,
     quoting: QuotingOption = None,
     platform: PlatformOption = None,
 ) -> None:
     """Print one prediction per row, in input order. For clicks, it is the probability."""
-    model = scatterfit.load_model(model_path, trust_code=trust_code, platform=platform)
+    model = scatterfit.load_model(
+        model_path, lookups=parse_lookups(lookups), trust_code=trust_code, platform=platform
+    )
     with allow_closed_output():
         for predictions in model.iterate_predictions(patterns, label=label, quoting=quoting):
             column_count = predictions.shape[1] if predictions.ndim == 2 else 1
@@ -85,6 +95,7 @@ def evaluate_model(
     is_json: JsonOption = False,
     segments: SegmentsOption = None,
     streams: StreamsOption = None,
+    lookups: LookupsOption = None,
     label_cutoff: CutoffOption = None,
     skips_filter: NoFilterOption = False,
     trust_code: TrustOption = False,
@@ -97,6 +108,7 @@ def evaluate_model(
         patterns,
         segments=segments or None,
         events=parse_streams(streams or []),
+        lookups=parse_lookups(lookups),
         label_cutoff=label_cutoff,
         apply_filter=not skips_filter,
         quoting=quoting,
@@ -132,6 +144,7 @@ def score_files(
         list[str] | None,
         typer.Option("--keep-column", metavar="NAME", help="Copy this column too. Repeatable."),
     ] = None,
+    lookups: LookupsOption = None,
     assignments: Annotated[
         list[str] | None,
         typer.Option(
@@ -152,6 +165,7 @@ def score_files(
             patterns,
             output_directory,
             keep_columns=kept_names or (),
+            lookups=parse_lookups(lookups),
             overrides=parse_overrides(assignments),
             quoting=quoting,
             trust_code=trust_code,
@@ -169,6 +183,14 @@ def serve_model(
             metavar="MODEL", help="The directory or s3:// URL of an export, or registry:NAME."
         ),
     ],
+    lookups: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--lookup",
+            metavar="NAME=INPUT",
+            help="Look up keys in the latest versions of this table, and follow it. Repeatable.",
+        ),
+    ] = None,
     host: Annotated[str, typer.Option(help="The address to listen on.")] = "127.0.0.1",
     port: Annotated[int, typer.Option(min=0, max=65535, help="0 selects a free one.")] = 8000,
     name: Annotated[
@@ -176,7 +198,9 @@ def serve_model(
     ] = None,
     poll_seconds: Annotated[
         float | None,
-        typer.Option(help="Between checks for a new model. Default: 1, or 10 in the store."),
+        typer.Option(
+            help="Between checks for a new model or table. Default: 1, or 10 in the store."
+        ),
     ] = None,
     max_request_mb: Annotated[float, typer.Option(help="A larger body gets status 413.")] = 8,
     trust_code: TrustOption = False,
@@ -185,6 +209,7 @@ def serve_model(
     """Answer HTTP requests of the Open Inference Protocol, always with the newest model."""
     scatterfit.serve(
         model_path,
+        lookups=parse_lookups(lookups),
         host=host,
         port=port,
         name=name,

@@ -3,7 +3,7 @@
 import json
 import math
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from itertools import chain
 from typing import Annotated, Any, NamedTuple
 
@@ -15,9 +15,10 @@ from scatterfit.config.sql.program import list_vector_columns
 from scatterfit.data.features.columns import get_features, is_list_column
 from scatterfit.data.formats.frames.members import is_missing
 from scatterfit.data.formats.frames.object_columns import resolve_object_paths
-from scatterfit.data.schema import fold_name, list_source_names
+from scatterfit.data.schema import fold_name, list_job_inputs, list_source_names
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.serving.export import ModelDescription
+from scatterfit.models.serving.serving_input import select_latest_versions
 
 HEADER_LENGTH = "Inference-Header-Content-Length"
 """The bytes of JSON that precede the binary tensors of a body."""
@@ -85,6 +86,8 @@ class _Column(NamedTuple):
     is_category: bool = False
     is_vector: bool = False
     """Whether an expression needs lists of one length, so that no row is an empty list."""
+    has_fixed_length: bool = False
+    """Whether it is in `data.vectors`, so that a missing element is no padding."""
 
 
 class Signature(NamedTuple):
@@ -104,12 +107,21 @@ _NO_PARAMETERS = _Parameters()
 _decoder = msgspec.json.Decoder(InferenceRequest)
 
 
-def describe_signature(description: ModelDescription) -> Signature:
-    """The datatype of an input is a suggestion, but expressions read a time only from text."""
+def describe_signature(
+    description: ModelDescription, table_names: Collection[str] = ()
+) -> Signature:
+    """The datatype of an input is a suggestion, but expressions read a time only from text.
+
+    Of the lookups `table_names`, the inputs have the keys instead of the columns.
+    """
     config = description.data
     features = get_features(config)
     numeric_names = {field.name for field in features.fields if field.kind == "numeric"}
-    category_names = {*config.list_feature_columns()} - {*numeric_names, *config.derived}
+    category_names = {*config.list_feature_columns()} - {
+        *numeric_names,
+        *config.vectors,
+        *config.derived,
+    }
 
     def describe_tensor(name: str, is_float: bool, is_list: bool) -> dict[str, Any]:
         datatype = "FP64" if is_float else "BYTES"
@@ -118,15 +130,20 @@ def describe_signature(description: ModelDescription) -> Signature:
     vector_names = list_vector_columns(config)
     inputs = {}
     columns = {}
-    for name in list_source_names(config, has_label=False):
+    input_names = list_source_names(select_latest_versions(config, table_names), has_label=False)
+    for name in dict.fromkeys([*input_names, *list_job_inputs(config, has_label=False)]):
         kind = features.column_types.get(name, "").upper()
         is_time = kind.startswith(("DATE", "TIME", "INTERVAL"))
         is_float = (name in config.numeric and not is_time) or kind.startswith(("FLOAT", "DOUBLE"))
+        is_float |= name in config.vectors
         has_nan = not {"NaN", "[].NaN"}.isdisjoint(resolve_object_paths(features, name)[0])
-        is_list = is_list_column(features, name)
-        columns[name] = _Column(is_list, has_nan, name in category_names, name in vector_names)
+        is_list = is_list_column(features, name) or name in config.vectors
+        columns[name] = _Column(
+            is_list, has_nan, name in category_names, name in vector_names, name in config.vectors
+        )
         columns.setdefault(fold_name(name), columns[name])
-        inputs[name] = describe_tensor(name, is_float, is_list)
+        if name in input_names:
+            inputs[name] = describe_tensor(name, is_float, is_list)
     has_classes = description.model.task == "multiclass"
     names = description.list_prediction_names()
     outputs = {name: describe_tensor(name, True, has_classes) for name in names}
@@ -318,7 +335,9 @@ def _remove_padding(row: Any, column: _Column) -> Any:
         is_missing(last := row[end - 1], is_nan_null) or (type(last) is str and not last)
     ):
         end -= 1
-    return None if column.is_vector and len(row) and not end else row[:end]
+    if column.is_vector and len(row) and not end:
+        return None
+    return row if column.has_fixed_length and end else row[:end]
 
 
 def encode_response(

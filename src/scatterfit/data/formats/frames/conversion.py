@@ -221,10 +221,12 @@ def _broadcast_columns(frame: Mapping[Any, Any], names: list[str]) -> dict[Any, 
     return {key: broadcast_column(column, row_count) for key, column in columns.items()}
 
 
-def write_frame(frame: Any, path: str, name: str, config: DataConfig) -> None:
+def write_frame(
+    frame: Any, path: str, name: str, config: DataConfig, has_label: bool = True
+) -> None:
     """Write the columns that the job trains on to the Parquet file `path`."""
     with translate_conversion_errors(name), translate_os_errors(name):
-        table = read_frame(frame, name, config, has_label=True).read_all()
+        table = read_frame(frame, name, config, has_label).read_all()
         table = replace_table_views(table)
         # Row groups affect the digest of a large input, so they are those of `to_parquet`.
         pq.write_table(table, path)
