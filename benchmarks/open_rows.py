@@ -30,12 +30,10 @@ FIRST_RUN_DAY = 15
 MAX_SCORED_ROW_COUNT = 1_000_000
 
 
-def deliver_files(directory, date, uploads_daily=False):
-    """With `uploads_daily`, the conversions of a day arrive together at the following noon."""
+def deliver_files(directory, date):
     for path in directory.glob("train/*/dt=*"):
         target = path.relative_to(directory)
-        is_late = uploads_daily and path.parent.name == "conversions"
-        if path.name < f"dt={date - datetime.timedelta(is_late)}" and not target.exists():
+        if path.name < f"dt={date}" and not target.exists():
             shutil.copytree(path, target, copy_function=os.link)
 
 
@@ -95,7 +93,6 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--shard-count", type=int, default=1)
     parser.add_argument("--lateness-hours", type=int, default=24, help="168 trains no open row")
-    parser.add_argument("--uploads-daily", action="store_true", help="see `deliver_files`")
     parser.add_argument("--skips-chain", action="store_true", help="only the runs from scratch")
     arguments = parser.parse_args()
     last_day = FIRST_RUN_DAY + arguments.night_count
@@ -110,12 +107,9 @@ def main():
         scatterfit.generate_logs(directory, workload.row_count, workload=workload)
     job = create_job(directory, arguments.lateness_hours, arguments.shard_count)
 
-    if arguments.uploads_daily:  # The default cutoff would follow the last delivered event.
-        job["data"]["label_cutoff"] = "{date}"
-
     def train_model(title, day, **tables):
         date = FIRST_DAY.date() + datetime.timedelta(day)
-        deliver_files(directory, date, arguments.uploads_daily)
+        deliver_files(directory, date)
         result = scatterfit.train(job | {"date": date} | tables, "model")
         report = {"run": title, "day": day, "is_warm_start": bool(result.warm_start_run)}
         report["holdout_calibration"] = result.labels["converted"].metrics.calibration

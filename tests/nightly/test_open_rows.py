@@ -39,17 +39,15 @@ def generate_delayed_rows(row_count, day_count):
     return rows.assign(arrival_day=(rows.ts - START).dt.days, weight=1 + rows.id % 3)
 
 
-def write_streams(rows, day, has_late_uploads=True):
-    """Write the records that have arrived before `day`."""
+def write_streams(rows, day, upload_hours=20):
+    """Write the records that have arrived before `day`. Some ads upload their conversions late."""
     Path("rows").mkdir(exist_ok=True)
     for arrival_day, part in rows[rows.arrival_day < day].groupby("arrival_day"):
         part.drop(columns=[*LABELS, "conversion_ts"]).to_parquet(f"rows/{arrival_day}")
     for name, column in zip(LABELS, ("ts", "conversion_ts"), strict=True):
         end_times = START + day * DAY
-        if (
-            name == "converted" and has_late_uploads
-        ):  # Some ads upload their conversions once a day.
-            end_times -= pd.to_timedelta((rows.ad % 4 == 0) * (rows.ad * 0.8), "h")
+        if name == "converted":
+            end_times -= pd.to_timedelta((rows.ad % 3 == 0) * upload_hours, "h")
         events = rows[rows[name] & (rows[column] <= end_times)]
         events[["id", column]].rename(columns={column: "ts"}).to_parquet(name)
 
@@ -150,27 +148,27 @@ def measure_calibrations(rows):
     return (sums.predicted / sums.rate).to_numpy()
 
 
-def generate_changing_rows(row_count, day_count, change_day, scale=1.0):
+def generate_changing_rows(row_count, day_count, change_day):
     """From `change_day` on, each site is replaced by a new one, whose conversion rate differs."""
     rows = generate_delayed_rows(row_count, day_count)
     is_new = rows.ts >= START + change_day * DAY
-    rows["rate"] = scale * np.where((rows.site % 2 == 0) ^ is_new, 0.6, 0.2)
+    rows["rate"] = np.where((rows.site % 2 == 0) ^ is_new, 0.6, 0.2)
     rows["site"] += 30 * is_new
     is_drawn = np.random.default_rng(1).random(row_count) < rows.rate
     return rows.assign(converted=rows.clicked & is_drawn)
 
 
 @pytest.mark.parametrize(
-    ("training", "keys", "scale"),
+    ("training", "keys"),
     [
-        ({"shard_count": 1}, {}, 1),
-        ({"shard_count": 3, "negative_sampling_rate": 0.5}, {"shuffle": True}, 1),
-        ({"shard_count": 2}, {"weight": "weight", "weight_kind": "importance"}, 1),
+        ({"shard_count": 1}, {}),
+        ({"shard_count": 3, "negative_sampling_rate": 0.5}, {"shuffle": True}),
+        ({"shard_count": 2}, {"weight": "weight", "weight_kind": "importance"}),
     ],
 )
-def test_new_sites_are_learned_from_open_rows(training, keys, scale):
-    rows = generate_changing_rows(150_000, 14, 8, scale)
-    write_streams(rows, 14, has_late_uploads=False)
+def test_new_sites_are_learned_from_open_rows(training, keys):
+    rows = generate_changing_rows(150_000, 14, 8)
+    write_streams(rows, 14, upload_hours=0)
     result = scatterfit.train_reference(create_job(14, training, **keys), "model")
     last_day = rows[rows.ts >= START + 13 * DAY]
     for _, sites in last_day.groupby("rate"):
@@ -205,6 +203,7 @@ def test_chain_learns_new_sites_before_their_rows_close():
         assert result.labels["converted"].has_open_metrics
     for _, sites in rows[rows.ts >= START + 13 * DAY].groupby("rate"):
         np.testing.assert_allclose(measure_calibrations(sites), 1, atol=0.15)
+    np.testing.assert_allclose(measure_calibrations(rows[rows.ad % 3 == 0]), 1, atol=0.1)
 
 
 def test_few_closed_rows_suffice_and_none_are_refused():

@@ -100,7 +100,7 @@ def add_label_intervals(
         # The run that trains the condition's head on a row also trains its first interval.
         is_known = select_times(batch, file.trained_intervals[condition_index])[rows]
     else:
-        rows = np.flatnonzero(batch.label_flags[:, condition_index] & POSITIVE != 0)
+        rows = np.flatnonzero(batch.label_flags[:, condition_index].copy() & POSITIVE != 0)
         is_known = np.zeros(len(rows), np.bool_)
     flags = batch.label_flags[rows, index]
     is_closed = flags & OPEN == 0
