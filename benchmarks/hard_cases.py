@@ -28,6 +28,7 @@ from scatterfit.core.billing import compute_cost
 from simulation.faults import STORE_METHODS, Fault
 from simulation.world import simulate
 
+PLANNED_OVERRIDES = {"limits.deadline_seconds": 360}
 WIDE_OVERRIDES = {
     "training.shard_count": 300,
     "workers.count": 300,
@@ -200,7 +201,8 @@ def parse_options():
 def plan_fleet(name, options):
     if name == "wide":
         return create_fortnight_options(options.wide_round_count, WIDE_OVERRIDES, WIDE_SCALE)
-    return create_fortnight_options(options.round_count, dict(parse_overrides(options.set)))
+    overrides = PLANNED_OVERRIDES | dict(parse_overrides(options.set))
+    return create_fortnight_options(options.round_count, overrides)
 
 
 def main():

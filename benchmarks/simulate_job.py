@@ -18,6 +18,7 @@ from simulation.faults import Fault
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
 
+STATE_BYTES_PER_PARAMETER = 8
 OPTIONS = {
     "seed": (0, "the seed of the history"),
     "shards": (300, "shard_count"),
@@ -69,6 +70,13 @@ OPTIONS = {
 }
 
 
+def count_parameters(options):
+    """With working sets, the slices' size decides what fits in memory, and when a spare is late."""
+    if not options.response_mb:
+        return 50_000_000
+    return max(1000, round(options.slice_mb * 1e6 * options.shards / STATE_BYTES_PER_PARAMETER))
+
+
 def create_scenario(options):
     names = [field.name for field in dataclasses.fields(Workload)]
     workload = Workload(
@@ -81,7 +89,7 @@ def create_scenario(options):
         delta_bytes=options.delta_mb * 1e6 / options.shards,
         request_bytes=options.request_mb * 1e6,
         response_bytes=options.response_mb * 1e6,
-        parameter_count=50_000_000,
+        parameter_count=count_parameters(options),
         **{name: getattr(options, name) for name in names if name in OPTIONS},
     )
     kills = Fault(

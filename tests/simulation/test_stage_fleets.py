@@ -1,6 +1,8 @@
 """A keyed exchange has a fleet of its own, which starts the fleet that trains."""
 
+import asyncio
 import math
+from contextlib import suppress
 from dataclasses import replace
 
 import msgspec
@@ -8,6 +10,9 @@ import pytest
 
 from scatterfit.config.job import LimitsConfig
 from scatterfit.core.billing import compute_cost
+from scatterfit.fleet.deaths import DeathWatcher
+from scatterfit.fleet.memory_growth import grow_fleet_memory
+from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.failures import create_invocation_failure
 from scatterfit.protocol.usage import read_usage_records
 from scatterfit.service.runs.lifecycle import RunChanges, cancel_run, resume_run
@@ -206,6 +211,37 @@ def test_the_fleet_of_the_exchange_repairs_an_answer(run, damage):
     run.assert_reference_result(run.resume())
     assert list_launches(run.world)[-2:] == [EXCHANGE_FLEET, TRAINING_FLEET]
     assert run.list_problems() == []
+
+
+@pytest.mark.parametrize("kind", ["kill", "out of memory"])
+def test_a_client_relaunches_the_fleet_of_a_replay(run, kind):
+    run.cancel_at_version(2)
+    run.damage("delete", "answer-0001")
+    run.operate(lambda agent, opened: resume_run(agent, opened, is_fleet_alive=False))
+    run.wait_until(lambda: list_launches(run.world)[-1] == EXCHANGE_FLEET)
+    run.wait_until(lambda: len(run.world.functions.list_running_workers()) >= EXCHANGE_FLEET[0])
+    run.kill_workers()
+    launch_count = len(list_launches(run.world))
+
+    async def find_dead_launch(opened, control):
+        return control.launch_epoch
+
+    async def replace_workers(agent, opened):
+        await opened.find_latest_commit()
+        control = await find_latest_control(opened)
+        if kind == "kill":
+            watcher = DeathWatcher(agent, find_dead_launch)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(watcher.replace_dead_workers(opened, lambda: control), 3)
+        else:
+            opened.spec = msgspec.structs.replace(opened.spec, larger_memory_sizes_mb=(1769,))
+            failure = create_invocation_failure(OUT_OF_MEMORY, EXCHANGE_FLEET[1])
+            await grow_fleet_memory(agent, opened, failure)
+
+    run.operate(replace_workers)
+    expected = EXCHANGE_FLEET if kind == "kill" else (EXCHANGE_FLEET[0], 1769)
+    assert list_launches(run.world)[launch_count] == expected
+    run.assert_reference_result(run.follow())
 
 
 def test_the_answers_of_a_finished_run_are_repaired_without_the_training_fleet(run):

@@ -7,7 +7,7 @@ from contextlib import suppress
 from scatterfit.core.concurrency import gather
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
-from scatterfit.fleet.launch import create_successor
+from scatterfit.fleet.launch import LaunchState, create_successor, read_launch_state
 from scatterfit.fleet.memory_growth import grow_fleet_memory
 from scatterfit.fleet.meter import is_budget_spent
 from scatterfit.fleet.stalls import read_round_age
@@ -15,6 +15,7 @@ from scatterfit.fleet.watchdog import restart_or_stall
 from scatterfit.protocol.claims import ClaimLog
 from scatterfit.protocol.control import Control, append_control, find_latest_control
 from scatterfit.protocol.failures import Failure, write_failure
+from scatterfit.protocol.replay import Replay
 from scatterfit.protocol.run import Run
 
 BATCH_SECONDS = 0.5
@@ -52,19 +53,21 @@ class DeathWatcher:
     async def replace_dead_workers(self, run: Run, get_control: Callable[[], Control]) -> None:
         """React to the deaths of watched invocations, and then poll for that of the whole fleet."""
         await self._watch_invocations(run)
-        dead_round_index = None
+        dead_round: tuple[Replay | None, int] | None = None
         while self._find_dead_launch is not None:
             await asyncio.sleep(FLEET_POLL_SECONDS)
-            if run.get_open_round_index() == dead_round_index:
+            known = get_control()
+            if (known.replay, run.get_open_round_index()) == dead_round:
                 continue  # The watchdog handles further deaths in one round.
-            if (launch_epoch := await self._find_dead_launch(run, get_control())) is None:
+            if (launch_epoch := await self._find_dead_launch(run, known)) is None:
                 continue
-            dead_round_index = run.get_open_round_index()
-            control = await _read_restartable_control(run)
-            if control is not None and control.launch_epoch != launch_epoch:
-                dead_round_index = None  # `get_control` returned a stale record.
-            elif control is not None:
-                await restart_or_stall(self._launcher, run, control, self.invoke)
+            dead_round = known.replay, run.get_open_round_index()
+            if (state := await _read_restartable_state(run)) is None:
+                continue
+            if state.control.launch_epoch != launch_epoch:
+                dead_round = None  # `get_control` returned a stale record.
+            else:
+                await restart_or_stall(self._launcher, *state, self.invoke)
                 await self._watch_invocations(run)
 
     async def _watch_invocations(self, run: Run) -> None:
@@ -104,8 +107,9 @@ class DeathWatcher:
             )
 
     async def _replace_workers(self, run: Run, dead: list[Invocation]) -> None:
-        if (control := await _read_restartable_control(run)) is None:
+        if (state := await _read_restartable_state(run)) is None:
             return
+        run, control = state
         dead = [item for item in dead if item.launch_epoch == control.launch_epoch]
         if sum(1 + item.descendant_count for item in dead) >= control.launched_count:
             await restart_or_stall(self._launcher, run, control, self.invoke)
@@ -125,10 +129,8 @@ class DeathWatcher:
             await self._launcher.invoke(successor)
 
 
-async def _read_restartable_control(run: Run) -> Control | None:
-    """Return the last record, unless the run has ended or was restarted in its open round."""
-    control = await find_latest_control(run)
-    await run.find_latest_commit()
-    is_first_failure = not control.get_restart_count(run.get_open_round_index())
-    is_running = control.state == "running" and not run.is_finished()
-    return control if is_running and is_first_failure else None
+async def _read_restartable_state(run: Run) -> LaunchState | None:
+    """Return None if the run has ended, or was restarted in its open round."""
+    state = await read_launch_state(run)
+    is_first_failure = not state.control.get_restart_count(state.run.get_open_round_index())
+    return state if state.is_running and is_first_failure else None

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -13,7 +13,13 @@ from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
 from scatterfit.fleet.meter import read_remaining_budget
 from scatterfit.protocol.claims import Claim
-from scatterfit.protocol.control import Control, append_control, get_launched_count
+from scatterfit.protocol.control import (
+    Control,
+    append_control,
+    find_latest_control,
+    get_launched_count,
+)
+from scatterfit.protocol.replay import read_replay_view
 from scatterfit.protocol.run import Run
 
 MAX_DIRECT_INVOCATION_COUNT = 32
@@ -21,6 +27,21 @@ MIN_SUCCESSOR_SECONDS = 0.5
 """A wrong clock must not give a successor the `elapsed_seconds` of a launched worker."""
 
 Invoke = Callable[[Invocation], Coroutine[Any, Any, None]]
+
+
+class LaunchState(NamedTuple):
+    run: Run
+    """As the current workers see it. In a replay, an earlier round and its fleet are open."""
+    control: Control
+
+    @property
+    def is_running(self) -> bool:
+        return self.control.state == "running" and not self.run.is_finished()
+
+
+async def read_launch_state(run: Run) -> LaunchState:
+    control = await find_latest_control(run)
+    return LaunchState(await read_replay_view(run, control.replay), control)
 
 
 async def invoke_workers(

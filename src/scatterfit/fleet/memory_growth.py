@@ -6,9 +6,8 @@ from msgspec.structs import replace
 
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.invocation import WorkerLauncher
-from scatterfit.fleet.launch import Invoke, relaunch_fleet
+from scatterfit.fleet.launch import Invoke, read_launch_state, relaunch_fleet
 from scatterfit.fleet.meter import add_unrecorded_cost, find_limit_refusal, is_budget_spent
-from scatterfit.protocol.control import find_latest_control
 from scatterfit.protocol.failures import Failure
 from scatterfit.protocol.run import Run
 
@@ -26,15 +25,13 @@ async def grow_fleet_memory(
     exceeded_mb = failure.exceeded_memory_mb
     if exceeded_mb is None or exceeded_mb >= max(run.spec.larger_memory_sizes_mb, default=0):
         return False
-    control = await find_latest_control(run)
-    await run.find_latest_commit()
+    run, control = state = await read_launch_state(run)
     sizes = [
         size
         for size in control.list_larger_memory_sizes(run)
         if size > exceeded_mb and not find_limit_refusal(control.limits.max_cost_usd, size)
     ]
-    is_running = control.state == "running" and not run.is_finished()
-    if not (is_running and sizes and control.fleet.memory_mb == exceeded_mb):
+    if not (state.is_running and sizes and control.fleet.memory_mb == exceeded_mb):
         return False
     memory_mb = next((size for size in sizes if size >= MIN_GROWTH_FACTOR * exceeded_mb), sizes[-1])
     control = await add_unrecorded_cost(run, control)

@@ -10,7 +10,7 @@ from scatterfit.core.concurrency import TaskScope, get_monotonic_time, map_concu
 from scatterfit.errors import FunctionError, ScatterfitError, StoreError
 from scatterfit.fleet.diagnosis import describe_stall
 from scatterfit.fleet.invocation import Invocation, WorkerLauncher
-from scatterfit.fleet.launch import Invoke, create_successor, relaunch_fleet
+from scatterfit.fleet.launch import Invoke, create_successor, read_launch_state, relaunch_fleet
 from scatterfit.fleet.memory_growth import grow_fleet_memory
 from scatterfit.fleet.meter import add_unrecorded_cost, describe_cost_limit, is_budget_spent
 from scatterfit.fleet.quota import is_alone_with_watchdog, is_waiting_for_quota, mark_watchdog
@@ -67,8 +67,7 @@ async def read_write_time(run: Run, location: Location, stated_time: float) -> f
 
 
 async def read_activity(run: Run) -> Activity:
-    control = await find_latest_control(run)
-    run = await read_replay_view(run, control.replay)
+    run, control = await read_launch_state(run)
     commit = run.latest
     objects = await run.client.list_objects(run.keys.liveness_prefix)
     times = [info.modified_time for info in objects]

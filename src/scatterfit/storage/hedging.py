@@ -1,8 +1,9 @@
-"""Hedged requests: a request that is slower than about 95% of its peers is sent a second time."""
+"""Hedged requests: a request that is slower than about 95% of its peers is sent again."""
 
 import asyncio
 import contextvars
 import math
+from asyncio import FIRST_COMPLETED
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -20,6 +21,8 @@ ATTEMPT_TIMEOUT_SECONDS = 10.0
 MIN_SLOW_TRANSFER_SECONDS = 1.0
 MAX_HEDGE_FRACTION = 0.1
 MAX_HEDGE_BURST = 4.0
+MAX_ATTEMPT_COUNT = 3
+"""A barrier waits for hundreds of requests, so both attempts of one are often late."""
 MAX_ESTIMATE_COUNT = 3
 ON_TRANSFER_PROGRESS: contextvars.ContextVar[Callable[[], None]] = contextvars.ContextVar(
     "on_transfer_progress", default=lambda: None
@@ -54,7 +57,9 @@ class Hedger:
     """Sends the requests of one direction of the worker's link."""
 
     def __init__(self, p95_latency_seconds: float, adaptation_rate: float) -> None:
-        """Each slow request lengthens the delay by `adaptation_rate`. 19 fast ones undo that."""
+        """Each slow request lengthens the delay by `adaptation_rate`, unless a hedge has overtaken
+        it. 19 fast ones undo that.
+        """
         self._growth = 1 + adaptation_rate
         self._p95_latency_seconds = p95_latency_seconds
         self._delay_factor = 1.0
@@ -86,15 +91,25 @@ class Hedger:
                 self._delay_factor = max(1.0, self._delay_factor / self._growth ** (1 / 19))
                 return attempts[0].result()
             self._delay_factor = min(50.0, self._delay_factor * self._growth)
-            if self._hedge_budget >= 1:
+            while self._hedge_budget >= 1:
                 self._hedge_budget -= 1
                 attempts.append(asyncio.create_task(request(), context=context))
+                if len(attempts) == MAX_ATTEMPT_COUNT:
+                    break
+                usual_seconds = self._delay_factor * (self._p95_latency_seconds + transfer_seconds)
+                seconds = min(usual_seconds, MIN_SLOW_TRANSFER_SECONDS)
+                done, _ = await asyncio.wait(attempts, timeout=seconds, return_when=FIRST_COMPLETED)
+                # A third attempt would only take the link from a slow transfer.
+                if done or usual_seconds > seconds or progress_time > start_time:
+                    break
             timeout = ATTEMPT_TIMEOUT_SECONDS + 20 * transfer_seconds
             progress_time = get_monotonic_time()
             while (seconds := progress_time + timeout - get_monotonic_time()) > 0.001:
-                await asyncio.wait(attempts, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(attempts, timeout=seconds, return_when=FIRST_COMPLETED)
                 for attempt in attempts:
                     if attempt.done():
+                        if attempt is not attempts[0] and attempt.exception() is None:
+                            self._record_useful_hedge()
                         return attempt.result()
             raise StoreUnavailableError(
                 f"s3://{location.bucket}/{location.key}: "
@@ -108,6 +123,11 @@ class Hedger:
             for attempt in attempts:
                 attempt.cancel()
                 attempt.add_done_callback(_discard_outcome)
+
+    def _record_useful_hedge(self) -> None:
+        """One request was late and not the whole store, so the hedge has added no overload."""
+        self._delay_factor = max(1.0, self._delay_factor / self._growth)
+        self._hedge_budget = min(MAX_HEDGE_BURST, self._hedge_budget + 1)
 
     async def _wait_for_usual_time(self, attempt: asyncio.Task[Any], transfer: _Transfer) -> float:
         """Wait until `attempt` is done or slow, and return its expected time on the link.

@@ -54,7 +54,10 @@ class Supervisor:
         self.launch_time = get_monotonic_time() - invocation.elapsed_seconds
         self._accept(control)
         self._idle_timeout_seconds = timeout = control.limits.stall_timeout_seconds
-        if not self.is_core_worker:
+        # An owner that exits costs the whole fleet the merges since the last checkpoint.
+        stages = run.topology.list_fleet_stages(invocation.fleet_index)
+        is_owner = any(stage.spec.checkpoint_interval > 1 for stage in stages)
+        if not (self.is_core_worker or is_owner):
             self._idle_timeout_seconds = min(timeout, max(timeout / 3, MIN_EARLY_EXIT_SECONDS))
         run.client.retry_timeout_seconds = self._idle_timeout_seconds
 
