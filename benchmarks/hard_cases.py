@@ -25,6 +25,7 @@ from benchmarks.simulate_targets import create_fortnight_options
 from benchmarks.simulated_schedule import install_schedule
 from scatterfit.cli.application import parse_overrides
 from scatterfit.core.billing import compute_cost
+from scatterfit.planner.choice import MEMORY_STEPS_MB
 from simulation.faults import STORE_METHODS, Fault
 from simulation.world import simulate
 
@@ -37,6 +38,7 @@ WIDE_OVERRIDES = {
     "limits.max_cost_usd": 100,
 }
 WIDE_SCALE = 10
+MAX_MEMORY_MB = 3008
 DISTURBED_ROUND_COUNT = 3
 """A fault may delay the round in which it occurs, or one of the next two."""
 
@@ -46,7 +48,8 @@ def use_recorded_speeds(scenario, baseline):
 
 
 def lower_quota(scenario, baseline):
-    return {"concurrency_quota": scenario.worker_count - 1}
+    sizes = tuple(size for size in MEMORY_STEPS_MB if scenario.memory_mb < size <= MAX_MEMORY_MB)
+    return {"concurrency_quota": scenario.worker_count - 1, "larger_memory_sizes_mb": sizes}
 
 
 def kill_every_worker(window_seconds):

@@ -18,7 +18,7 @@ from simulation.faults import Fault
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
 
-STATE_BYTES_PER_PARAMETER = 8
+STATE_BYTES_PER_PARAMETER = 7
 OPTIONS = {
     "seed": (0, "the seed of the history"),
     "shards": (300, "shard_count"),

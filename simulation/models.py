@@ -201,6 +201,8 @@ class SizedModel(ToyModel):
 
     def create_state(self, parent: SliceState | None, delta: bytes) -> SliceState:
         state_bytes = max(0, self.workload.slice_bytes - self.workload.delta_bytes)
+        if parent is None and self.workload.response_bytes:  # It omits the initial rows.
+            state_bytes = min(state_bytes, self.workload.response_bytes)
         return SliceState(*self._create_payloads(delta[:WORD_SIZE], state_bytes / 2, 2))
 
     def _create_payloads(self, word: bytes, simulated_size: float, count: int) -> list[bytes]:

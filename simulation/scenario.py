@@ -97,6 +97,8 @@ class Scenario:
     has_working_sets: bool = False
     max_one_level_shard_count: int = MAX_ONE_LEVEL_SHARD_COUNT
     memory_mb: int = 3008
+    larger_memory_sizes_mb: tuple[int, ...] = ()
+    """Those to which the run may grow its workers."""
     lifetime_seconds: int = DEFAULT_LIFETIME_SECONDS
     limits: LimitsConfig = field(default_factory=LimitsConfig)
     bucket_count: int = 2

@@ -39,6 +39,7 @@ def _create_exchange_stage(round_index: int, exchange: Exchange) -> StageSpec:
 
 def create_spec(world: World, submit_time: float) -> RunSpec:
     spec = _create_plain_spec(world, submit_time)
+    spec = replace(spec, larger_memory_sizes_mb=world.scenario.larger_memory_sizes_mb)
 
     def add_warm_ups(stage: StageSpec) -> StageSpec:
         worker_count = stage.worker_count or spec.job.workers.count

@@ -99,6 +99,7 @@ async def relaunch_fleet(
     reason: str,
     invoke: Invoke | None = None,
     needs_root: bool = False,
+    max_worker_count: int | None = None,
     **changes: object,
 ) -> Control:
     """Replace all workers, unless a rival changes the run first. Return the next record.
@@ -110,6 +111,7 @@ async def relaunch_fleet(
     previous = previous.replace_fleets(previous.list_fleets(), run.get_open_stage().fleet_index)
     remaining_usd = await read_remaining_budget(run, previous)
     launched_count = get_launched_count(run, previous.fleet, remaining_usd)
+    launched_count = min(launched_count, max_worker_count or launched_count)
     phase = previous.get_phase(run.get_open_round_index())
     keeps_start = previous.restart_count or "start_epoch" in changes
     now = launcher.get_wall_time()

@@ -62,7 +62,7 @@ class Control(msgspec.Struct, frozen=True, kw_only=True):
     """The last launch that was not a restart by the watchdog. The stall timeout counts from it."""
     launch_time: float
     launched_count: int
-    """The number of worker indices. See `get_launched_count` for when it is not the whole fleet."""
+    """The number of worker indices. The cost limit, a phase or the quota may lower it."""
     launch_round_index: int = 0
     phase: Phase | None = None
     """That of the current launch, unless it starts at the beginning of a round."""

@@ -67,7 +67,7 @@ async def _replace_launch(worker: WorkerContext, reason: str, **changes: object)
         while _is_own_launch(worker, control):
             # The launch needs a root: a platform reports a death only to the invoker, which exits.
             control = await relaunch_fleet(
-                runtime, worker.run, control, reason, None, True, **changes
+                runtime, worker.run, control, reason, None, True, None, **changes
             )
         if control.author == runtime.launcher_id:
             return True

@@ -1,6 +1,7 @@
 """What a worker has observed about durations, and the timeline that it reports."""
 
 import asyncio
+import math
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -17,6 +18,8 @@ SAMPLE_COUNT = 8
 MAX_SPAN_COUNT = 5000
 MAX_BATCH_SECONDS = 5.0
 """A longer time between two batches of rows is an interruption."""
+MAX_SERIES_GAP_SECONDS = 0.01
+"""Shorter than a request, and so than any wait for another worker."""
 # The activities in `Durations` from which deadlines are derived.
 STARTUP = "startup"
 ROUND = "round"
@@ -101,6 +104,8 @@ class Progress:
         self.busy_count = 0
         self.upload_count = 0
         self.busy_start_time = 0.0
+        self._series_start_time = 0.0
+        self._busy_end_time = -math.inf
         self.finished_task_count = 0
         self.has_started_task = False
         self.row_attempt: RowAttempt | None = None
@@ -127,7 +132,8 @@ class Progress:
         return self.row_attempt is not None or self.finished_task_count > 0
 
     def get_busy_seconds(self) -> float:
-        return get_monotonic_time() - self.busy_start_time if self.busy_count else 0.0
+        """Return the duration so far of a series of tasks between which the worker did not wait."""
+        return get_monotonic_time() - self._series_start_time if self.busy_count else 0.0
 
     def get_seconds_since_advance(self) -> float | None:
         """Return the clock time since the last `record_advance`, or None before the first."""
@@ -170,12 +176,15 @@ class Progress:
         """Mark work that depends on no other worker."""
         if not self.busy_count:
             self.busy_start_time = get_monotonic_time()
+            if self.busy_start_time > self._busy_end_time + MAX_SERIES_GAP_SECONDS:
+                self._series_start_time = self.busy_start_time
         self.busy_count += 1
         try:
             yield
             self.record_advance()
         finally:
             self.busy_count -= 1
+            self._busy_end_time = get_monotonic_time()
             self.reset_idle_time()
 
     @contextmanager

@@ -27,6 +27,7 @@ from scatterfit.protocol.reports import InvocationReport
 from scatterfit.protocol.run import Run, open_run
 from scatterfit.storage.client import StoreClient
 from scatterfit.worker.accounting import InvocationAccount
+from scatterfit.worker.capacity import grow_fleet_with_quota, shrink_fleet_at_quota
 from scatterfit.worker.exceptions import BudgetSpent, RunComplete, StagesComplete, WorkerExit
 from scatterfit.worker.lifetime import exit_before_lifetime, hand_over_in_time
 from scatterfit.worker.liveness.hosts import HostChooser, HostHistory
@@ -166,6 +167,8 @@ class _Worker:
         max_attempt_count = worker.supervisor.control.limits.max_attempt_count
         self._scope.start(worker.claim_manager.take_over_failed_children(max_attempt_count))
         self._scope.start(keep_next_fleet_warm(worker))
+        self._scope.start(shrink_fleet_at_quota(worker))
+        self._scope.start(grow_fleet_with_quota(worker))
         await serve_rounds(worker)
 
     async def _stall_at_cost_limit(self) -> NoReturn:

@@ -128,6 +128,16 @@ class Supervisor:
             with suppress(FunctionError):  # The watchdog repeats the launch.
                 await self._relaunch(self._run, "the training restarts with the counted labels")
 
+    async def resize_fleet(self, worker_count: int, memory_mb: int, reason: str) -> None:
+        """Replace the fleet by one of at most `worker_count` workers. The stall timeout goes on."""
+        await self.refresh()
+        fleet = replace(self.control.fleet, memory_mb=memory_mb)
+        start_epoch = self.control.start_epoch
+        with suppress(FunctionError):  # The watchdog repeats the launch.
+            await self._relaunch(
+                self._run, reason, worker_count, fleet=fleet, start_epoch=start_epoch
+            )
+
     async def record_stalls(self) -> None:
         """End the run as stalled once the store shows no progress for the stall timeout."""
         # The store's times are rounded down to seconds.
@@ -211,11 +221,13 @@ class Supervisor:
             elif self._idle_timeout_seconds < min(progress.idle_seconds, stall_timeout_seconds):
                 raise WorkerExit("the run makes no progress")
 
-    async def _relaunch(self, run: Run, reason: str, **changes: object) -> None:
+    async def _relaunch(
+        self, run: Run, reason: str, max_worker_count: int | None = None, **changes: object
+    ) -> None:
         previous = self.control
         async with self._launch_lock:
             control = await relaunch_fleet(
-                self._runtime, run, previous, reason, None, False, **changes
+                self._runtime, run, previous, reason, None, False, max_worker_count, **changes
             )
         self._accept(control)
 
